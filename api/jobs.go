@@ -1,0 +1,144 @@
+// Package api defines the JSON messages of the gateways' API under /_mobula/v1/.
+package api
+
+import "time"
+
+// PhaseType is "map" or "reduce".
+type PhaseType string
+
+// Phase types.
+const (
+	Map    PhaseType = "map"
+	Reduce PhaseType = "reduce"
+)
+
+// Phase is one step of a job.
+type Phase struct {
+	Type    PhaseType `json:"type"`
+	Command string    `json:"command"`
+	// ReducerCount is the task count of a reduce phase. Zero means 1.
+	ReducerCount int `json:"reducer_count,omitempty"`
+}
+
+// Limits apply to each task. A nonzero limit is reserved on the task's node;
+// a zero one takes the default, which is only a cap.
+type Limits struct {
+	CPU            float64 `json:"cpu,omitempty"`
+	MemoryBytes    int64   `json:"memory_bytes,omitempty"`
+	DiskBytes      int64   `json:"disk_bytes,omitempty"`
+	TimeoutSeconds float64 `json:"timeout_seconds,omitempty"`
+}
+
+// JobSpec describes a job. URLs are never percent-encoded.
+type JobSpec struct {
+	Phases []Phase `json:"phases"`
+	// Inputs are object URLs, prefixes that end in "/", or globs.
+	Inputs []string `json:"inputs,omitempty"`
+	// LiteralInputs are object URLs in which no character is special.
+	LiteralInputs []string `json:"literal_inputs,omitempty"`
+	// Output is s3://BUCKET/PREFIX/. The default is a bucket of the user's own.
+	Output       string   `json:"output,omitempty"`
+	OutputSuffix string   `json:"output_suffix,omitempty"`
+	Assets       []Asset  `json:"assets,omitempty"`
+	Init         string   `json:"init,omitempty"`
+	Sidecars     []string `json:"sidecars,omitempty"`
+	Limits       Limits   `json:"limits"`
+	AllowPartial bool     `json:"allow_partial,omitempty"`
+}
+
+// Asset is a stored object that tasks see, read-only and executable, under its key's base name.
+type Asset struct {
+	URL string `json:"url"`
+}
+
+// SubmitRequest starts a job. Requests of one user with the same token start one job.
+type SubmitRequest struct {
+	Token string  `json:"token"`
+	Spec  JobSpec `json:"spec"`
+}
+
+// RetryRequest starts a job over the pinned inputs of an ended one. Zero limits keep their values.
+type RetryRequest struct {
+	Token  string `json:"token"`
+	Limits Limits `json:"limits"`
+}
+
+// DryRun describes the inputs that a job would have.
+type DryRun struct {
+	InputCount int64    `json:"input_count"`
+	InputBytes int64    `json:"input_bytes"`
+	Missing    []string `json:"missing"`
+}
+
+// JobState is the state of a job.
+type JobState string
+
+// Job states. All but JobRunning are final.
+const (
+	JobRunning   JobState = "running"
+	JobSucceeded JobState = "succeeded"
+	JobFailed    JobState = "failed"
+	JobCancelled JobState = "cancelled"
+)
+
+// JobStatus is a job's progress. The first three counts are of inputs.
+type JobStatus struct {
+	ID               string   `json:"id"`
+	State            JobState `json:"state"`
+	InputCount       int64    `json:"input_count"`
+	SucceededCount   int64    `json:"succeeded_count"`
+	FailedCount      int64    `json:"failed_count"`
+	RunningCount     int64    `json:"running_count"`
+	RetryCount       int64    `json:"retry_count"`
+	RemoteInputCount int64    `json:"remote_input_count"`
+	// Waiting says why a running job makes no progress.
+	Waiting string  `json:"waiting,omitempty"`
+	Owner   string  `json:"owner"`
+	Phases  []Phase `json:"phases"`
+	// CurrentPhase indexes Phases.
+	CurrentPhase int `json:"current_phase"`
+	// Output is the URL of the prefix that holds the final outputs.
+	Output      string    `json:"output"`
+	Scheduler   string    `json:"scheduler,omitempty"`
+	SubmittedAt time.Time `json:"submitted_at"`
+	EndedAt     time.Time `json:"ended_at,omitzero"`
+}
+
+// TaskErrorCode classifies a failed task.
+type TaskErrorCode string
+
+// Task error codes.
+const (
+	NonZeroExit         TaskErrorCode = "NonZeroExit"
+	MemoryLimitExceeded TaskErrorCode = "MemoryLimitExceeded"
+	DiskLimitExceeded   TaskErrorCode = "DiskLimitExceeded"
+	Timeout             TaskErrorCode = "Timeout"
+	InputNotFound       TaskErrorCode = "InputNotFound"
+	InputUnavailable    TaskErrorCode = "InputUnavailable"
+	AccessDenied        TaskErrorCode = "AccessDenied"
+	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
+	Cancelled           TaskErrorCode = "Cancelled"
+	Internal            TaskErrorCode = "Internal"
+)
+
+// TaskError says why a task failed.
+type TaskError struct {
+	Code     TaskErrorCode `json:"code"`
+	ExitCode int           `json:"exit_code,omitempty"`
+	Message  string        `json:"message"`
+	// Stderr is the last 4 KiB of the task's standard error.
+	Stderr string `json:"stderr,omitempty"`
+}
+
+// TaskResult is the outcome of one input, or of one reduce task if Phase and Reducer are set.
+type TaskResult struct {
+	Input     string `json:"input,omitempty"`
+	InputETag string `json:"input_etag,omitempty"`
+	Phase     *int   `json:"phase,omitempty"`
+	Reducer   *int   `json:"reducer,omitempty"`
+	// Status is "succeeded" or "failed".
+	Status string     `json:"status"`
+	Output string     `json:"output,omitempty"`
+	Node   string     `json:"node,omitempty"`
+	Error  *TaskError `json:"error,omitempty"`
+}
