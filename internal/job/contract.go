@@ -15,7 +15,7 @@ import (
 // an rpc code: Invalid, Denied, Absent, Conflict, or a transient one within 10 s.
 type Service struct{}
 
-func NewService(objects *object.Service, logger *slog.Logger) *Service { panic("unimplemented") }
+func NewService(objects *object.Service, logger *slog.Logger) *Service { return &Service{} }
 
 // EnsureUserBucket returns the user's own bucket for default outputs and uploaded assets, and creates it if necessary.
 func (s *Service) EnsureUserBucket(ctx context.Context, user *clusterpb.User) (*clusterpb.Bucket, error) {
