@@ -1,0 +1,116 @@
+// Package link emulates the wide-area links between sites: it relays TCP
+// connections with a delay, and silently holds their traffic during a cut.
+//
+// Holding is what TCP shows an application when packets are dropped: nothing
+// arrives and nothing fails, and if the cut heals before either end gives up,
+// the retransmitted bytes arrive late and in order.
+package link
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	chunkSize = 256 << 10
+	// maxBytesInFlight bounds each direction of a connection, as a TCP window does.
+	maxBytesInFlight = 8 << 20
+	// abandonTimeout is how long bytes stay held before the connection is reset, as by TCP's retransmission limit.
+	abandonTimeout = 2 * time.Minute
+)
+
+// Direction is the traffic from one endpoint to another. An endpoint is a site or a node.
+type Direction struct{ From, To string }
+
+// Endpoint is one end of a connection.
+type Endpoint struct{ Node, Site string }
+
+// Emulator holds the conditions of all links. The zero value has no delay and no cut.
+type Emulator struct {
+	mutex sync.Mutex
+	delay time.Duration
+	cuts  map[Direction]bool
+	// changed is closed when cuts is replaced.
+	changed chan struct{}
+}
+
+// SetRoundTrip sets the round-trip time between any two different sites.
+func (e *Emulator) SetRoundTrip(roundTrip time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.delay = roundTrip / 2
+}
+
+// SetCuts replaces the set of directions that carry no traffic.
+func (e *Emulator) SetCuts(directions ...Direction) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.cuts = map[Direction]bool{}
+	for _, direction := range directions {
+		e.cuts[direction] = true
+	}
+	if e.changed != nil {
+		close(e.changed)
+	}
+	e.changed = make(chan struct{})
+}
+
+func (e *Emulator) getDelay(from, to Endpoint) time.Duration {
+	if from.Site == to.Site {
+		return 0
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.delay
+}
+
+// getCut returns nil if traffic flows, and otherwise a channel that is closed at the next change.
+func (e *Emulator) getCut(from, to Endpoint) <-chan struct{} {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.cuts) > 0 && (e.cuts[Direction{from.Site, to.Site}] || e.cuts[Direction{from.Node, to.Node}] ||
+		e.cuts[Direction{from.Site, to.Node}] || e.cuts[Direction{from.Node, to.Site}]) {
+		return e.changed
+	}
+	return nil
+}
+
+func (e *Emulator) waitUntilOpen(ctx context.Context, from, to Endpoint) error {
+	changed := e.getCut(from, to)
+	if changed == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, abandonTimeout)
+	defer cancel()
+	for ; changed != nil; changed = e.getCut(from, to) {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Dial connects to address after the round trip of a TCP handshake, which needs both directions.
+func (e *Emulator) Dial(ctx context.Context, from, to Endpoint, address string) (net.Conn, error) {
+	for _, leg := range [][2]Endpoint{{from, to}, {to, from}} {
+		time.Sleep(e.getDelay(from, to))
+		if err := e.waitUntilOpen(ctx, leg[0], leg[1]); err != nil {
+			return nil, err
+		}
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// Relay copies both directions until either connection or ctx ends, and closes both connections.
+func (e *Emulator) Relay(ctx context.Context, client, server net.Conn, from, to Endpoint) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() { e.relayDirection(ctx, client, server, from, to); cancel() }()
+	go func() { e.relayDirection(ctx, server, client, to, from); cancel() }()
+	<-ctx.Done()
+	_ = client.Close()
+	_ = server.Close()
+}

@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+)
+
+// acceptRetryInterval follows an error such as a full file descriptor table.
+const acceptRetryInterval = 50 * time.Millisecond
+
+// handler decodes and serves one request. It runs on the connection's reader.
+type handler func(connection *inboundConnection, header frameHeader, payload []byte)
+
+// inboundConnection carries one peer's calls to this node.
+type inboundConnection struct {
+	ctx   context.Context
+	from  NodeID
+	queue *sendQueue
+}
+
+// Serve accepts connections until the transport or the listener is closed.
+func (t *Transport) Serve(listener net.Listener) error {
+	defer context.AfterFunc(t.ctx, func() { _ = listener.Close() })()
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			go t.serveConnection(connection)
+		case t.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			t.config.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryInterval)
+		}
+	}
+}
+
+func (t *Transport) serveConnection(connection net.Conn) {
+	stream := newStream(connection)
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	own := greeting{Version: protocolVersion, Peer: t.config.Self}
+	received, err := stream.performHandshake(ctx, tls.Server(stream.socket, t.config.TLS), own)
+	cancel()
+	if err != nil {
+		t.config.Logger.Debug("handshake failed", "remote_address", connection.RemoteAddr(), "error", err)
+		_ = connection.Close()
+		return
+	}
+	// A peer that dials this node is running, so the next call or probe may dial it at once.
+	peer := t.addPeer(received.Peer)
+	if failure := peer.failure.Load(); failure != nil {
+		peer.failure.CompareAndSwap(failure, &connectionFailure{err: failure.err, class: failure.class})
+	}
+	t.serveStream(stream, received.Peer.ID)
+}
+
+func (t *Transport) serveStream(stream *stream, from NodeID) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
+	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue()}
+	go func() {
+		_ = connection.queue.writeFrames(ctx, stream) // The caller sees the failure as a closed connection.
+		cancel()
+	}()
+	for {
+		header, payload, err := stream.frames.readFrame()
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		if header.kind == pingFrame {
+			_ = connection.queue.enqueueFrame(frameHeader{kind: pongFrame}, &Empty{}) // exempt from the queue's bound
+		} else if registered, ok := t.handlers.Load(header.method); ok {
+			registered.(handler)(connection, header, payload)
+		} else {
+			connection.sendResponse(header, nil, Errorf(NotReady, "node %s does not serve method %08x", t.config.Self.Name, header.method))
+		}
+	}
+}
+
+func (c *inboundConnection) sendResponse(request frameHeader, response encodable, err error) {
+	if request.kind == oneWayFrame || c.ctx.Err() != nil {
+		return
+	}
+	header := frameHeader{kind: responseFrame, callID: request.callID}
+	if err == nil {
+		err = c.queue.enqueueFrame(header, response)
+	}
+	if err != nil {
+		header.code = GetCode(err)
+		_ = c.queue.enqueueFrame(header, errorText(err.Error())) // exempt from the queue's bound
+	}
+}

@@ -1,0 +1,148 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"time"
+)
+
+// message is a pointer to a vtprotobuf message.
+type message[T any] interface {
+	*T
+	encodable
+	decodable
+}
+
+type decodable interface{ UnmarshalVTUnsafe([]byte) error }
+
+// methodNames detects two methods with the same ID during package initialization.
+var methodNames sync.Map
+
+// Method is a typed remote procedure over vtprotobuf messages. The strings and
+// bytes of a decoded message alias one buffer that belongs to the receiver.
+// A call to the transport's own ID bypasses the network.
+type Method[Request, Response any] struct {
+	id    uint32
+	name  string
+	class Class
+}
+
+// NewMethod declares a method. Its name identifies it on the wire.
+func NewMethod[Request, Response any, _ message[Request], _ message[Response]](name string, class Class) *Method[Request, Response] {
+	id := crc32.ChecksumIEEE([]byte(name))
+	if other, taken := methodNames.LoadOrStore(id, name); taken && other != name {
+		panic(fmt.Sprintf("rpc methods %s and %s have the same ID", name, other))
+	}
+	return &Method[Request, Response]{id: id, name: name, class: class}
+}
+
+func decodeMessage[T any](payload []byte, methodName string) (*T, error) {
+	decoded := new(T)
+	if err := any(decoded).(decodable).UnmarshalVTUnsafe(payload); err != nil {
+		return nil, Errorf(Internal, "decode message of %s: %w", methodName, err)
+	}
+	return decoded, nil
+}
+
+// Call sends request and waits. It fails with Unreachable if ctx ends or the
+// connection breaks or stays silent for 3 s (Bulk: 6 s). A slow handler does not break it.
+func (m *Method[Request, Response]) Call(ctx context.Context, t *Transport, node NodeID, request *Request) (*Response, error) {
+	header := frameHeader{method: m.id}
+	if deadline, ok := ctx.Deadline(); ok {
+		// Rounded up, so that the handler's deadline never precedes the caller's.
+		header.timeout = max(time.Until(deadline), 0) + time.Millisecond
+	}
+	connection, err := t.getConnection(node, m.class)
+	if err != nil {
+		return nil, err
+	}
+	if ctx.Err() == nil {
+		type outcome struct {
+			payload []byte
+			err     error
+		}
+		outcomes := make(chan outcome, 1)
+		callID, err := connection.startCall(header, any(request).(encodable), func(payload []byte, err error) {
+			outcomes <- outcome{payload, err}
+		})
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case received := <-outcomes:
+			if received.err != nil {
+				return nil, received.err
+			}
+			return decodeMessage[Response](received.payload, m.name)
+		case <-ctx.Done():
+			connection.removeCall(callID)
+		}
+	}
+	return nil, Errorf(Unreachable, "%s on node %s: %w", m.name, connection.peer.identity.Load().Name, ctx.Err())
+}
+
+// Start encodes and queues request without blocking. done runs exactly once, never on the caller's
+// goroutine, and must not block. There is no timeout other than the failure of the connection.
+func (m *Method[Request, Response]) Start(t *Transport, node NodeID, request *Request, done func(*Response, error)) {
+	connection, err := t.getConnection(node, m.class)
+	if err == nil {
+		_, err = connection.startCall(frameHeader{method: m.id}, any(request).(encodable), func(payload []byte, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			done(decodeMessage[Response](payload, m.name))
+		})
+	}
+	if err != nil {
+		go done(nil, err)
+	}
+}
+
+// Send queues a one-way message without blocking. The message may be lost.
+func (m *Method[Request, Response]) Send(t *Transport, node NodeID, request *Request) error {
+	connection, err := t.getConnection(node, m.class)
+	if err != nil {
+		return err
+	}
+	return connection.sendFrame(frameHeader{kind: oneWayFrame, method: m.id}, any(request).(encodable))
+}
+
+// Handle runs serve concurrently for each request. ctx ends with the caller's deadline or the connection.
+func (m *Method[Request, Response]) Handle(t *Transport, serve func(ctx context.Context, from NodeID, request *Request) (*Response, error)) {
+	m.registerHandler(t, func(connection *inboundConnection, header frameHeader, request *Request) {
+		t.runConcurrently(func() {
+			ctx := connection.ctx
+			if header.timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, header.timeout)
+				defer cancel()
+			}
+			response, err := serve(ctx, connection.from, request)
+			connection.sendResponse(header, any(response).(encodable), err)
+		})
+	})
+}
+
+// HandleInline runs serve on the connection's reader, in arrival order. It must not block.
+// It calls reply once, at any time and from any goroutine; for a one-way message reply does nothing.
+func (m *Method[Request, Response]) HandleInline(t *Transport, serve func(from NodeID, request *Request, reply func(*Response, error))) {
+	m.registerHandler(t, func(connection *inboundConnection, header frameHeader, request *Request) {
+		serve(connection.from, request, func(response *Response, err error) {
+			connection.sendResponse(header, any(response).(encodable), err)
+		})
+	})
+}
+
+func (m *Method[Request, Response]) registerHandler(t *Transport, serve func(*inboundConnection, frameHeader, *Request)) {
+	t.handlers.Store(m.id, handler(func(connection *inboundConnection, header frameHeader, payload []byte) {
+		request, err := decodeMessage[Request](payload, m.name)
+		if err != nil {
+			connection.sendResponse(header, nil, err)
+			return
+		}
+		serve(connection, header, request)
+	}))
+}

@@ -1,0 +1,218 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Silence is counted in monitor ticks and not by the clock, so a process that
+// was paused does not blame its peers when it resumes.
+const (
+	monitorInterval = 50 * time.Millisecond
+	// A ping goes out after one silent tick; these count the ticks after it.
+	suspectTicks     = 3
+	failureTicks     = 60
+	bulkFailureTicks = 120
+	// dialSuspectTicks allows for the three round trips of a handshake.
+	dialSuspectTicks = 10
+	// keepAliveTicks keeps the path to an idle peer warm.
+	keepAliveTicks = 200
+)
+
+// completion receives a call's response payload or error. It must not block.
+type completion func(payload []byte, err error)
+
+// outboundConnection carries this node's calls to one peer. Calls queue while it is being dialed.
+type outboundConnection struct {
+	peer   *peerState
+	class  Class
+	slot   *atomic.Pointer[outboundConnection]
+	queue  *sendQueue
+	stream atomic.Pointer[stream]
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	suspect atomic.Bool
+	// probeRequested asks the monitor to ping if the peer stays silent.
+	probeRequested atomic.Bool
+
+	mutex      sync.Mutex
+	calls      map[uint64]completion
+	lastCallID uint64
+	err        error
+
+	// Owned by the monitor.
+	lastReadCount uint64
+	idleTicks     int
+	// pingTicks counts from the unanswered ping, and is zero if there is none.
+	pingTicks int
+}
+
+func newOutboundConnection(peer *peerState, class Class, slot *atomic.Pointer[outboundConnection]) *outboundConnection {
+	c := &outboundConnection{peer: peer, class: class, slot: slot, queue: newSendQueue(), calls: map[uint64]completion{}}
+	c.ctx, c.cancel = context.WithCancelCause(peer.transport.ctx)
+	return c
+}
+
+func (c *outboundConnection) run() {
+	outbound := &c.peer.transport.outbound
+	outbound.Store(c, struct{}{})
+	defer outbound.Delete(c)
+
+	stream, err := c.dialPeer()
+	if err == nil {
+		context.AfterFunc(c.ctx, func() { _ = stream.socket.Close() })
+		c.stream.Store(stream)
+		c.suspect.Store(false)
+		c.peer.failure.Store(nil)
+		go func() { c.cancel(c.queue.writeFrames(c.ctx, stream)) }()
+		err = c.readResponses(stream)
+	}
+	c.cancel(err)
+	c.failCalls(context.Cause(c.ctx))
+}
+
+func (c *outboundConnection) dialPeer() (*stream, error) {
+	transport, peer := c.peer.transport, *c.peer.identity.Load()
+	if err := c.ctx.Err(); err != nil {
+		return nil, err
+	}
+	if peer.ID == transport.config.Self.ID {
+		clientEnd, serverEnd := net.Pipe()
+		go transport.serveStream(newStream(serverEnd), peer.ID)
+		return newStream(clientEnd), nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	defer cancel()
+	connection, err := transport.config.Dial(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	stream := newStream(connection)
+	own := greeting{Version: protocolVersion, Peer: transport.config.Self, Class: c.class}
+	received, err := stream.performHandshake(ctx, tls.Client(stream.socket, transport.config.TLS), own)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		err = fmt.Errorf("no handshake within %s", handshakeTimeout)
+	case err == nil && received.Peer.ID != peer.ID:
+		err = fmt.Errorf("the address belongs to node %s", received.Peer.Name)
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (c *outboundConnection) readResponses(stream *stream) error {
+	for {
+		header, payload, err := stream.frames.readFrame()
+		if err != nil {
+			return err
+		}
+		if header.kind == pongFrame {
+			c.suspect.Store(false)
+			c.peer.failure.Store(nil)
+			continue
+		}
+		complete := c.removeCall(header.callID)
+		switch {
+		case complete == nil: // The caller's context has ended.
+		case header.code == OK:
+			complete(payload, nil)
+		default:
+			complete(nil, &Error{Code: header.code, err: errors.New(string(payload))})
+		}
+	}
+}
+
+func (c *outboundConnection) failCalls(cause error) {
+	peer := c.peer.identity.Load()
+	err := Errorf(Unreachable, "node %s at %s is unreachable: %s", peer.Name, peer.Address, cause.Error())
+	c.peer.failure.Store(&connectionFailure{err: err, class: c.class, time: time.Now()})
+	c.slot.Store(nil)
+	c.mutex.Lock()
+	calls := c.calls
+	c.calls, c.err = nil, err
+	c.mutex.Unlock()
+	for _, complete := range calls {
+		complete(nil, err)
+	}
+}
+
+// startCall queues a request. complete runs exactly once unless an error is returned or the call is removed.
+func (c *outboundConnection) startCall(header frameHeader, request encodable, complete completion) (uint64, error) {
+	c.mutex.Lock()
+	if c.err != nil {
+		c.mutex.Unlock()
+		return 0, c.err
+	}
+	c.lastCallID++
+	header.kind, header.callID = requestFrame, c.lastCallID
+	c.calls[header.callID] = complete
+	c.mutex.Unlock()
+	if err := c.sendFrame(header, request); err != nil && c.removeCall(header.callID) != nil {
+		return 0, err
+	}
+	return header.callID, nil
+}
+
+func (c *outboundConnection) sendFrame(header frameHeader, payload encodable) error {
+	if !c.probeRequested.Load() {
+		c.probeRequested.Store(true)
+	}
+	return c.queue.enqueueFrame(header, payload)
+}
+
+func (c *outboundConnection) removeCall(callID uint64) completion {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	complete := c.calls[callID]
+	delete(c.calls, callID)
+	return complete
+}
+
+func (c *outboundConnection) hasCalls() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.calls) > 0
+}
+
+// checkLiveness runs once per monitor tick.
+func (c *outboundConnection) checkLiveness() {
+	c.idleTicks++
+	stream := c.stream.Load()
+	if stream == nil {
+		if c.idleTicks == dialSuspectTicks {
+			c.suspect.Store(true)
+		}
+		return
+	}
+	if readCount := stream.socket.readCount.Load(); readCount != c.lastReadCount {
+		c.lastReadCount, c.idleTicks, c.pingTicks = readCount, 0, 0
+		c.suspect.Store(false)
+		return
+	}
+	if c.pingTicks == 0 {
+		if c.probeRequested.Swap(false) || c.idleTicks >= keepAliveTicks || c.hasCalls() {
+			c.pingTicks = 1
+			_ = c.queue.enqueueFrame(frameHeader{kind: pingFrame}, &Empty{}) // exempt from the queue's bound
+		}
+		return
+	}
+	limit := failureTicks
+	if c.class == Bulk {
+		limit = bulkFailureTicks
+	}
+	c.suspect.Store(c.pingTicks >= suspectTicks)
+	if c.pingTicks >= limit {
+		c.cancel(fmt.Errorf("no reply for %s", time.Duration(limit)*monitorInterval))
+	}
+	c.pingTicks++
+}

@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+)
+
+const (
+	// maxQueuedBytes bounds the frames that wait for one connection.
+	maxQueuedBytes = 2 * MaxMessageSize
+	// A small buffer holds many frames; a large one holds one frame of up to a 1 MiB chunk.
+	smallBufferSize = 64 << 10
+	largeBufferSize = 1<<20 + smallBufferSize
+)
+
+var (
+	smallBuffers = sync.Pool{New: func() any { return new([smallBufferSize]byte) }}
+	largeBuffers = sync.Pool{New: func() any { return new([largeBufferSize]byte) }}
+)
+
+func allocateBuffer(size int) []byte {
+	switch {
+	case size <= smallBufferSize:
+		return smallBuffers.Get().(*[smallBufferSize]byte)[:size]
+	case size <= largeBufferSize:
+		return largeBuffers.Get().(*[largeBufferSize]byte)[:size]
+	default:
+		return make([]byte, size)
+	}
+}
+
+func releaseBuffer(buffer []byte) {
+	switch cap(buffer) {
+	case smallBufferSize:
+		smallBuffers.Put((*[smallBufferSize]byte)(buffer[:smallBufferSize]))
+	case largeBufferSize:
+		largeBuffers.Put((*[largeBufferSize]byte)(buffer[:largeBufferSize]))
+	}
+}
+
+// sendQueue holds the encoded frames of one connection, in order.
+type sendQueue struct {
+	mutex     sync.Mutex
+	buffers   [][]byte
+	byteCount int
+	wake      chan struct{}
+}
+
+func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
+
+// enqueueFrame encodes a frame without blocking on the network. Pings, pongs and
+// errors are exempt from the bound: each answers something that the peer sent.
+func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
+	payloadSize := payload.SizeVT()
+	if payloadSize > MaxMessageSize {
+		return Errorf(Invalid, "message of %d bytes exceeds the limit of %d", payloadSize, MaxMessageSize)
+	}
+	size := frameHeaderSize + payloadSize
+	var largeFrame []byte
+	if size > smallBufferSize { // encoded outside the lock
+		largeFrame = allocateBuffer(size)
+		if err := encodeFrame(largeFrame, header, payload); err != nil {
+			return err
+		}
+	}
+
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.byteCount+size > maxQueuedBytes && payloadSize > 0 && header.code == OK {
+		return Errorf(Overloaded, "send queue holds %d bytes; the limit is %d", q.byteCount, maxQueuedBytes)
+	}
+	if largeFrame != nil {
+		q.buffers = append(q.buffers, largeFrame)
+	} else if err := q.appendSmallFrame(size, header, payload); err != nil {
+		return err
+	}
+	if q.byteCount == 0 {
+		select {
+		case q.wake <- struct{}{}:
+		default:
+		}
+	}
+	q.byteCount += size
+	return nil
+}
+
+func (q *sendQueue) appendSmallFrame(size int, header frameHeader, payload encodable) error {
+	last := len(q.buffers) - 1
+	if last < 0 || len(q.buffers[last])+size > cap(q.buffers[last]) {
+		q.buffers = append(q.buffers, allocateBuffer(0))
+		last++
+	}
+	start := len(q.buffers[last])
+	extended := q.buffers[last][:start+size]
+	if err := encodeFrame(extended[start:], header, payload); err != nil {
+		return err
+	}
+	q.buffers[last] = extended
+	return nil
+}
+
+// writeFrames moves queued frames to stream until ctx ends or a write fails.
+func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
+	var buffers [][]byte
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-q.wake:
+		}
+		q.mutex.Lock()
+		buffers, q.buffers, q.byteCount = q.buffers, buffers[:0], 0
+		q.mutex.Unlock()
+		for index, buffer := range buffers {
+			if err := stream.writeBuffer(buffer); err != nil {
+				return err
+			}
+			releaseBuffer(buffer)
+			buffers[index] = nil
+		}
+	}
+}

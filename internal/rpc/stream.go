@@ -1,0 +1,115 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// protocolVersion changes with the frame layout.
+	protocolVersion = 1
+	// handshakeTimeout bounds the TCP and TLS handshakes and the exchange of greetings.
+	handshakeTimeout = 5 * time.Second
+	readBufferSize   = 32 << 10
+	// bulkReadBufferSize saves system calls on connections that carry chunks.
+	bulkReadBufferSize = 256 << 10
+)
+
+// socket lies under TLS, which would make a system call for each 16 KiB record.
+type socket struct {
+	net.Conn
+	reader *bufio.Reader
+	// readCount increments whenever bytes arrive.
+	readCount atomic.Uint64
+	// records collects the output of one writeBuffer call.
+	records atomic.Pointer[[]byte]
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	count, err := s.reader.Read(buffer)
+	s.readCount.Add(1)
+	return count, err
+}
+
+// Write is serialized by the TLS connection's own lock.
+func (s *socket) Write(record []byte) (int, error) {
+	if records := s.records.Load(); records != nil {
+		*records = append(*records, record...)
+		return len(record), nil
+	}
+	return s.Conn.Write(record)
+}
+
+// stream is an authenticated byte stream to a peer.
+type stream struct {
+	socket *socket
+	// plaintext is the TLS connection, or the socket itself for calls within the process.
+	plaintext net.Conn
+	frames    frameReader
+}
+
+// greeting is the first line in each direction.
+type greeting struct {
+	Version int
+	Peer    Peer
+	Class   Class
+}
+
+func newStream(connection net.Conn) *stream {
+	s := &socket{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferSize)}
+	return &stream{socket: s, plaintext: s, frames: frameReader{source: s}}
+}
+
+// performHandshake secures the stream and returns the peer's greeting. Both sides
+// send first, so the greetings add no round trip for the server.
+func (s *stream) performHandshake(ctx context.Context, secure *tls.Conn, own greeting) (greeting, error) {
+	stop := context.AfterFunc(ctx, func() { _ = s.socket.Close() })
+	defer stop()
+	s.plaintext, s.frames.source = secure, secure
+	if err := json.NewEncoder(secure).Encode(own); err != nil {
+		return greeting{}, err
+	}
+	// The greeting is one TLS record, and Read never returns more than one.
+	line := make([]byte, 4096)
+	count, err := secure.Read(line)
+	if err != nil {
+		return greeting{}, err
+	}
+	var received greeting
+	if err := json.Unmarshal(line[:count], &received); err != nil {
+		return greeting{}, fmt.Errorf("decode greeting: %w", err)
+	}
+	if received.Version != protocolVersion {
+		return greeting{}, fmt.Errorf("peer %s has protocol version %d, expected %d", received.Peer.Name, received.Version, protocolVersion)
+	}
+	if own.Class == Bulk || received.Class == Bulk {
+		s.socket.reader = bufio.NewReaderSize(s.socket.reader, bulkReadBufferSize)
+	}
+	return received, nil
+}
+
+// maxRecordSize is the plaintext limit of one TLS record.
+const maxRecordSize = 16 << 10
+
+// writeBuffer encrypts buffer and writes it with one system call.
+func (s *stream) writeBuffer(buffer []byte) error {
+	if len(buffer) <= maxRecordSize {
+		_, err := s.plaintext.Write(buffer)
+		return err
+	}
+	records := allocateBuffer(len(buffer) + len(buffer)/256 + 64)[:0] // 22 bytes of overhead for each record
+	s.socket.records.Store(&records)
+	_, err := s.plaintext.Write(buffer)
+	s.socket.records.Store(nil)
+	if err == nil {
+		_, err = s.socket.Conn.Write(records)
+	}
+	releaseBuffer(records)
+	return err
+}
