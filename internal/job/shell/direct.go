@@ -1,0 +1,275 @@
+package shell
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+// The variables that describe a task. Only these are expanded without bash.
+const (
+	InputFileVariable = "MOBULA_INPUT_FILE"
+	InputVariable     = "MOBULA_INPUT"
+	JobIDVariable     = "MOBULA_JOB_ID"
+)
+
+// Variables holds the values of the task's variables. An unset one is empty.
+type Variables struct {
+	InputFile, Input, JobID string
+}
+
+// Stream says where one of a stage's standard descriptors points.
+type Stream int
+
+// The first three are the descriptors 0 to 2 that the stage would have without redirections.
+const (
+	StageStdin Stream = iota
+	StageStdout
+	StageStderr
+	NullDevice
+	// InputFile is $MOBULA_INPUT_FILE, opened again.
+	InputFile
+)
+
+// Stage is one program of a simple pipeline.
+type Stage struct {
+	// Arguments starts with the program, which is the same for all values of the variables.
+	Arguments []string
+	// Assignments are NAME=VALUE pairs that override the environment.
+	Assignments []string
+	// Streams is indexed by descriptor.
+	Streams [3]Stream
+}
+
+type stageTemplate struct {
+	words       []word
+	assignments []string
+	streams     [3]Stream
+}
+
+// word is the concatenation of its parts.
+type word []wordPart
+
+type wordPart struct {
+	// text is a literal, or a variable's name.
+	text       string
+	isVariable bool
+	isQuoted   bool
+}
+
+// builtins are bash's builtins, which differ from the programs of the same name.
+var builtins = strings.Fields(`. : [ alias bg bind break builtin caller cd command compgen complete compopt
+	continue declare dirs disown echo enable eval exec exit export false fc fg getopts hash help history jobs
+	kill let local logout mapfile popd printf pushd pwd read readarray readonly return set shift shopt source
+	suspend test times trap true type typeset ulimit umask unalias unset wait`)
+
+// assignableVariables may be set for a directly executed stage: they do not change how bash starts it.
+var assignableVariables = []string{"LC_ALL", "LC_COLLATE", "LANG", "TZ", "TMPDIR", "OMP_NUM_THREADS", "REF_PATH"}
+
+var (
+	taskVariablePattern = regexp.MustCompile(`^\$(?:(` + taskVariables + `)|\{(` + taskVariables + `)\})$`)
+	quotedEscapes       = strings.NewReplacer(`\$`, `$`, "\\`", "`", `\"`, `"`, `\\`, `\`)
+)
+
+const taskVariables = InputFileVariable + "|" + InputVariable + "|" + JobIDVariable
+
+// ExpandPipeline returns the stages to execute directly, or nil if the command needs bash for these values.
+func (c *Command) ExpandPipeline(variables Variables) []Stage {
+	if c.pipeline == nil {
+		return nil
+	}
+	stages := make([]Stage, len(c.pipeline))
+	for index, template := range c.pipeline {
+		if template.streams[0] == InputFile && !isSingleField(variables.InputFile) {
+			return nil
+		}
+		arguments := make([]string, len(template.words))
+		for wordIndex, word := range template.words {
+			var ok bool
+			if arguments[wordIndex], ok = word.expand(variables); !ok {
+				return nil
+			}
+		}
+		stages[index] = Stage{Arguments: arguments, Assignments: template.assignments, Streams: template.streams}
+	}
+	return stages
+}
+
+// isSingleField reports whether word splitting and pathname expansion leave an unquoted value as it is.
+func isSingleField(value string) bool {
+	return value != "" && !strings.ContainsAny(value, " \t\n*?[\\(")
+}
+
+func (w word) expand(variables Variables) (string, bool) {
+	var result string
+	for _, part := range w {
+		value := part.text
+		if part.isVariable {
+			switch part.text {
+			case InputFileVariable:
+				value = variables.InputFile
+			case InputVariable:
+				value = variables.Input
+			case JobIDVariable:
+				value = variables.JobID
+			}
+			if !part.isQuoted && !isSingleField(value) {
+				return "", false
+			}
+		}
+		result += value
+	}
+	return result, true
+}
+
+// compilePipeline returns nil unless the file is one pipeline of external programs with simple words.
+func compilePipeline(source string, file *syntax.File) []stageTemplate {
+	// The parser and bash treat a carriage return differently. Line continuations inside words are rare.
+	if len(file.Stmts) != 1 || strings.Contains(source, "\r") {
+		return nil
+	}
+	statement := file.Stmts[0]
+	stages, pipesStderr := flattenPipeline(statement)
+	if pipesStderr || statement.Negated || statement.Background || statement.Coprocess {
+		return nil
+	}
+	templates := make([]stageTemplate, len(stages))
+	for index, stage := range stages {
+		var ok bool
+		if templates[index], ok = compileStage(source, stage); !ok {
+			return nil
+		}
+	}
+	return templates
+}
+
+func compileStage(source string, stage *syntax.Stmt) (template stageTemplate, ok bool) {
+	call, ok := stage.Cmd.(*syntax.CallExpr)
+	if !ok || stage.Negated || len(call.Args) == 0 {
+		return template, false
+	}
+	for _, assignment := range call.Assigns {
+		if assignment.Append || assignment.Index != nil || assignment.Value == nil || !slices.Contains(assignableVariables, assignment.Name.Value) {
+			return template, false
+		}
+		value, ok := compileLiteral(source, assignment.Value)
+		if !ok {
+			return template, false
+		}
+		template.assignments = append(template.assignments, assignment.Name.Value+"="+value)
+	}
+	program, ok := compileLiteral(source, call.Args[0])
+	if !ok || program == "" || program[0] == '%' || slices.Contains(builtins, program) {
+		return template, false
+	}
+	for _, argument := range call.Args {
+		compiled, ok := compileWord(source, argument)
+		if !ok {
+			return template, false
+		}
+		template.words = append(template.words, compiled)
+	}
+	template.streams = [3]Stream{StageStdin, StageStdout, StageStderr}
+	for _, redirect := range stage.Redirs {
+		if !applyRedirect(source, redirect, &template.streams) {
+			return template, false
+		}
+	}
+	return template, true
+}
+
+// applyRedirect handles the redirections that cannot fail and create no file.
+func applyRedirect(source string, redirect *syntax.Redirect, streams *[3]Stream) bool {
+	operator := redirect.Op.String()
+	if redirect.N != nil {
+		operator = redirect.N.Value + operator
+	}
+	switch operator + strings.Trim(getSource(source, redirect.Word), `"`) {
+	case "<$" + InputFileVariable, "<${" + InputFileVariable + "}":
+		streams[0] = InputFile
+	case "</dev/null":
+		streams[0] = NullDevice
+	case ">/dev/null", "1>/dev/null":
+		streams[1] = NullDevice
+	case "2>/dev/null":
+		streams[2] = NullDevice
+	case "&>/dev/null":
+		streams[1], streams[2] = NullDevice, NullDevice
+	case "2>&1":
+		streams[2] = streams[1]
+	case ">&2", "1>&2":
+		streams[1] = streams[2]
+	default:
+		return false
+	}
+	return true
+}
+
+func compileLiteral(source string, node *syntax.Word) (string, bool) {
+	compiled, ok := compileWord(source, node)
+	if !ok || slices.ContainsFunc(compiled, func(part wordPart) bool { return part.isVariable }) {
+		return "", false
+	}
+	return compiled.expand(Variables{})
+}
+
+func compileWord(source string, node *syntax.Word) (word, bool) {
+	if strings.Contains(getSource(source, node), "\\\n") {
+		return nil, false
+	}
+	return compileParts(source, node.Parts, false)
+}
+
+func compileParts(source string, parts []syntax.WordPart, isQuoted bool) (compiled word, ok bool) {
+	for _, part := range parts {
+		switch part := part.(type) {
+		case *syntax.Lit:
+			text := quotedEscapes.Replace(part.Value)
+			if !isQuoted {
+				if text, ok = unescapeUnquoted(part.Value); !ok {
+					return nil, false
+				}
+			}
+			compiled = append(compiled, wordPart{text: text})
+		case *syntax.SglQuoted:
+			if part.Dollar {
+				return nil, false
+			}
+			compiled = append(compiled, wordPart{text: part.Value})
+		case *syntax.DblQuoted:
+			inner, ok := compileParts(source, part.Parts, true)
+			if !ok || part.Dollar {
+				return nil, false
+			}
+			compiled = append(compiled, inner...)
+		case *syntax.ParamExp:
+			match := taskVariablePattern.FindStringSubmatch(getSource(source, part))
+			if match == nil {
+				return nil, false
+			}
+			compiled = append(compiled, wordPart{text: match[1] + match[2], isVariable: true, isQuoted: isQuoted})
+		default:
+			return nil, false
+		}
+	}
+	return compiled, true
+}
+
+// unescapeUnquoted removes backslashes. It refuses text that pathname, brace or tilde expansion could change.
+func unescapeUnquoted(text string) (string, bool) {
+	var result strings.Builder
+	for index := 0; index < len(text); index++ {
+		if strings.IndexByte("*?[{~$", text[index]) >= 0 {
+			return "", false
+		}
+		if text[index] == '\\' {
+			if index++; index == len(text) {
+				return "", false
+			}
+		}
+		result.WriteByte(text[index])
+	}
+	return result.String(), true
+}
