@@ -1,16 +1,207 @@
-// Package api serves the JSON API under /_mobula/v1/.
+// Package api serves the JSON API under /_mobula/v1/, which api/openapi.yaml describes.
+//
+// A request's body is read to its end, and so verified against its signature, before it has any
+// effect. A streamed reply ends with an explicit marker, so that a client can detect truncation.
 package api
 
 import (
+	"encoding/json"
+	"errors"
+	"io"
 	"log/slog"
+	"math"
 	"net/http"
+	"reflect"
+	"strconv"
 
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+const (
+	// maxSpecBytes bounds a body with a job spec: a million inputs of 500 bytes.
+	maxSpecBytes = 512 << 20
+	// maxBodyBytes bounds every other body.
+	maxBodyBytes = 64 << 10
+)
+
+type access int
+
+const (
+	accessUser access = iota
+	accessAdministrator
+	accessAnonymous
+)
+
+type handler struct {
+	authenticator *auth.Authenticator
+	objects       *object.Service
+	jobs          *job.Service
+	logger        *slog.Logger
+}
+
+// call is one authenticated request.
+type call struct {
+	*http.Request
+	response http.ResponseWriter
+	user     *clusterpb.User
+}
+
+// operation serves a route. The types of its bodies are nil where there is no JSON body.
+type operation struct {
+	requestType, replyType reflect.Type
+	// serve returns an error only if it has not begun the reply.
+	serve func(*call) error
+}
+
+type route struct {
+	method, path string
+	access       access
+	operation
+}
+
+func (h *handler) listRoutes() []route {
+	return []route{
+		{"GET", "health", accessAnonymous, withoutReply(func(*call) error { return nil })},
+		{"GET", "ready", accessAnonymous, withoutReply(h.checkReady)},
+		{"GET", "stat", accessUser, withReply(h.statObject)},
+		{"PUT", "user-bucket", accessUser, withReply(h.ensureUserBucket)},
+		{"POST", "dry-run", accessUser, withBody(maxSpecBytes, h.dryRunJob)},
+		{"POST", "jobs", accessUser, withBody(maxSpecBytes, h.submitJob)},
+		{"GET", "jobs", accessUser, withReply(h.listJobs)},
+		{"GET", "jobs/{id}", accessUser, withReply(h.getJobStatus)},
+		{"DELETE", "jobs/{id}", accessUser, withoutReply(h.removeJob)},
+		{"POST", "jobs/{id}/cancel", accessUser, withoutReply(h.cancelJob)},
+		{"POST", "jobs/{id}/retry", accessUser, withBody(maxBodyBytes, h.retryJob)},
+		{"GET", "jobs/{id}/results", accessUser, operation{replyType: reflect.TypeFor[api.ResultLine](), serve: h.streamResults}},
+		{"GET", "jobs/{id}/outputs", accessUser, operation{serve: h.streamOutputs}},
+		{"GET", "admin/status", accessAdministrator, withReply(h.getClusterStatus)},
+		{"POST", "admin/users", accessAdministrator, withBody(maxBodyBytes, h.createUser)},
+		{"GET", "admin/users", accessAdministrator, withReply(h.listUsers)},
+	}
+}
 
 // NewHandler returns the handler of every path under /_mobula/.
 func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service, logger *slog.Logger) http.Handler {
-	return http.NotFoundHandler()
+	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, logger: logger}
+	mux := http.NewServeMux()
+	for _, route := range h.listRoutes() {
+		mux.HandleFunc(route.method+" "+api.PathPrefix+route.path, func(response http.ResponseWriter, request *http.Request) {
+			response.Header().Set("X-Content-Type-Options", "nosniff")
+			c := &call{Request: request, response: response}
+			err := h.authorize(c, route.access)
+			if err == nil {
+				err = route.serve(c)
+			}
+			if err != nil {
+				h.writeError(c, err)
+			}
+		})
+	}
+	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		h.writeError(&call{Request: request, response: response},
+			rpc.Errorf(rpc.Absent, "the API has no operation %s %q", request.Method, request.URL.Path))
+	})
+	return mux
+}
+
+func (h *handler) authorize(c *call, required access) (err error) {
+	if required == accessAnonymous {
+		return nil
+	}
+	if c.user, err = h.authenticator.Authenticate(c.Request); err != nil {
+		return err
+	}
+	if required == accessAdministrator && !c.user.Administrator {
+		return rpc.Errorf(rpc.Denied, "user %q is not an administrator", c.user.Name)
+	}
+	return nil
+}
+
+func withoutReply(serve func(*call) error) operation {
+	return operation{serve: func(c *call) error {
+		if err := serve(c); err != nil {
+			return err
+		}
+		c.response.WriteHeader(http.StatusNoContent)
+		return nil
+	}}
+}
+
+func withReply[Reply any](serve func(*call) (*Reply, error)) operation {
+	return operation{replyType: reflect.TypeFor[Reply](), serve: func(c *call) error {
+		reply, err := serve(c)
+		if err != nil {
+			return err
+		}
+		writeJSON(c.response, http.StatusOK, reply)
+		return nil
+	}}
+}
+
+func withBody[Body, Reply any](maxBytes int64, serve func(*call, *Body) (*Reply, error)) operation {
+	result := withReply(func(c *call) (*Reply, error) {
+		body := new(Body)
+		if err := decodeBody(http.MaxBytesReader(c.response, c.Body, maxBytes), body); err != nil {
+			return nil, err
+		}
+		return serve(c, body)
+	})
+	result.requestType = reflect.TypeFor[Body]()
+	return result
+}
+
+// decodeBody rejects unknown fields, because an ignored option could change a job's result.
+func decodeBody(reader io.Reader, body any) error {
+	decoder := json.NewDecoder(reader)
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(body)
+	if err == nil {
+		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = errors.New("data follows the JSON value")
+		}
+	}
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return rpc.Errorf(rpc.Invalid, "request body exceeds the limit of %d bytes", tooLarge.Limit)
+	}
+	return rpc.Errorf(rpc.Invalid, "invalid request body: %w", err)
+}
+
+func writeJSON(response http.ResponseWriter, status int, value any) {
+	response.Header().Set("Content-Type", "application/json")
+	response.WriteHeader(status)
+	_ = json.NewEncoder(response).Encode(value) // An error means that the client is gone.
+}
+
+// parseInteger returns a query parameter in [0, limit], or 0 if it is absent.
+func (c *call) parseInteger(name string, limit int64) (int64, error) {
+	text := c.URL.Query().Get(name)
+	if text == "" {
+		return 0, nil
+	}
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || value < 0 || value > limit {
+		return 0, rpc.Errorf(rpc.Invalid, "parameter %s is %q; expected an integer from 0 to %d", name, text, limit)
+	}
+	return value, nil
+}
+
+func (c *call) parseOffset(name string) (int64, error) { return c.parseInteger(name, math.MaxInt64) }
+
+// parseBoolean returns a query parameter, or false if it is absent.
+func (c *call) parseBoolean(name string) (bool, error) {
+	switch text := c.URL.Query().Get(name); text {
+	case "", "false":
+		return false, nil
+	case "true":
+		return true, nil
+	default:
+		return false, rpc.Errorf(rpc.Invalid, "parameter %s is %q; expected true or false", name, text)
+	}
 }

@@ -1,0 +1,55 @@
+package api
+
+// User is an account. It is also the request that creates one.
+type User struct {
+	Name          string `json:"name"`
+	Administrator bool   `json:"administrator"`
+}
+
+// UserCredentials is a new user's access key. No later call returns the secret.
+type UserCredentials struct {
+	Name      string `json:"name"`
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+}
+
+// UserList lists users by name.
+type UserList struct {
+	Users []User `json:"users"`
+}
+
+// ClusterStatus is one gateway's view of the cluster.
+type ClusterStatus struct {
+	// Warning is set if the gateway reaches no majority and reports its cached map.
+	Warning    string       `json:"warning,omitempty"`
+	MapVersion uint64       `json:"map_version"`
+	ShardCount uint32       `json:"shard_count"`
+	Sites      []SiteStatus `json:"sites"`
+	Nodes      []NodeStatus `json:"nodes"`
+}
+
+// SiteStatus summarizes the nodes of a site.
+type SiteStatus struct {
+	Name string `json:"name"`
+	// Witness is true for the site that stores no object bytes.
+	Witness       bool `json:"witness"`
+	Reachable     bool `json:"reachable"`
+	NodeCount     int  `json:"node_count"`
+	LiveNodeCount int  `json:"live_node_count"`
+}
+
+// NodeStatus is a node's configuration and its last heartbeat.
+type NodeStatus struct {
+	Name    string   `json:"name"`
+	Site    string   `json:"site"`
+	Address string   `json:"address"`
+	Roles   []string `json:"roles"`
+	// State is "active", "draining" or "removed".
+	State            string `json:"state"`
+	Live             bool   `json:"live"`
+	CapacityBytes    uint64 `json:"capacity_bytes"`
+	FreeBytes        uint64 `json:"free_bytes"`
+	CopyCount        uint64 `json:"copy_count"`
+	RunningTaskCount uint32 `json:"running_task_count"`
+	QueuedTaskCount  uint32 `json:"queued_task_count"`
+}

@@ -1,0 +1,25 @@
+package api
+
+// PathPrefix starts every path of the API.
+const PathPrefix = "/_mobula/v1/"
+
+// Error codes of the API. A rejected signature has its S3 code instead.
+const (
+	CodeInvalidRequest     = "InvalidRequest"
+	CodeAccessDenied       = "AccessDenied"
+	CodeNotFound           = "NotFound"
+	CodeNoSuchBucket       = "NoSuchBucket"
+	CodeNoSuchKey          = "NoSuchKey"
+	CodeConflict           = "Conflict"
+	CodeSlowDown           = "SlowDown"
+	CodeServiceUnavailable = "ServiceUnavailable"
+	CodeInternalError      = "InternalError"
+)
+
+// Error is the body of every reply that is not 2xx, and the end of a stream that failed.
+type Error struct {
+	// Status is the HTTP status that the error has before a reply has begun.
+	Status  int    `json:"status"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}

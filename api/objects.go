@@ -1,0 +1,44 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// ObjectStatus describes the current version of an object.
+type ObjectStatus struct {
+	Size int64  `json:"size"`
+	ETag string `json:"etag"`
+	// Checksum is FormatChecksum of the whole object.
+	Checksum   string    `json:"checksum"`
+	Version    string    `json:"version"`
+	ModifiedAt time.Time `json:"modified_at"`
+	// Copies lists only the copies that their nodes confirm.
+	Copies     []Copy      `json:"copies"`
+	Provenance *Provenance `json:"provenance,omitempty"`
+}
+
+// Copy locates one stored copy of an object.
+type Copy struct {
+	Site string `json:"site"`
+	Node string `json:"node"`
+}
+
+// Provenance names the task that wrote an object.
+type Provenance struct {
+	JobID        string `json:"job_id"`
+	Phase        int    `json:"phase"`
+	Input        string `json:"input,omitempty"`
+	InputVersion string `json:"input_version,omitempty"`
+}
+
+// UserBucket names the user's own bucket, which holds default job outputs and uploaded assets.
+type UserBucket struct {
+	Name string `json:"name"`
+}
+
+// ChecksumPrefix precedes the 16 hexadecimal digits of a checksum.
+const ChecksumPrefix = "crc64nvme:"
+
+// FormatChecksum returns the API's form of a CRC-64/NVME.
+func FormatChecksum(sum uint64) string { return fmt.Sprintf("%s%016x", ChecksumPrefix, sum) }

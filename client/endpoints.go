@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+const (
+	// silenceInterval is how long a gateway may be silent before a waiting request probes it.
+	silenceInterval = 250 * time.Millisecond
+	// healthTimeout bounds that probe. Another gateway has to answer in half the time.
+	healthTimeout = 750 * time.Millisecond
+	// recoveryInterval separates the readiness probes of a failed endpoint, and bounds each.
+	recoveryInterval = 3 * time.Second
+)
+
+var clockOrigin = time.Now()
+
+// readClock returns a positive monotonic time in nanoseconds, for storage in atomics.
+func readClock() int64 { return int64(time.Since(clockOrigin)) + 1 }
+
+func measureAge(timestamp int64) time.Duration { return time.Duration(readClock() - timestamp) }
+
+// endpoint is one gateway. Timestamps are from readClock; zero means never.
+type endpoint struct {
+	scheme, host string
+	lastReply    atomic.Int64
+	// failedAt is the last failure or readiness probe of a failed endpoint, and zero for a working one.
+	failedAt     atomic.Int64
+	healthChecks singleflight.Group
+}
+
+// chooseEndpoint returns the first working endpoint after previous, which may be nil, or the next one if none works.
+func (c *Client) chooseEndpoint(previous *endpoint) *endpoint {
+	count := len(c.endpoints)
+	if count == 1 {
+		return c.endpoints[0]
+	}
+	first := slices.Index(c.endpoints, previous) + 1
+	if previous == nil && c.config.RoundRobin {
+		first = int(c.rotation.Add(1) % uint64(count))
+	}
+	for step := range count {
+		candidate := c.endpoints[(first+step)%count]
+		failedAt := candidate.failedAt.Load()
+		if failedAt == 0 {
+			return candidate
+		}
+		if measureAge(failedAt) > recoveryInterval && candidate.failedAt.CompareAndSwap(failedAt, readClock()) {
+			go func() {
+				if c.probeEndpoint(candidate, "ready", recoveryInterval) == http.StatusNoContent {
+					candidate.failedAt.Store(0)
+				}
+			}()
+		}
+	}
+	return c.endpoints[first%count]
+}
+
+// probeEndpoint returns the HTTP status of an anonymous operation, or 0 if there is no reply.
+func (c *Client) probeEndpoint(target *endpoint, operation string, timeout time.Duration) int {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.scheme+"://"+target.host+api.PathPrefix+operation, nil)
+	if err != nil {
+		return 0
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return 0
+	}
+	response.Body.Close()
+	target.lastReply.Store(readClock())
+	return response.StatusCode
+}
+
+// isUnresponsive distinguishes a paused or unreachable gateway from one that holds a request. It
+// requires that another gateway answers, because otherwise the cause may be the client's own link.
+func (c *Client) isUnresponsive(target *endpoint) bool {
+	if len(c.endpoints) == 1 || measureAge(target.lastReply.Load()) < silenceInterval {
+		return false
+	}
+	verdict, _, _ := target.healthChecks.Do("", func() (any, error) {
+		start := readClock()
+		c.probeEndpoint(target, "health", healthTimeout)
+		return target.lastReply.Load() < start && c.isOtherResponsive(target) && target.lastReply.Load() < start, nil
+	})
+	return verdict.(bool)
+}
+
+func (c *Client) isOtherResponsive(target *endpoint) bool {
+	replies := make(chan bool, len(c.endpoints))
+	for _, other := range c.endpoints {
+		go func() { replies <- other != target && c.probeEndpoint(other, "health", healthTimeout/2) != 0 }()
+	}
+	for range c.endpoints {
+		if <-replies {
+			return true
+		}
+	}
+	return false
+}
+
+// hasConnected reports whether any gateway has ever replied.
+func (c *Client) hasConnected() bool {
+	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.lastReply.Load() != 0 })
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"unicode"
+
+	"github.com/aws/aws-sdk-go-v2/config"
+)
+
+// NewFromEnvironment returns a client with the settings of LoadConfig.
+func NewFromEnvironment() (*Client, error) {
+	settings, err := LoadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return New(settings)
+}
+
+// LoadConfig reads MOBULA_ENDPOINTS (comma-separated) or else AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID,
+// AWS_SECRET_ACCESS_KEY and AWS_CA_BUNDLE. If the endpoint or the keys are missing it consults the AWS
+// profile. It reads local files only: there is no default endpoint and no remote credential source.
+func LoadConfig() (Config, error) {
+	endpoints := cmp.Or(os.Getenv("MOBULA_ENDPOINTS"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	settings := Config{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
+	bundlePath := os.Getenv("AWS_CA_BUNDLE")
+	if endpoints == "" || settings.AccessKey == "" {
+		profile, err := loadProfile()
+		if err != nil {
+			return Config{}, err
+		}
+		serviceEndpoint, _, _ := profile.GetServiceBaseEndpoint(context.Background(), "S3")
+		endpoints = cmp.Or(endpoints, serviceEndpoint, profile.BaseEndpoint)
+		bundlePath = cmp.Or(bundlePath, profile.CustomCABundle)
+		if settings.AccessKey == "" {
+			settings.AccessKey, settings.SecretKey = profile.Credentials.AccessKeyID, profile.Credentials.SecretAccessKey
+		}
+	}
+	settings.Endpoints = strings.FieldsFunc(endpoints, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+	if len(settings.Endpoints) == 0 {
+		return Config{}, errors.New(`no endpoint is configured: set MOBULA_ENDPOINTS or AWS_ENDPOINT_URL to a gateway's URL, ` +
+			`or for a local cluster run: eval "$(mobula dev env --dir DIR)"`)
+	}
+	if settings.AccessKey == "" || settings.SecretKey == "" {
+		return Config{}, errors.New("no access key is configured: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE")
+	}
+	if bundlePath != "" {
+		bundle, err := os.ReadFile(bundlePath)
+		if err != nil {
+			return Config{}, fmt.Errorf("read CA bundle: %w", err)
+		}
+		settings.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !settings.TLS.RootCAs.AppendCertsFromPEM(bundle) {
+			return Config{}, fmt.Errorf("CA bundle %s holds no PEM certificate", bundlePath)
+		}
+	}
+	return settings, nil
+}
+
+// loadProfile returns the selected AWS profile. Only the default profile may be absent.
+func loadProfile() (config.SharedConfig, error) {
+	selected := cmp.Or(os.Getenv("AWS_PROFILE"), os.Getenv("AWS_DEFAULT_PROFILE"))
+	name := cmp.Or(selected, "default")
+	profile, err := config.LoadSharedConfigProfile(context.Background(), name, func(options *config.LoadSharedConfigOptions) {
+		options.ConfigFiles = []string{cmp.Or(os.Getenv("AWS_CONFIG_FILE"), config.DefaultSharedConfigFilename())}
+		options.CredentialsFiles = []string{cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), config.DefaultSharedCredentialsFilename())}
+	})
+	if _, absent := errors.AsType[config.SharedConfigProfileNotExistError](err); absent && selected == "" {
+		return profile, nil
+	} else if err != nil {
+		return profile, fmt.Errorf("load AWS profile %q: %w", name, err)
+	}
+	return profile, nil
+}

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+// callbackError is an error of the caller's code. It is never retried, even if it is transient.
+type callbackError struct{ err error }
+
+func (e callbackError) Error() string { return e.err.Error() }
+
+// streamJob sends requests until consume has read a reply to its end marker. buildQuery
+// selects the position after the progress that consume has made and reported so far.
+func (c *Client) streamJob(ctx context.Context, id, suffix string, buildQuery func() url.Values, consume func(*http.Response) (progressed bool, err error)) error {
+	path, err := formatJobPath(id, suffix)
+	if err != nil {
+		return err
+	}
+	retries := retrier{client: c}
+	for {
+		response, err := retries.send(ctx, &request{method: http.MethodGet, path: api.PathPrefix + path, query: buildQuery(), holdTime: longHoldTime})
+		if err == nil {
+			var progressed bool
+			if progressed, err = consume(response); progressed {
+				retries.recordProgress()
+			}
+			response.Body.Close()
+		}
+		if callback, ok := errors.AsType[callbackError](err); ok || err == nil {
+			return callback.err
+		}
+		if err = retries.prepareRetry(ctx, retries.explainEOF(err)); err != nil {
+			return err
+		}
+	}
+}
+
+// ScanJobResults visits each result once: the inputs' in input order, and then the reduce tasks'.
+// If the connection breaks after a running job has added earlier results, it fails with ErrChanged.
+func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool, visit func(*api.TaskResult) error) error {
+	// A resumed stream repeats the last visited result. Results are only ever added,
+	// so if that one has kept its index, the results before it are the visited ones.
+	var visitedCount int64
+	var lastTask taskName
+	buildQuery := func() url.Values {
+		return url.Values{"failed": {strconv.FormatBool(failedOnly)}, "skip": {strconv.FormatInt(max(0, visitedCount-1), 10)}}
+	}
+	return c.streamJob(ctx, id, "/results", buildQuery, func(response *http.Response) (progressed bool, err error) {
+		decoder := json.NewDecoder(response.Body)
+		for expectRepeat := visitedCount > 0; ; expectRepeat = false {
+			var line api.ResultLine
+			switch err := decoder.Decode(&line); {
+			case err != nil:
+				return progressed, err
+			case line.Error != nil:
+				return progressed, convertError(line.Error)
+			case expectRepeat:
+				if line.Result == nil || getTaskName(line.Result) != lastTask {
+					return false, fmt.Errorf("resume results of job %s at index %d: %w", id, visitedCount, ErrChanged)
+				}
+			case line.Result != nil:
+				lastTask, visitedCount, progressed = getTaskName(line.Result), visitedCount+1, true
+				if err := visit(line.Result); err != nil {
+					return true, callbackError{err}
+				}
+			case line.End:
+				_, _ = io.Copy(io.Discard, response.Body) // Lets the connection be reused.
+				return progressed, nil
+			}
+		}
+	})
+}
+
+// taskName identifies a result within its job.
+type taskName struct {
+	input          string
+	phase, reducer int
+}
+
+func getTaskName(result *api.TaskResult) taskName {
+	if result.Phase != nil && result.Reducer != nil {
+		return taskName{phase: *result.Phase, reducer: *result.Reducer}
+	}
+	return taskName{input: result.Input}
+}
+
+// callbackWriter marks the errors of the caller's writer.
+type callbackWriter struct{ io.Writer }
+
+func (w callbackWriter) Write(data []byte) (int, error) {
+	count, err := w.Writer.Write(data)
+	if err != nil {
+		err = callbackError{err}
+	}
+	return count, err
+}
+
+// WriteJobOutputs writes an ended job's final outputs to output, concatenated in order.
+func (c *Client) WriteJobOutputs(ctx context.Context, id string, output io.Writer) error {
+	var offset int64
+	buildQuery := func() url.Values { return url.Values{"offset": {strconv.FormatInt(offset, 10)}} }
+	return c.streamJob(ctx, id, "/outputs", buildQuery, func(response *http.Response) (progressed bool, err error) {
+		sum, byteCount, err := copyWithChecksum(callbackWriter{output}, response.Body)
+		offset += byteCount
+		expected, failure := response.Trailer.Get(api.ChecksumTrailer), response.Trailer.Get(api.ErrorTrailer)
+		switch {
+		case err != nil:
+		case failure != "":
+			wire := api.Error{Message: failure}
+			_ = json.Unmarshal([]byte(failure), &wire)
+			err = convertError(&wire)
+		case expected == "":
+			err = io.ErrUnexpectedEOF
+		case expected != api.FormatChecksum(sum):
+			err = fmt.Errorf("%w: received %s, expected %s", ErrChecksum, api.FormatChecksum(sum), expected)
+		}
+		return byteCount > 0, err
+	})
+}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+func classifyError(err error) (status int, code string) {
+	if rejection, ok := errors.AsType[*auth.Error](err); ok {
+		return rejection.Status, rejection.Code
+	}
+	switch rpcCode := rpc.GetCode(err); {
+	case rpcCode == rpc.Overloaded:
+		return http.StatusServiceUnavailable, api.CodeSlowDown
+	case rpc.IsTransient(err), rpcCode == rpc.Stale, errors.Is(err, object.ErrBucketReplaced):
+		return http.StatusServiceUnavailable, api.CodeServiceUnavailable
+	case rpcCode == rpc.Invalid:
+		return http.StatusBadRequest, api.CodeInvalidRequest
+	case rpcCode == rpc.Denied:
+		return http.StatusForbidden, api.CodeAccessDenied
+	case errors.Is(err, object.ErrNoSuchBucket):
+		return http.StatusNotFound, api.CodeNoSuchBucket
+	case errors.Is(err, metadata.ErrNoSuchKey):
+		return http.StatusNotFound, api.CodeNoSuchKey
+	case rpcCode == rpc.Absent:
+		return http.StatusNotFound, api.CodeNotFound
+	case rpcCode == rpc.Conflict:
+		return http.StatusConflict, api.CodeConflict
+	default:
+		return http.StatusInternalServerError, api.CodeInternalError
+	}
+}
+
+// reportError returns err's wire form, and logs it if it is a fault of the server.
+func (h *handler) reportError(c *call, err error) *api.Error {
+	status, code := classifyError(err)
+	if status == http.StatusInternalServerError && c.Context().Err() == nil {
+		h.logger.Error("API request failed", "method", c.Method, "path", c.URL.Path, "error", err)
+	}
+	return &api.Error{Status: status, Code: code, Message: err.Error()}
+}
+
+func (h *handler) writeError(c *call, err error) {
+	reply := h.reportError(c, err)
+	if reply.Status == http.StatusServiceUnavailable {
+		c.response.Header().Set("Retry-After", "1")
+	}
+	writeJSON(c.response, reply.Status, reply)
+}

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"bufio"
+	"encoding/json"
+	"net/http"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/checksum"
+)
+
+const streamBufferBytes = 64 << 10
+
+func (h *handler) submitJob(c *call, request *api.SubmitRequest) (*api.JobReference, error) {
+	id, err := h.jobs.SubmitJob(c.Context(), c.user, request)
+	return &api.JobReference{ID: id}, err
+}
+
+func (h *handler) dryRunJob(c *call, spec *api.JobSpec) (*api.DryRun, error) {
+	plan, err := h.jobs.DryRunJob(c.Context(), c.user, spec)
+	if err == nil && plan.Missing == nil {
+		plan.Missing = []string{}
+	}
+	return plan, err
+}
+
+func (h *handler) retryJob(c *call, request *api.RetryRequest) (*api.JobReference, error) {
+	id, err := h.jobs.RetryJob(c.Context(), c.user, c.PathValue("id"), request)
+	return &api.JobReference{ID: id}, err
+}
+
+func (h *handler) getJobStatus(c *call) (*api.JobStatus, error) {
+	wait, err := c.parseInteger("wait_ms", api.MaxWaitMilliseconds)
+	if err != nil {
+		return nil, err
+	}
+	return h.jobs.GetStatus(c.Context(), c.user, c.PathValue("id"), int(wait))
+}
+
+func (h *handler) listJobs(c *call) (*api.JobList, error) {
+	jobs, err := h.jobs.ListJobs(c.Context(), c.user)
+	return &api.JobList{Jobs: append([]*api.JobStatus{}, jobs...)}, err
+}
+
+func (h *handler) cancelJob(c *call) error {
+	return h.jobs.CancelJob(c.Context(), c.user, c.PathValue("id"))
+}
+
+func (h *handler) removeJob(c *call) error {
+	return h.jobs.RemoveJob(c.Context(), c.user, c.PathValue("id"))
+}
+
+func (h *handler) streamResults(c *call) error {
+	skipCount, err := c.parseOffset("skip")
+	if err != nil {
+		return err
+	}
+	failedOnly, err := c.parseBoolean("failed")
+	if err != nil {
+		return err
+	}
+	c.response.Header().Set("Content-Type", "application/x-ndjson")
+	output := bufio.NewWriterSize(c.response, streamBufferBytes)
+	encoder := json.NewEncoder(output)
+	var visitedCount int64
+	err = h.jobs.ScanResults(c.Context(), c.user, c.PathValue("id"), failedOnly, func(result *api.TaskResult) error {
+		if visitedCount++; visitedCount <= skipCount {
+			return nil
+		}
+		return encoder.Encode(api.ResultLine{Result: result})
+	})
+	last := api.ResultLine{End: true}
+	if err != nil {
+		if visitedCount <= skipCount {
+			return err
+		}
+		last = api.ResultLine{Error: h.reportError(c, err)}
+	}
+	_ = encoder.Encode(last) // An error means that the client is gone.
+	_ = output.Flush()
+	return nil
+}
+
+// outputStream begins the reply at the first byte, so that an earlier error keeps its HTTP status.
+type outputStream struct {
+	response http.ResponseWriter
+	begun    bool
+	sum      uint64
+}
+
+func (s *outputStream) Write(data []byte) (int, error) {
+	if !s.begun {
+		s.begun = true
+		s.response.Header().Set("Content-Type", "application/octet-stream")
+		s.response.Header().Set("Trailer", api.ChecksumTrailer+", "+api.ErrorTrailer)
+	}
+	s.sum = checksum.Update(s.sum, data)
+	return s.response.Write(data)
+}
+
+func (h *handler) streamOutputs(c *call) error {
+	offset, err := c.parseOffset("offset")
+	if err != nil {
+		return err
+	}
+	stream := &outputStream{response: c.response}
+	output := bufio.NewWriterSize(stream, streamBufferBytes)
+	err = h.jobs.WriteOutputs(c.Context(), c.user, c.PathValue("id"), offset, output)
+	if flushErr := output.Flush(); err == nil {
+		err = flushErr
+	}
+	if err != nil && !stream.begun {
+		return err
+	}
+	_, _ = stream.Write(nil) // Begins an empty reply.
+	if err != nil {
+		reply := h.reportError(c, err)
+		// Clients bound the size of trailers; net/http's default is 4 KiB.
+		reply.Message = reply.Message[:min(len(reply.Message), 512)]
+		encoded, _ := json.Marshal(reply)
+		c.response.Header().Set(api.ErrorTrailer, string(encoded))
+	} else {
+		c.response.Header().Set(api.ChecksumTrailer, api.FormatChecksum(stream.sum))
+	}
+	return nil
+}

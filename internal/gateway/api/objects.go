@@ -1,0 +1,58 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
+	query := c.URL.Query()
+	bucketName, key := query.Get("bucket"), query.Get("key")
+	if bucketName == "" || key == "" {
+		return nil, rpc.Errorf(rpc.Invalid, "parameters bucket and key are required")
+	}
+	skipCopies, err := c.parseBoolean("skip_copies")
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := h.objects.ResolveBucket(c.Context(), bucketName)
+	if err != nil {
+		return nil, err
+	}
+	if !h.objects.Member.GetMap().IsAllowed(c.user, bucket, key, cluster.PermissionRead) {
+		return nil, rpc.Errorf(rpc.Denied, "user %q has no read permission in bucket %q", c.user.Name, bucketName)
+	}
+	record, err := h.objects.GetObject(c.Context(), bucket, key)
+	if err != nil {
+		return nil, err
+	}
+	status := &api.ObjectStatus{
+		Size:       record.Blob.GetSize(),
+		ETag:       record.FormatETag(),
+		Checksum:   api.FormatChecksum(record.Blob.GetChecksum()),
+		Version:    record.FormatVersion(),
+		ModifiedAt: time.UnixMilli(record.ModifiedUnixMs).UTC(),
+		Copies:     []api.Copy{},
+	}
+	if origin := record.GetAttributes().GetProvenance(); origin != nil {
+		status.Provenance = &api.Provenance{JobID: origin.JobId, Phase: int(origin.Phase), Input: origin.InputUrl, InputVersion: origin.InputVersion}
+	}
+	if !skipCopies {
+		for _, node := range h.objects.ListConfirmedCopies(c.Context(), record) {
+			status.Copies = append(status.Copies, api.Copy{Site: node.Site, Node: node.Name})
+		}
+	}
+	return status, nil
+}
+
+func (h *handler) ensureUserBucket(c *call) (*api.UserBucket, error) {
+	bucket, err := h.jobs.EnsureUserBucket(c.Context(), c.user)
+	if err != nil {
+		return nil, fmt.Errorf("bucket of user %q: %w", c.user.Name, err)
+	}
+	return &api.UserBucket{Name: bucket.Name}, nil
+}
