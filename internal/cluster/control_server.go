@@ -1,0 +1,221 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+var (
+	proposeMethod   = rpc.NewMethod[clusterpb.ProposeRequest, clusterpb.ProposeResponse]("cluster.Propose", rpc.Control)
+	readMapMethod   = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadMap", rpc.Control)
+	watchMethod     = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control)
+	heartbeatMethod = rpc.NewMethod[clusterpb.Heartbeat, clusterpb.HeartbeatResponse]("cluster.Heartbeat", rpc.Control)
+	reportMethod    = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control)
+)
+
+const (
+	// reportInterval is the longest time between two reports to another tracker.
+	reportInterval = 250 * time.Millisecond
+	// retryInterval separates the attempts of a background call.
+	retryInterval = 100 * time.Millisecond
+)
+
+// ControlServer runs a replica of the control group and its failure detector, once the map assigns one to this node.
+type ControlServer struct {
+	member  *Member
+	machine *stateMachine
+	group   *consensus.Group
+	// changed is broadcast when the map is published and after an urgent change of either liveness table.
+	changed signal
+
+	trackerMutex sync.Mutex
+	tracker      *tracker
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewControlServer starts the server of a metadata node. It does not wait for peers.
+func NewControlServer(host *consensus.Host, member *Member) (*ControlServer, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &ControlServer{member: member, tracker: newTracker(member.self.Site), cancel: cancel}
+	s.machine = newStateMachine(s.changed.broadcast)
+	isAssigned := func() bool { return slices.Contains(member.GetMap().GetReplicas(ControlGroup), member.id) }
+	if isAssigned() {
+		if err := s.startReplica(ctx, host); err != nil {
+			cancel()
+			return nil, err
+		}
+		return s, nil
+	}
+	s.goroutines.Go(func() {
+		if !member.changed.waitUntil(ctx, isAssigned) {
+			return
+		}
+		if err := s.startReplica(ctx, host); err != nil {
+			member.logger.Error("control replica is not running", "error", err)
+		}
+	})
+	return s, nil
+}
+
+// Close stops the failure detector. The replica stops with its Host.
+func (s *ControlServer) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+}
+
+func (s *ControlServer) startReplica(ctx context.Context, host *consensus.Host) (err error) {
+	s.group, err = host.StartGroup(consensus.GroupConfig{
+		ID:            ControlGroup,
+		InitialVoters: s.member.GetMap().GetInitialVoters(ControlGroup),
+		GetReplicas:   func() []rpc.NodeID { return s.member.GetMap().GetReplicas(ControlGroup) },
+		StateMachine:  s.machine,
+	})
+	if err != nil {
+		return fmt.Errorf("start the control group: %w", err)
+	}
+	transport := s.member.transport
+	proposeMethod.Handle(transport, s.handlePropose)
+	readMapMethod.Handle(transport, s.handleReadMap)
+	watchMethod.Handle(transport, s.handleWatch)
+	reportMethod.Handle(transport, s.handleReport)
+	heartbeatMethod.HandleInline(transport, s.handleHeartbeat)
+	s.goroutines.Go(func() { s.runTracker(ctx) })
+	return nil
+}
+
+func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request *clusterpb.ProposeRequest) (*clusterpb.ProposeResponse, error) {
+	outcome, err := s.propose(ctx, request.GetCommand())
+	if err != nil {
+		return nil, err
+	}
+	return &clusterpb.ProposeResponse{Outcome: outcome, Delta: s.machine.buildDelta(request.Cursor)}, nil
+}
+
+func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.Outcome, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.group.Propose(ctx, encoded, getDurability(command))
+	if err != nil {
+		return nil, err
+	}
+	outcome := &clusterpb.Outcome{}
+	return outcome, outcome.UnmarshalVT(result)
+}
+
+// handleReadMap is a linearizable read. The first read of a new cluster installs the initial rows.
+func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor *clusterpb.MapCursor) (*clusterpb.MapDelta, error) {
+	var delta *clusterpb.MapDelta
+	err := s.group.Read(ctx, func(*pebble.DB) error {
+		delta = s.machine.buildDelta(cursor)
+		return nil
+	})
+	if err != nil || delta.Version > 0 {
+		return delta, err
+	}
+	config := s.member.config
+	if config.Administrator == nil {
+		return nil, rpc.Errorf(rpc.NotReady, "the cluster is not initialized, and node %q has no %s", s.member.self.Name, AdministratorFileName)
+	}
+	if _, err := s.propose(ctx, &clusterpb.Command{Id: []byte(rand.Text()), InitialRows: config.buildInitialRows()}); err != nil {
+		return nil, err
+	}
+	return s.machine.buildDelta(cursor), nil
+}
+
+// handleWatch is a member's long poll. It answers from local state and needs no quorum.
+func (s *ControlServer) handleWatch(ctx context.Context, _ rpc.NodeID, request *clusterpb.WatchRequest) (*clusterpb.WatchResponse, error) {
+	wait := time.Duration(request.WaitMilliseconds) * time.Millisecond
+	delta := s.waitForDelta(ctx, wait, s.tracker.merged, request.Liveness, func() bool {
+		return s.machine.getVersion() > request.Map.GetVersion() && len(s.machine.buildDelta(request.Map).Rows) > 0
+	})
+	return &clusterpb.WatchResponse{Map: s.machine.buildDelta(request.Map), Liveness: delta}, nil
+}
+
+// handleReport is another tracker's long poll.
+func (s *ControlServer) handleReport(ctx context.Context, _ rpc.NodeID, cursor *clusterpb.LivenessCursor) (*clusterpb.LivenessDelta, error) {
+	return s.waitForDelta(ctx, reportInterval, s.tracker.direct, cursor, func() bool { return false }), nil
+}
+
+// waitForDelta returns the changes of table after an urgent one, after wait, or when isMapChanged holds.
+func (s *ControlServer) waitForDelta(ctx context.Context, wait time.Duration, table *livenessTable, cursor *clusterpb.LivenessCursor, isMapChanged func() bool) *clusterpb.LivenessDelta {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	s.changed.waitUntil(ctx, func() bool {
+		s.trackerMutex.Lock()
+		urgent := table.hasUrgentChange(cursor)
+		s.trackerMutex.Unlock()
+		return urgent || isMapChanged()
+	})
+	s.trackerMutex.Lock()
+	defer s.trackerMutex.Unlock()
+	return table.buildDelta(cursor, time.Now())
+}
+
+func (s *ControlServer) handleHeartbeat(from rpc.NodeID, heartbeat *clusterpb.Heartbeat, reply func(*clusterpb.HeartbeatResponse, error)) {
+	if heartbeat.Status != nil {
+		s.updateTracker(func(now time.Time) { s.tracker.recordHeartbeat(from, heartbeat, now) })
+	}
+	reply(&clusterpb.HeartbeatResponse{MapVersion: s.machine.getVersion()}, nil)
+}
+
+func (s *ControlServer) updateTracker(update func(now time.Time)) {
+	s.trackerMutex.Lock()
+	direct, merged := s.tracker.direct.urgentVersion, s.tracker.merged.urgentVersion
+	update(time.Now())
+	urgent := direct != s.tracker.direct.urgentVersion || merged != s.tracker.merged.urgentVersion
+	s.trackerMutex.Unlock()
+	if urgent {
+		s.changed.broadcast()
+	}
+}
+
+// runTracker drives the tracker's ticks and keeps one followReports goroutine for each other replica.
+func (s *ControlServer) runTracker(ctx context.Context) {
+	followed := map[rpc.NodeID]context.CancelFunc{}
+	for ctx.Err() == nil {
+		current := s.member.GetMap()
+		replicas := current.GetReplicas(ControlGroup)
+		for _, peer := range replicas {
+			if peer != s.member.id && followed[peer] == nil {
+				peerCtx, cancel := context.WithCancel(ctx)
+				followed[peer] = cancel
+				s.goroutines.Go(func() { s.followReports(peerCtx, peer) })
+			}
+		}
+		for peer, cancel := range followed {
+			if !slices.Contains(replicas, peer) {
+				cancel()
+				delete(followed, peer)
+			}
+		}
+		sleep(ctx, trackerTickInterval)
+		s.updateTracker(func(now time.Time) { s.tracker.advanceTick(current.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED), now) })
+	}
+}
+
+func (s *ControlServer) followReports(ctx context.Context, peer rpc.NodeID) {
+	cursor := &clusterpb.LivenessCursor{}
+	for ctx.Err() == nil {
+		delta, err := reportMethod.Call(ctx, s.member.transport, peer, cursor)
+		if err != nil {
+			sleep(ctx, retryInterval)
+			continue
+		}
+		cursor = delta.GetCursor()
+		s.updateTracker(func(now time.Time) { s.tracker.recordReport(peer, delta, now) })
+	}
+}

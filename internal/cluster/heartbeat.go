@@ -1,0 +1,181 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	heartbeatInterval = 250 * time.Millisecond
+	// leaveTimeout bounds the wait for the responses to a node's last heartbeat.
+	leaveTimeout = 200 * time.Millisecond
+)
+
+// watchTiming sets how a member follows its source. Changes of the map and of liveness end a poll at
+// once. wait bounds the age of the other status fields, and spacing coalesces a burst of changes.
+type watchTiming struct{ wait, spacing time.Duration }
+
+var (
+	// The few gateways and schedulers place most of the data and all of the tasks.
+	gatewayWatchTiming = watchTiming{wait: 400 * time.Millisecond, spacing: 5 * time.Millisecond}
+	defaultWatchTiming = watchTiming{wait: 5 * time.Second, spacing: 50 * time.Millisecond}
+)
+
+// heartbeatSender is the state shared by a member's heartbeat and watch goroutines.
+type heartbeatSender struct {
+	wake          chan struct{}
+	sourceChanged signal
+
+	// sendMutex orders heartbeats, so that none follows the one that announces a shutdown.
+	sendMutex     sync.Mutex
+	statusSources []func(*clusterpb.NodeStatus)
+	leaving       bool
+
+	mutex    sync.Mutex
+	selector sourceSelector
+	// cancelWatch ends the poll in progress.
+	cancelWatch context.CancelFunc
+}
+
+// AddStatusSource registers a function that fills in fields of each heartbeat. It must not block.
+func (m *Member) AddStatusSource(fill func(*clusterpb.NodeStatus)) {
+	m.heartbeats.sendMutex.Lock()
+	defer m.heartbeats.sendMutex.Unlock()
+	m.heartbeats.statusSources = append(m.heartbeats.statusSources, fill)
+	notify(m.heartbeats.wake)
+}
+
+// Leave announces a shutdown, so that the node stops being live without a timeout. The member keeps following the map.
+func (m *Member) Leave() {
+	m.heartbeats.sendMutex.Lock()
+	m.heartbeats.leaving = true
+	m.heartbeats.sendMutex.Unlock()
+	ctx, cancel := context.WithTimeout(m.ctx, leaveTimeout)
+	defer cancel()
+	responses, count := m.sendHeartbeats()
+	for range count {
+		select {
+		case <-responses:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *Member) runHeartbeats() {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		m.sendHeartbeats()
+		select {
+		case <-ticker.C:
+			m.updateSelector((*sourceSelector).advanceRound)
+		case <-m.heartbeats.wake:
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+// sendHeartbeats starts count calls, each of which sends to completions when it ends.
+func (m *Member) sendHeartbeats() (completions <-chan struct{}, count int) {
+	sender := &m.heartbeats
+	sender.sendMutex.Lock()
+	defer sender.sendMutex.Unlock()
+	clusterMap := m.GetMap()
+	heartbeat := &clusterpb.Heartbeat{Leaving: sender.leaving}
+	if m.isIdentityRegistered(clusterMap) {
+		heartbeat.Status = &clusterpb.NodeStatus{Node: uint32(m.id), Incarnation: m.incarnation}
+		for _, fill := range sender.statusSources {
+			fill(heartbeat.Status)
+		}
+	}
+	var targets []rpc.NodeID
+	m.updateSelector(func(selector *sourceSelector) {
+		selector.local, selector.remote = rankReplicas(clusterMap, m.self)
+		targets = selector.listTargets()
+	})
+	done := make(chan struct{}, len(targets))
+	for _, replica := range targets {
+		heartbeatMethod.Start(m.transport, replica, heartbeat, func(response *clusterpb.HeartbeatResponse, err error) {
+			if err == nil {
+				m.updateSelector(func(selector *sourceSelector) { selector.recordResponse(replica, response.MapVersion) })
+			}
+			done <- struct{}{}
+		})
+	}
+	return done, len(targets)
+}
+
+// rankReplicas splits the control replicas by site. A replica ranks itself first, and
+// other nodes spread evenly over the replicas of their site.
+func rankReplicas(clusterMap *Map, self *clusterpb.Node) (local, remote []rpc.NodeID) {
+	for _, replica := range clusterMap.GetReplicas(ControlGroup) {
+		if clusterMap.GetNode(replica).GetSite() == self.Site {
+			local = append(local, replica)
+		} else {
+			remote = append(remote, replica)
+		}
+	}
+	if len(local) > 0 {
+		first := slices.Index(local, rpc.NodeID(self.Id))
+		if first < 0 {
+			first = int(self.Id % uint32(len(local)))
+		}
+		local[0], local[first] = local[first], local[0]
+	}
+	return local, remote
+}
+
+// updateSelector applies an event, and restarts the watch if the source changes.
+func (m *Member) updateSelector(update func(*sourceSelector)) {
+	sender := &m.heartbeats
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	previous := sender.selector.source
+	update(&sender.selector)
+	if sender.selector.source != previous {
+		if sender.cancelWatch != nil {
+			sender.cancelWatch()
+		}
+		sender.sourceChanged.broadcast()
+	}
+}
+
+// runWatch follows the map and the liveness table of the current source.
+func (m *Member) runWatch() {
+	sender, timing := &m.heartbeats, defaultWatchTiming
+	if m.withCredentials {
+		timing = gatewayWatchTiming
+	}
+	var cursor *clusterpb.LivenessCursor
+	for m.ctx.Err() == nil {
+		ctx, cancel := context.WithCancel(m.ctx)
+		var source rpc.NodeID
+		sender.sourceChanged.waitUntil(m.ctx, func() bool {
+			sender.mutex.Lock()
+			defer sender.mutex.Unlock()
+			source, sender.cancelWatch = sender.selector.source, nil
+			if source != 0 {
+				sender.cancelWatch = cancel
+			}
+			return source != 0
+		})
+		for ctx.Err() == nil {
+			request := &clusterpb.WatchRequest{Map: m.buildCursor(), Liveness: cursor, WaitMilliseconds: uint32(timing.wait.Milliseconds())}
+			response, err := watchMethod.Call(ctx, m.transport, source, request)
+			if err != nil {
+				sleep(ctx, retryInterval)
+				continue
+			}
+			cursor = response.Liveness.GetCursor()
+			m.applyDeltas(response.Map, response.Liveness)
+			sleep(ctx, timing.spacing)
+		}
+		cancel()
+	}
+}

@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// liveness is what is known about one node.
+type liveness struct {
+	live bool
+	// downSince is zero while the node is live.
+	downSince time.Time
+	// status is the last heartbeat, or nil.
+	status *clusterpb.NodeStatus
+}
+
+// applyLivenessDelta updates the nodes that delta names. It reports whether a node's liveness or incarnation changed.
+func applyLivenessDelta(nodes map[rpc.NodeID]liveness, delta *clusterpb.LivenessDelta, now time.Time) (changed bool) {
+	for _, entry := range delta.GetEntries() {
+		id := rpc.NodeID(entry.Node)
+		previous, next := nodes[id], liveness{live: entry.Live, status: entry.Status}
+		if !next.live {
+			next.downSince = now.Add(-time.Duration(entry.DownMilliseconds) * time.Millisecond)
+		}
+		if next.status == nil {
+			next.status = previous.status
+		}
+		changed = changed || isUrgentChange(previous, next)
+		nodes[id] = next
+	}
+	return changed
+}
+
+// isUrgentChange reports whether a change ends a long poll. Other changes travel with the next response.
+func isUrgentChange(previous, next liveness) bool {
+	return previous.live != next.live || previous.status.GetIncarnation() != next.status.GetIncarnation()
+}
+
+func isSameStatus(a, b *clusterpb.NodeStatus) bool {
+	if a == b || a == nil || b == nil {
+		return a == b
+	}
+	// proto.Equal would cost a reflective walk for each heartbeat.
+	encodedA, errA := a.MarshalVT()
+	encodedB, errB := b.MarshalVT()
+	return errA == nil && errB == nil && string(encodedA) == string(encodedB)
+}
+
+// livenessTable is a versioned table from which watchers receive deltas.
+type livenessTable struct {
+	id      uint64
+	version uint64
+	// urgentVersion is the version of the last urgent change.
+	urgentVersion uint64
+	entries       map[rpc.NodeID]*livenessTableEntry
+}
+
+type livenessTableEntry struct {
+	liveness
+	version uint64
+}
+
+func newLivenessTable() *livenessTable {
+	return &livenessTable{id: rand.Uint64() | 1, entries: map[rpc.NodeID]*livenessTableEntry{}}
+}
+
+// set records next. A node that stays down keeps its downSince.
+func (t *livenessTable) set(id rpc.NodeID, next liveness) {
+	entry := t.entries[id]
+	if entry != nil && next.status == nil {
+		next.status = entry.status
+	}
+	if entry != nil && entry.live == next.live && isSameStatus(entry.status, next.status) {
+		return
+	}
+	t.version++
+	if entry == nil || isUrgentChange(entry.liveness, next) {
+		t.urgentVersion = t.version
+	}
+	if entry != nil && !entry.live && !next.live {
+		next.downSince = entry.downSince
+	}
+	t.entries[id] = &livenessTableEntry{liveness: next, version: t.version}
+}
+
+func (t *livenessTable) hasUrgentChange(cursor *clusterpb.LivenessCursor) bool {
+	return cursor.GetTable() != t.id || cursor.GetVersion() < t.urgentVersion
+}
+
+func (t *livenessTable) buildDelta(cursor *clusterpb.LivenessCursor, now time.Time) *clusterpb.LivenessDelta {
+	delta := &clusterpb.LivenessDelta{Cursor: &clusterpb.LivenessCursor{Table: t.id, Version: t.version}}
+	var since uint64
+	if cursor.GetTable() == t.id {
+		since = cursor.GetVersion()
+	}
+	if since == t.version {
+		return delta
+	}
+	for id, entry := range t.entries {
+		if entry.version <= since {
+			continue
+		}
+		encoded := &clusterpb.LivenessEntry{Node: uint32(id), Live: entry.live, Status: entry.status}
+		if !entry.live {
+			encoded.DownMilliseconds = uint64(max(0, now.Sub(entry.downSince).Milliseconds()))
+		}
+		delta.Entries = append(delta.Entries, encoded)
+	}
+	return delta
+}

@@ -1,0 +1,279 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// MemberConfig configures a Member.
+type MemberConfig struct {
+	Cluster *Config
+	// Transport supplies the node's name and site.
+	Transport *rpc.Transport
+	// Address is the HOST:PORT that other nodes dial.
+	Address string
+	Roles   []clusterpb.Role
+	// The resources available to tasks. All are zero if the node runs none.
+	TaskMillicores, TaskMemoryBytes, TaskDiskBytes uint64
+	Logger                                         *slog.Logger
+}
+
+// Member is a node's view of the cluster. It registers the node, sends its
+// heartbeats, follows the map and keeps the transport's peer addresses current.
+// All methods are safe for concurrent use, and the getters take no lock.
+type Member struct {
+	config      *Config
+	id          rpc.NodeID
+	self        *clusterpb.Node
+	incarnation uint64
+	// withCredentials is set on the nodes that authenticate users or act for them.
+	withCredentials bool
+	transport       *rpc.Transport
+	router          *consensus.Router
+	logger          *slog.Logger
+
+	view atomic.Pointer[view]
+	// updateMutex serializes the replacements of view.
+	updateMutex sync.Mutex
+	changed     signal
+
+	heartbeats heartbeatSender
+	refreshes  refreshQueue
+	// placementCount positions the window of write targets.
+	placementCount atomic.Uint64
+
+	// registered is closed after the first registration, and refused after refusal has been set.
+	registered, refused chan struct{}
+	refusal             error
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// view is an immutable snapshot of everything that a Member knows.
+type view struct {
+	clusterMap     *Map
+	nodes          map[rpc.NodeID]liveness
+	reachableSites map[string]bool
+	placement      *placement
+}
+
+// NewMember returns a Member that holds the static configuration. It makes no call before Start.
+func NewMember(config MemberConfig) (*Member, error) {
+	peer := config.Transport.Self()
+	self := &clusterpb.Node{
+		Id: uint32(peer.ID), Name: peer.Name, Site: peer.Site, Address: config.Address,
+		Roles:          slices.Compact(slices.Sorted(slices.Values(config.Roles))),
+		TaskMillicores: config.TaskMillicores, TaskMemoryBytes: config.TaskMemoryBytes, TaskDiskBytes: config.TaskDiskBytes,
+	}
+	if err := validateNode(self, config.Cluster.buildSettings()); err != nil {
+		return nil, err
+	}
+	m := &Member{
+		config: config.Cluster, id: peer.ID, self: self, incarnation: rand.Uint64(),
+		withCredentials: self.HasRole(clusterpb.Role_ROLE_GATEWAY) || self.HasRole(clusterpb.Role_ROLE_SCHEDULER),
+		transport:       config.Transport, logger: config.Logger,
+		registered: make(chan struct{}), refused: make(chan struct{}),
+	}
+	if m.logger == nil {
+		m.logger = slog.Default()
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.placementCount.Store(uint64(rand.Uint32()))
+	m.heartbeats.wake, m.refreshes.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	m.heartbeats.selector.responses = map[rpc.NodeID]heartbeatResponse{}
+	m.storeView(&view{clusterMap: &Map{}}, new(Map).applyRows(0, config.Cluster.buildTopologyRows()), nil)
+	m.router = consensus.NewRouter(m.transport, func(group consensus.GroupID) []rpc.NodeID { return m.GetMap().GetReplicas(group) })
+	return m, nil
+}
+
+// Start joins the cluster in the background. Call it once the node's handlers are registered.
+func (m *Member) Start() {
+	m.goroutines.Go(m.runHeartbeats)
+	m.goroutines.Go(m.runWatch)
+	m.goroutines.Go(m.runRefreshes)
+	m.goroutines.Go(m.runRegistration)
+	m.goroutines.Go(m.runConnectionWarming)
+}
+
+// Close stops the background work. The getters keep returning the last state.
+func (m *Member) Close() {
+	m.cancel()
+	m.goroutines.Wait()
+}
+
+// GetTransport returns the node's transport.
+func (m *Member) GetTransport() *rpc.Transport { return m.transport }
+
+// GetRouter returns a router that follows the map's replica assignments.
+func (m *Member) GetRouter() *consensus.Router { return m.router }
+
+// GetMap returns the cached map. Before the first contact it holds the static configuration only.
+func (m *Member) GetMap() *Map { return m.view.Load().clusterMap }
+
+// GetDataSites returns the cached map's data sites, as consensus.Config needs them.
+func (m *Member) GetDataSites() []string { return m.GetMap().GetDataSites() }
+
+// WatchChanges returns a channel that is closed at the next change of the map or of any node's liveness or incarnation.
+func (m *Member) WatchChanges() <-chan struct{} { return m.changed.watch() }
+
+// WaitUntil evaluates condition now and after each change that WatchChanges reports. It returns false if ctx ends first.
+func (m *Member) WaitUntil(ctx context.Context, condition func() bool) bool {
+	return m.changed.waitUntil(ctx, condition)
+}
+
+// IsLive reports whether the node's heartbeats arrive. It is a hint, never a basis for safety.
+// The nodes of a site that this node's site cannot reach are not live.
+func (m *Member) IsLive(node rpc.NodeID) bool { return m.view.Load().nodes[node].live }
+
+// GetDownDuration returns the time since the node was marked not live. It is 0 for a live node and
+// for one of which nothing is known yet. A restart of control replicas can shorten it.
+func (m *Member) GetDownDuration(node rpc.NodeID) time.Duration {
+	if since := m.view.Load().nodes[node].downSince; !since.IsZero() {
+		return time.Since(since)
+	}
+	return 0
+}
+
+// IsSiteReachable reports whether this node's site exchanges status with site. It is a hint.
+func (m *Member) IsSiteReachable(site string) bool {
+	return site == m.self.Site || m.view.Load().reachableSites[site]
+}
+
+// GetNodeStatus returns the node's last heartbeat, or nil. A new incarnation arrives at once;
+// the counters lag by up to 1 s on gateways and schedulers, and by up to 6 s on other nodes.
+func (m *Member) GetNodeStatus(node rpc.NodeID) *clusterpb.NodeStatus {
+	return m.view.Load().nodes[node].status
+}
+
+func (m *Member) buildCursor() *clusterpb.MapCursor {
+	return &clusterpb.MapCursor{Version: m.GetMap().version, WithCredentials: m.withCredentials}
+}
+
+// applyDeltas advances the view and returns its map. Either delta may be nil.
+func (m *Member) applyDeltas(mapDelta *clusterpb.MapDelta, livenessDelta *clusterpb.LivenessDelta) *Map {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	previous := m.view.Load()
+	clusterMap, nodes, livenessChanged := previous.clusterMap.applyDelta(mapDelta), previous.nodes, false
+	if len(livenessDelta.GetEntries()) > 0 {
+		nodes = make(map[rpc.NodeID]liveness, len(previous.nodes))
+		maps.Copy(nodes, previous.nodes)
+		livenessChanged = applyLivenessDelta(nodes, livenessDelta, time.Now())
+	} else if clusterMap == previous.clusterMap {
+		return clusterMap
+	}
+	m.storeView(previous, clusterMap, nodes)
+	if livenessChanged || clusterMap != previous.clusterMap {
+		m.changed.broadcast()
+	}
+	return clusterMap
+}
+
+// storeView gives the transport the changed addresses before any reader can see their nodes.
+func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID]liveness) {
+	next := &view{clusterMap: clusterMap, nodes: nodes, reachableSites: map[string]bool{}}
+	for id, node := range clusterMap.nodes {
+		if id != m.id && previous.clusterMap.nodes[id] != node {
+			m.transport.SetPeer(rpc.Peer{ID: id, Name: node.Name, Site: node.Site, Address: node.Address})
+		}
+		if nodes[id].live {
+			next.reachableSites[node.Site] = true
+		}
+	}
+	next.placement = buildPlacement(previous.placement, clusterMap, nodes, m.self)
+	m.view.Store(next)
+	if m.isIdentityRegistered(clusterMap) && !m.isIdentityRegistered(previous.clusterMap) {
+		notify(m.heartbeats.wake)
+	}
+}
+
+// notify wakes the goroutine that receives from a channel of capacity 1.
+func notify(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// isIdentityRegistered reports whether calls to this node's ID reach this process.
+func (m *Member) isIdentityRegistered(clusterMap *Map) bool {
+	row := clusterMap.GetNode(m.id)
+	return row.GetName() == m.self.Name && row.Site == m.self.Site && row.Address == m.self.Address &&
+		row.State != clusterpb.NodeState_NODE_STATE_REMOVED
+}
+
+// isRowCurrent reports whether the map's row needs no registration.
+func (m *Member) isRowCurrent() bool {
+	clusterMap := m.GetMap()
+	if !m.isIdentityRegistered(clusterMap) {
+		return false
+	}
+	row := proto.CloneOf(clusterMap.GetNode(m.id))
+	row.State = m.self.State
+	return proto.Equal(row, m.self)
+}
+
+// reregistrationInterval bounds the write rate of two processes that use the same node name.
+const reregistrationInterval = time.Second
+
+// runRegistration keeps the node's row equal to its configuration, until the control group refuses that.
+func (m *Member) runRegistration() {
+	markRegistered := sync.OnceFunc(func() { close(m.registered) })
+	for m.ctx.Err() == nil {
+		_, err := m.RefreshMap(m.ctx)
+		if err == nil && !m.isRowCurrent() {
+			_, err = m.propose(m.ctx, &clusterpb.Command{Operation: &clusterpb.Command_RegisterNode{RegisterNode: m.self}})
+		}
+		switch code := rpc.GetCode(err); {
+		case code == rpc.Conflict || code == rpc.Invalid:
+			m.refusal = err
+			close(m.refused)
+			return
+		case err != nil:
+			m.logger.Debug("node registration failed", "error", err)
+			sleep(m.ctx, retryInterval)
+		default:
+			markRegistered()
+			if m.changed.waitUntil(m.ctx, func() bool { return !m.isRowCurrent() }) {
+				m.logger.Warn("the node's row has changed: it was removed, or another process uses its name", "row", m.GetMap().GetNode(m.id))
+				sleep(m.ctx, reregistrationInterval)
+			}
+		}
+	}
+}
+
+// WaitRegistered returns once a fresh map has contained this node's row, or with the control group's refusal.
+func (m *Member) WaitRegistered(ctx context.Context) error {
+	select {
+	case <-m.registered:
+		return nil
+	case <-m.refused:
+		return m.refusal
+	case <-ctx.Done():
+		return rpc.Errorf(rpc.NotReady, "node %q is not registered: %w", m.self.Name, m.refreshes.explain(ctx))
+	}
+}
+
+// WaitRefused returns the control group's refusal of this node, or nil when ctx ends. A refused node must stop.
+func (m *Member) WaitRefused(ctx context.Context) error {
+	select {
+	case <-m.refused:
+		return m.refusal
+	case <-ctx.Done():
+		return nil
+	}
+}

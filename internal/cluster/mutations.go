@@ -1,0 +1,128 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// The mutations in this file are applied at most once and are in GetMap on return. They are durable
+// in both sites, except for SetReplicas and SetDataSites, which need only a majority. They are resent
+// until ctx ends; a transient error (rpc.IsTransient) leaves the outcome unknown.
+
+// propose runs command and returns the first row that it wrote.
+func (m *Member) propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.Row, error) {
+	if m.GetMap().version == 0 {
+		if _, err := m.RefreshMap(ctx); err != nil {
+			return nil, err
+		}
+	}
+	command.Id, command.BaseVersion = []byte(rand.Text()), m.GetMap().version
+	response, err := consensus.Route(ctx, m.router, ControlGroup, func(ctx context.Context, replica rpc.NodeID) (*clusterpb.ProposeResponse, error) {
+		return proposeMethod.Call(ctx, m.transport, replica, &clusterpb.ProposeRequest{Command: command, Cursor: m.buildCursor()})
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.applyDeltas(response.Delta, nil)
+	if code := rpc.Code(response.Outcome.GetCode()); code != rpc.OK {
+		return nil, rpc.Errorf(code, "%s", response.Outcome.Message)
+	}
+	return response.Outcome.GetRow(), nil
+}
+
+func (m *Member) execute(ctx context.Context, command *clusterpb.Command) error {
+	_, err := m.propose(ctx, command)
+	return err
+}
+
+// CreateBucket fails with Conflict if the name is taken.
+func (m *Member) CreateBucket(ctx context.Context, name string, ownerID uint64) (*clusterpb.Bucket, error) {
+	bucket := &clusterpb.Bucket{Name: name, OwnerId: ownerID, CreatedUnixMs: time.Now().UnixMilli()}
+	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_CreateBucket{CreateBucket: bucket}})
+	return row.GetBucket(), err
+}
+
+// BeginBucketDeletion sets deleting and returns the bucket. It fails with Absent if id does not exist.
+func (m *Member) BeginBucketDeletion(ctx context.Context, id uint64) (*clusterpb.Bucket, error) {
+	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_BeginBucketDeletion{BeginBucketDeletion: id}})
+	return row.GetBucket(), err
+}
+
+// FinishBucketDeletion removes the bucket, if it exists. It fails with Conflict if generation has been superseded.
+func (m *Member) FinishBucketDeletion(ctx context.Context, id, generation uint64) error {
+	bucket := &clusterpb.BucketGeneration{Id: id, Generation: generation}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_FinishBucketDeletion{FinishBucketDeletion: bucket}})
+}
+
+// CancelBucketDeletion clears deleting and increments the generation, if the bucket is still at generation.
+func (m *Member) CancelBucketDeletion(ctx context.Context, id, generation uint64) error {
+	bucket := &clusterpb.BucketGeneration{Id: id, Generation: generation}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_CancelBucketDeletion{CancelBucketDeletion: bucket}})
+}
+
+// SetCopiesPerSite sets the number of copies, 1 or 2, that new blobs of the bucket have in each site.
+func (m *Member) SetCopiesPerSite(ctx context.Context, bucketID uint64, count uint32) error {
+	bucket := &clusterpb.Bucket{Id: bucketID, CopiesPerSite: count}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetCopiesPerSite{SetCopiesPerSite: bucket}})
+}
+
+func generateAccessKey(userID uint64) *clusterpb.AccessKey {
+	credentials := generateCredentials()
+	return &clusterpb.AccessKey{Id: credentials.AccessKey, Secret: credentials.SecretKey, UserId: userID}
+}
+
+// CreateUser creates a user with one access key. It fails with Conflict if the name is taken.
+func (m *Member) CreateUser(ctx context.Context, name string, administrator bool) (*clusterpb.User, *clusterpb.AccessKey, error) {
+	request := &clusterpb.CreateUser{User: &clusterpb.User{Name: name, Administrator: administrator}, AccessKey: generateAccessKey(0)}
+	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_CreateUser{CreateUser: request}})
+	if err != nil {
+		return nil, nil, err
+	}
+	user := row.GetUser()
+	return user, &clusterpb.AccessKey{Id: request.AccessKey.Id, Secret: request.AccessKey.Secret, UserId: user.Id}, nil
+}
+
+// DeleteUser deletes a user and their access keys. It fails with Conflict if the user
+// owns a bucket or holds the last access key of any administrator.
+func (m *Member) DeleteUser(ctx context.Context, id uint64) error {
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_DeleteUser{DeleteUser: id}})
+}
+
+// AddAccessKey creates another access key for a user.
+func (m *Member) AddAccessKey(ctx context.Context, userID uint64) (*clusterpb.AccessKey, error) {
+	key := generateAccessKey(userID)
+	if err := m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_AddAccessKey{AddAccessKey: key}}); err != nil {
+		return nil, err
+	}
+	return key, nil
+}
+
+// RevokeAccessKey fails with Conflict for the last access key of any administrator.
+// Another gateway accepts the key until the change reaches it.
+func (m *Member) RevokeAccessKey(ctx context.Context, id string) error {
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_RevokeAccessKey{RevokeAccessKey: id}})
+}
+
+// SetNodeState drains, reactivates or removes a node. Removal is final, and fails with Conflict
+// while the node has a Raft replica. The caller fences the shards and moves the node's copies.
+func (m *Member) SetNodeState(ctx context.Context, id rpc.NodeID, state clusterpb.NodeState) error {
+	node := &clusterpb.Node{Id: uint32(id), State: state}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetNodeState{SetNodeState: node}})
+}
+
+// SetReplicas assigns a group to metadata nodes, at least one in each data site. It changes the map only.
+func (m *Member) SetReplicas(ctx context.Context, id consensus.GroupID, replicas []rpc.NodeID) error {
+	group := &clusterpb.Group{Id: uint32(id), Replicas: convertIDs[uint32](replicas)}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetReplicas{SetReplicas: group}})
+}
+
+// SetDataSites selects one or both of the configured data sites. The caller fences the shards.
+func (m *Member) SetDataSites(ctx context.Context, sites []string) error {
+	settings := &clusterpb.Settings{DataSites: sites}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetDataSites{SetDataSites: settings}})
+}

@@ -1,0 +1,283 @@
+package cluster
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// A writer sends the first copy of a small blob to a window of its site's nodes, and the second to one of a
+// few of that node's partners. The window advances with use, so an idle writer needs few connections, while
+// a long upload through one gateway still spreads over every node.
+const (
+	windowSize = 16
+	// placementsPerWindowStep is the number of small blobs after which the window advances by one node.
+	placementsPerWindowStep = 16
+	// windowLookahead is the number of nodes beyond the window whose connections are opened in advance.
+	windowLookahead = 32
+	// windowPartnerCount is the number of a window node's partners that one writer uses.
+	windowPartnerCount = 2
+	// maxWindowedSize is the size above which a new connection costs little beside the transfer.
+	maxWindowedSize = 1 << 20
+	// warmingInterval is the period at which the connections to write targets are reopened.
+	warmingInterval = 2 * time.Second
+	// saturatedTasksPerCore is the load at which a node's weight reaches its minimum, one half.
+	saturatedTasksPerCore = 4
+	// unknownFreeBytes stands for the free space of a node that reports no capacity.
+	unknownFreeBytes = 1 << 50
+)
+
+// PlacementRequest describes the copies of one blob.
+type PlacementRequest struct {
+	// Size is negative if it is unknown.
+	Size          int64
+	CopiesPerSite int
+	// Chosen nodes already have, or will have, a copy. Exclude nodes have failed this write.
+	Chosen, Exclude []rpc.NodeID
+}
+
+// placement is an immutable snapshot of one writer's inputs to placement decisions.
+type placement struct {
+	clusterMap *Map
+	writer     *clusterpb.Node
+	liveness   map[rpc.NodeID]liveness
+	// The tables are built on first use, because most nodes rarely write.
+	getCopysets func() *copysets
+	getTargets  func() []target
+}
+
+// target is the state of the node with the same index in copysets.nodes.
+type target struct {
+	id        rpc.NodeID
+	live      bool
+	freeBytes int64
+	weight    float64
+}
+
+// buildPlacement reuses the copysets of previous, which may be nil, if the storage nodes and sites are the same.
+func buildPlacement(previous *placement, clusterMap *Map, nodes map[rpc.NodeID]liveness, writer *clusterpb.Node) *placement {
+	p := &placement{clusterMap: clusterMap, writer: writer, liveness: nodes}
+	sites, storageNodes := clusterMap.GetDataSites(), clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE)
+	if previous != nil && slices.Equal(sites, previous.clusterMap.GetDataSites()) &&
+		slices.Equal(storageNodes, previous.clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE)) {
+		p.getCopysets = previous.getCopysets
+	} else {
+		p.getCopysets = sync.OnceValue(func() *copysets { return buildCopysets(sites, storageNodes) })
+	}
+	p.getTargets = sync.OnceValue(p.buildTargets)
+	return p
+}
+
+func (p *placement) buildTargets() []target {
+	nodes := p.getCopysets().nodes
+	targets := make([]target, len(nodes))
+	for index, node := range nodes {
+		state := p.liveness[rpc.NodeID(node.Id)]
+		freeBytes := int64(min(state.status.GetFreeBytes(), math.MaxInt64))
+		if state.status.GetCapacityBytes() == 0 {
+			freeBytes = unknownFreeBytes
+		}
+		taskCount := float64(state.status.GetRunningTaskCount()) + float64(state.status.GetQueuedTaskCount())
+		load := min(1, taskCount/(saturatedTasksPerCore*max(1, float64(node.TaskMillicores)/1000)))
+		targets[index] = target{id: rpc.NodeID(node.Id), live: state.live, freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
+	}
+	return targets
+}
+
+// getFirstSite returns the index of the writer's site, which receives the first copy.
+func (p *placement) getFirstSite() int {
+	return max(0, slices.Index(p.clusterMap.GetDataSites(), p.writer.Site))
+}
+
+// appendWindow appends count consecutive elements of ring, which wraps around, from position start.
+func appendWindow(window, ring []int32, start uint64, count int) []int32 {
+	if len(ring) <= count {
+		return append(window, ring...)
+	}
+	first := int(start % uint64(len(ring)))
+	head := ring[first:min(first+count, len(ring))]
+	return append(append(window, head...), ring[:count-len(head)]...)
+}
+
+// appendWindowPartners appends the partners of node that this writer uses for small blobs.
+func (p *placement) appendWindowPartners(window []int32, sets *copysets, node int32) []int32 {
+	count := windowPartnerCount
+	if len(sets.nodes) <= 2*windowSize {
+		count = math.MaxInt
+	}
+	return appendWindow(window, sets.partners[node], computePairScore(p.writer.Id, sets.nodes[node].Id), count)
+}
+
+// chooser holds the state of one placement decision.
+type chooser struct {
+	request PlacementRequest
+	sets    *copysets
+	targets []target
+	random  uint64
+	added   []rpc.NodeID
+}
+
+// chooseNodes is a pure function of its arguments. windowStart positions the window, and seed drives the weighted choices.
+func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint64, isSuspect func(rpc.NodeID) bool) ([]rpc.NodeID, error) {
+	c := chooser{request: request, sets: p.getCopysets(), targets: p.getTargets(), random: seed}
+	sites := c.sets.sites
+	copiesPerSite := max(request.CopiesPerSite, 1)
+	if len(sites) == 1 {
+		copiesPerSite = max(copiesPerSite, 2)
+	}
+	// anchors holds, for each site, a node with a copy whose partners are preferred for the next site.
+	counts, anchors := [2]int{}, [2]int32{-1, -1}
+	for _, id := range request.Chosen {
+		if site := slices.Index(p.clusterMap.GetDataSites(), p.clusterMap.GetNode(id).GetSite()); site >= 0 {
+			counts[site]++
+			if index, isActive := c.sets.index[id]; isActive {
+				anchors[site] = index
+			}
+		}
+	}
+	c.added = make([]rpc.NodeID, 0, copiesPerSite*len(sites))
+	isWindowed := isWindowedRequest(request)
+	var buffer [windowSize]int32
+	for step, firstSite := 0, p.getFirstSite(); step < copiesPerSite*len(sites); step++ {
+		site := (firstSite + step) % len(sites)
+		if counts[site] > step/len(sites) {
+			continue
+		}
+		var preferred []int32
+		switch anchor := anchors[(site+1)%len(sites)]; {
+		case anchor >= 0 && isWindowed:
+			preferred = p.appendWindowPartners(buffer[:0], c.sets, anchor)
+		case anchor >= 0:
+			preferred = c.sets.partners[anchor]
+		case isWindowed:
+			preferred = appendWindow(buffer[:0], sites[site].nodes, windowStart, windowSize)
+		default:
+			preferred = appendWindow(buffer[:0], sites[site].nodes, c.generateRandom(), windowSize)
+		}
+		index := c.drawNode(preferred, nil)
+		if index < 0 || isSuspect(c.targets[index].id) {
+			index = c.drawFallback(preferred, anchors[(site+1)%len(sites)], sites[site].nodes, isSuspect)
+		}
+		if index < 0 {
+			return nil, c.explainFailure(sites[site])
+		}
+		counts[site]++
+		anchors[site], c.added = index, append(c.added, c.targets[index].id)
+	}
+	return c.added, nil
+}
+
+func isWindowedRequest(request PlacementRequest) bool {
+	return len(request.Chosen) == 0 && request.Size >= 0 && request.Size <= maxWindowedSize
+}
+
+// drawFallback widens the choice to all of the anchor's partners, then to the site, then to suspect nodes.
+func (c *chooser) drawFallback(preferred []int32, anchor int32, siteNodes []int32, isSuspect func(rpc.NodeID) bool) int32 {
+	index := c.drawNode(preferred, isSuspect)
+	if index < 0 && anchor >= 0 {
+		index = c.drawNode(c.sets.partners[anchor], isSuspect)
+	}
+	if index < 0 {
+		index = c.drawNode(siteNodes, isSuspect)
+	}
+	if index < 0 {
+		index = c.drawNode(siteNodes, nil)
+	}
+	return index
+}
+
+func (c *chooser) generateRandom() uint64 {
+	c.random += 0x9e3779b97f4a7c15
+	return mixBits(c.random)
+}
+
+func (c *chooser) isAvailable(node *target) bool {
+	return node.live && !slices.Contains(c.request.Exclude, node.id) &&
+		!slices.Contains(c.request.Chosen, node.id) && !slices.Contains(c.added, node.id)
+}
+
+func (c *chooser) hasSpace(node *target) bool { return node.freeBytes >= max(c.request.Size, 1) }
+
+// drawNode returns an eligible candidate with probability proportional to its weight, or -1. isSkipped may be nil.
+func (c *chooser) drawNode(candidates []int32, isSkipped func(rpc.NodeID) bool) int32 {
+	drawn, totalWeight := int32(-1), 0.0
+	for _, index := range candidates {
+		node := &c.targets[index]
+		if !c.hasSpace(node) || !c.isAvailable(node) || (isSkipped != nil && isSkipped(node.id)) {
+			continue
+		}
+		totalWeight += node.weight
+		if uniform := float64(c.generateRandom()>>11) / (1 << 53); uniform*totalWeight < node.weight {
+			drawn = index
+		}
+	}
+	return drawn
+}
+
+func (c *chooser) explainFailure(site copysetSite) error {
+	liveCount := 0
+	for _, index := range site.nodes {
+		node := &c.targets[index]
+		if node.live && !c.hasSpace(node) {
+			return rpc.Errorf(rpc.NoSpace, "site %q is out of space: no available storage node has %d free bytes", site.name, max(c.request.Size, 1))
+		}
+		if node.live {
+			liveCount++
+		}
+	}
+	return rpc.Errorf(rpc.SiteUnreachable, "site %q is unreachable: no storage node can take the copy (%d of %d are live)", site.name, liveCount, len(site.nodes))
+}
+
+// listWindowTargets returns count nodes of the writer's site from position start, and their window partners.
+func (p *placement) listWindowTargets(start uint64, count int) []int32 {
+	sets := p.getCopysets()
+	targets := appendWindow(nil, sets.sites[p.getFirstSite()].nodes, start, count)
+	for _, node := range slices.Clone(targets) {
+		targets = p.appendWindowPartners(targets, sets, node)
+	}
+	return targets
+}
+
+// ChooseNodes returns the nodes that complete request.Chosen to a full set of copies.
+// It fails with SiteUnreachable or NoSpace, and a message that names the site.
+func (m *Member) ChooseNodes(request PlacementRequest) ([]rpc.NodeID, error) {
+	p := m.view.Load().placement
+	var windowStart uint64
+	if isWindowedRequest(request) {
+		count := m.placementCount.Add(1)
+		windowStart = count / placementsPerWindowStep
+		if count%placementsPerWindowStep == 0 && len(p.getCopysets().nodes) > 2*windowSize {
+			m.connectTargets(p, p.listWindowTargets(windowStart+windowSize+windowLookahead-1, 1))
+		}
+	}
+	return p.chooseNodes(request, windowStart, rand.Uint64(), m.transport.IsSuspect)
+}
+
+func (m *Member) connectTargets(p *placement, indexes []int32) {
+	targets := p.getTargets()
+	for _, index := range indexes {
+		if target := targets[index]; target.live && target.id != m.id {
+			m.transport.Connect(target.id, rpc.Data)
+		}
+	}
+}
+
+// runConnectionWarming keeps a gateway connected to its window, and a storage node to its partners.
+func (m *Member) runConnectionWarming() {
+	for sleep(m.ctx, warmingInterval); m.ctx.Err() == nil; sleep(m.ctx, warmingInterval) {
+		p := m.view.Load().placement
+		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
+			m.connectTargets(p, p.listWindowTargets(m.placementCount.Load()/placementsPerWindowStep, windowSize+windowLookahead))
+		}
+		if m.self.HasRole(clusterpb.Role_ROLE_STORAGE) {
+			if index, isActive := p.getCopysets().index[m.id]; isActive {
+				m.connectTargets(p, p.getCopysets().partners[index])
+			}
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// refreshTimeout bounds one read of the map, so that its callers learn the cause of a long outage.
+const refreshTimeout = 3 * time.Second
+
+// refreshQueue coalesces linearizable reads. A caller joins only a read that has not been sent.
+type refreshQueue struct {
+	wake chan struct{}
+
+	mutex     sync.Mutex
+	next      *refresh
+	lastError error
+}
+
+type refresh struct {
+	done chan struct{}
+	err  error
+}
+
+func (q *refreshQueue) joinNext() *refresh {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.next == nil {
+		q.next = &refresh{done: make(chan struct{})}
+		notify(q.wake)
+	}
+	return q.next
+}
+
+// explain returns the error of a caller whose ctx has ended.
+func (q *refreshQueue) explain(ctx context.Context) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.lastError != nil {
+		return q.lastError
+	}
+	return rpc.Errorf(rpc.Unreachable, "the control group has not answered: %w", ctx.Err())
+}
+
+// RefreshMap returns a map that includes every change confirmed before the call.
+// It retries transient errors until ctx ends.
+func (m *Member) RefreshMap(ctx context.Context) (*Map, error) {
+	for {
+		read := m.refreshes.joinNext()
+		select {
+		case <-read.done:
+			if read.err == nil {
+				return m.GetMap(), nil
+			}
+			if !rpc.IsTransient(read.err) {
+				return nil, read.err
+			}
+		case <-ctx.Done():
+			return nil, m.refreshes.explain(ctx)
+		case <-m.ctx.Done():
+			return nil, rpc.Errorf(rpc.NotReady, "node %q is shutting down", m.self.Name)
+		}
+	}
+}
+
+func (m *Member) runRefreshes() {
+	queue := &m.refreshes
+	for {
+		select {
+		case <-queue.wake:
+		case <-m.ctx.Done():
+			return
+		}
+		queue.mutex.Lock()
+		read := queue.next
+		queue.next = nil
+		queue.mutex.Unlock()
+
+		read.err = m.readMap()
+
+		queue.mutex.Lock()
+		queue.lastError = read.err
+		queue.mutex.Unlock()
+		close(read.done)
+	}
+}
+
+func (m *Member) readMap() error {
+	ctx, cancel := context.WithTimeout(m.ctx, refreshTimeout)
+	defer cancel()
+	delta, err := consensus.Route(ctx, m.router, ControlGroup, func(ctx context.Context, replica rpc.NodeID) (*clusterpb.MapDelta, error) {
+		return readMapMethod.Call(ctx, m.transport, replica, m.buildCursor())
+	})
+	if err == nil {
+		m.applyDeltas(delta, nil)
+	}
+	return err
+}

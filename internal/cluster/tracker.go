@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// Timeouts count the tracker's own ticks instead of elapsed time, so a tracker
+// that was paused or starved of CPU does not attribute the silence to other nodes.
+const (
+	trackerTickInterval = 100 * time.Millisecond
+	// livenessTimeoutTicks is the silence after which a node is not live, or a peer's report is ignored.
+	livenessTimeoutTicks = 12
+	// warmUpTicks is the time that nodes have to reconnect to a new tracker before it reports them as not live.
+	warmUpTicks = 30
+)
+
+// tracker is a control replica's failure detector. It performs no I/O and is not safe for concurrent use.
+type tracker struct {
+	site string
+	tick uint64
+	// direct is what this tracker hears itself. The other trackers follow it.
+	direct         *livenessTable
+	heartbeatTicks map[rpc.NodeID]uint64
+	// reports are the other trackers' direct tables.
+	reports []*peerReport
+	// merged is the union of direct and the current reports. Members follow it.
+	merged *livenessTable
+}
+
+type peerReport struct {
+	peer  rpc.NodeID
+	tick  uint64
+	nodes map[rpc.NodeID]liveness
+}
+
+func newTracker(site string) *tracker {
+	return &tracker{site: site, direct: newLivenessTable(), merged: newLivenessTable(), heartbeatTicks: map[rpc.NodeID]uint64{}}
+}
+
+func (t *tracker) recordHeartbeat(id rpc.NodeID, heartbeat *clusterpb.Heartbeat, now time.Time) {
+	next := liveness{live: !heartbeat.Leaving, status: heartbeat.Status}
+	if heartbeat.Leaving {
+		next.downSince = now
+	}
+	t.heartbeatTicks[id] = t.tick
+	version := t.direct.version
+	if t.direct.set(id, next); t.direct.version != version {
+		t.mergeNode(id, now)
+	}
+}
+
+func (t *tracker) recordReport(peer rpc.NodeID, delta *clusterpb.LivenessDelta, now time.Time) {
+	index := slices.IndexFunc(t.reports, func(report *peerReport) bool { return report.peer == peer })
+	if index < 0 {
+		index, t.reports = len(t.reports), append(t.reports, &peerReport{peer: peer, nodes: map[rpc.NodeID]liveness{}})
+	}
+	t.reports[index].tick = t.tick
+	applyLivenessDelta(t.reports[index].nodes, delta, now)
+	for _, entry := range delta.GetEntries() {
+		t.mergeNode(rpc.NodeID(entry.Node), now)
+	}
+}
+
+// advanceTick expires heartbeats and reports. nodes are the registered nodes.
+func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
+	t.tick++
+	isWarm, down := t.tick >= warmUpTicks, liveness{downSince: now}
+	for id, tick := range t.heartbeatTicks {
+		if t.tick-tick > livenessTimeoutTicks {
+			t.direct.set(id, down)
+			delete(t.heartbeatTicks, id)
+		}
+	}
+	for _, node := range nodes {
+		id := rpc.NodeID(node.Id)
+		if isWarm && node.Site == t.site && t.direct.entries[id] == nil {
+			t.direct.set(id, down)
+		}
+		if t.mergeNode(id, now); isWarm && t.merged.entries[id] == nil {
+			t.merged.set(id, down)
+		}
+	}
+}
+
+// mergeNode marks a node live if this tracker or a reachable one hears it.
+func (t *tracker) mergeNode(id rpc.NodeID, now time.Time) {
+	var best liveness
+	known := false
+	if entry := t.direct.entries[id]; entry != nil {
+		best, known = entry.liveness, true
+	}
+	for _, report := range t.reports {
+		if best.live {
+			break
+		}
+		reported, exists := report.nodes[id]
+		if reported.live && t.tick-report.tick > livenessTimeoutTicks {
+			reported.live, reported.downSince = false, now
+		}
+		if exists && (!known || reported.live || reported.downSince.After(best.downSince)) {
+			best, known = reported, true
+		}
+	}
+	if known {
+		t.merged.set(id, best)
+	}
+}
