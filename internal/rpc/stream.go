@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,8 +28,10 @@ type socket struct {
 	reader *bufio.Reader
 	// readCount increments whenever bytes arrive.
 	readCount atomic.Uint64
-	// records collects the output of one writeBuffer call.
-	records atomic.Pointer[[]byte]
+	// records, if not nil, collects the output of one writeBuffer call.
+	// The mutex is there because the TLS reader can write an alert.
+	records      []byte
+	recordsMutex sync.Mutex
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -37,13 +40,21 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// Write is serialized by the TLS connection's own lock.
 func (s *socket) Write(record []byte) (int, error) {
-	if records := s.records.Load(); records != nil {
-		*records = append(*records, record...)
-		return len(record), nil
+	s.recordsMutex.Lock()
+	defer s.recordsMutex.Unlock()
+	if s.records == nil {
+		return s.Conn.Write(record)
 	}
-	return s.Conn.Write(record)
+	s.records = append(s.records, record...)
+	return len(record), nil
+}
+
+func (s *socket) swapRecords(records []byte) []byte {
+	s.recordsMutex.Lock()
+	defer s.recordsMutex.Unlock()
+	records, s.records = s.records, records
+	return records
 }
 
 // stream is an authenticated byte stream to a peer.
@@ -103,10 +114,9 @@ func (s *stream) writeBuffer(buffer []byte) error {
 		_, err := s.plaintext.Write(buffer)
 		return err
 	}
-	records := allocateBuffer(len(buffer) + len(buffer)/256 + 64)[:0] // 22 bytes of overhead for each record
-	s.socket.records.Store(&records)
+	s.socket.swapRecords(allocateBuffer(len(buffer) + len(buffer)/256 + 64)[:0]) // 22 bytes of overhead for each record
 	_, err := s.plaintext.Write(buffer)
-	s.socket.records.Store(nil)
+	records := s.socket.swapRecords(nil)
 	if err == nil {
 		_, err = s.socket.Conn.Write(records)
 	}
