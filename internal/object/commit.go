@@ -1,0 +1,76 @@
+package object
+
+import (
+	"context"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// commitRecord makes the bytes durable in every data site and then runs propose.
+func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRef) error) (err error) {
+	digest := w.Finish()
+	if w.err != nil {
+		return w.err
+	}
+	if w.stored == nil && w.large != nil {
+		// Syncing or replacing a large copy takes time in proportion to its size, so it has no timeout.
+		if w.stored, err = w.large.commitCopies(w.ctx, digest.Size, digest.Checksum); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
+	defer cancel()
+	if w.stored == nil {
+		if w.stored, err = w.copies.storeSmall(ctx, w.current.data, digest.Checksum, w.preferred); err != nil {
+			return err
+		}
+	}
+	if w.copies.proposed == nil {
+		w.copies.proposed, w.modifiedUnixMs = w.stored.Copies, time.Now().UnixMilli()
+	}
+	return w.copies.service.retryStaleBucket(ctx, w.copies.bucket, propose)
+}
+
+func (w *Writer) newObject(attributes *metadatapb.Attributes) *metadatapb.Object {
+	return &metadatapb.Object{Key: w.key, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes}
+}
+
+// CommitObject makes the bytes durable in both sites and then makes them the key's current version.
+func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *metadatapb.Condition) (object *metadatapb.Object, err error) {
+	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) error {
+		object = w.newObject(attributes)
+		return w.copies.service.Metadata.PutObject(ctx, w.copies.ticket, ref, object, condition)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return object, nil
+}
+
+// CommitPart is CommitObject for a Writer from NewPartWriter.
+func (w *Writer) CommitPart(number uint32, checksum *metadatapb.ClientChecksum) (part *metadatapb.Part, err error) {
+	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) error {
+		part = &metadatapb.Part{Number: number, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Checksum: checksum}
+		return w.copies.service.Metadata.PutPart(ctx, w.copies.ticket, ref, w.key, w.uploadID, part)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return part, nil
+}
+
+// CommitResult commits the bytes as a task's output together with result, and sets result's output key. It returns
+// the committed output. With metadata.ErrResultExists it returns the winning row. After a transient error it may be called again.
+func (w *Writer) CommitResult(attributes *metadatapb.Attributes, result *metadatapb.TaskResult) (output *metadatapb.Object, winner *metadatapb.TaskResult, err error) {
+	result.OutputBucketId, result.OutputKey = w.copies.bucket.Id, w.key
+	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) (err error) {
+		output = w.newObject(attributes)
+		winner, err = w.copies.service.Metadata.CommitResult(ctx, w.copies.ticket, ref, result, output)
+		return err
+	})
+	if err != nil {
+		return nil, winner, err
+	}
+	return output, nil, nil
+}

@@ -1,0 +1,59 @@
+package object
+
+import (
+	"context"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// maxComposeAttempts bounds the restarts of a copy or a completion whose sources keep changing.
+const maxComposeAttempts = 5
+
+// CopyRequest describes a server-side copy.
+type CopyRequest struct {
+	SourceBucket, Bucket *clusterpb.Bucket
+	SourceKey, Key       string
+	// Prepare checks the source version and returns the attributes of the new object.
+	Prepare   func(source *metadatapb.Object) (*metadatapb.Attributes, error)
+	Condition *metadatapb.Condition
+}
+
+// CopyObject makes a new blob on the source's nodes. The new object keeps the source's ETag.
+func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (*metadatapb.Object, error) {
+	for attempt := 1; ; attempt++ {
+		source, err := s.GetObject(ctx, request.SourceBucket, request.SourceKey)
+		if err != nil {
+			return nil, err
+		}
+		attributes, err := request.Prepare(source)
+		if err != nil {
+			return nil, err
+		}
+		object, err := s.copyVersion(ctx, request, source, attributes)
+		if !isSourceGone(err) {
+			return object, err
+		}
+		if attempt == maxComposeAttempts {
+			return nil, newUnreadableError(request.SourceKey, err)
+		}
+	}
+}
+
+func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *metadatapb.Object, attributes *metadatapb.Attributes) (*metadatapb.Object, error) {
+	copies := s.openCopySet(request.Bucket, request.Key)
+	defer copies.close()
+	stored, err := copies.composeBlob(ctx, []*blobpb.Blob{source.Blob})
+	if err != nil {
+		return nil, err
+	}
+	object := &metadatapb.Object{
+		Key: request.Key, Blob: stored, Md5: source.Md5, PartCount: source.PartCount, PartRuns: source.PartRuns,
+		ModifiedUnixMs: time.Now().UnixMilli(), Attributes: attributes,
+	}
+	return callWithBucket(ctx, s, request.Bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+		return object, s.Metadata.PutObject(ctx, copies.ticket, ref, object, request.Condition)
+	})
+}

@@ -1,0 +1,176 @@
+package object
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// placementTimeout is how long a write waits for a site to have a usable node.
+const placementTimeout = 3 * time.Second
+
+// copySet tracks the copies of one new blob, all named by one ticket.
+type copySet struct {
+	service *Service
+	bucket  *clusterpb.Bucket
+	ticket  *metadata.Ticket
+	// attempted nodes were sent bytes, durable ones have acknowledged them,
+	// and excluded ones failed or were slow.
+	attempted, durable, excluded []rpc.NodeID
+	// proposed holds the copies that a record may name, from the first commit attempt on.
+	proposed []*blobpb.Copy
+}
+
+func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string) copySet {
+	return copySet{service: s, bucket: bucket, ticket: s.Metadata.OpenTicket(s.Metadata.ComputeShard(bucket.Id, key))}
+}
+
+// countRequiredCopies returns the copies that each data site needs. A lone site keeps two.
+func countRequiredCopies(clusterMap *cluster.Map, bucket *clusterpb.Bucket) int {
+	if len(clusterMap.GetDataSites()) == 1 {
+		return 2
+	}
+	return max(int(bucket.CopiesPerSite), 1)
+}
+
+// selectBySite returns the first nodes that make up each data site's share, and whether every share is full.
+func (c *copySet) selectBySite(nodes []rpc.NodeID) (selected []rpc.NodeID, complete bool) {
+	clusterMap := c.service.Member.GetMap()
+	required := countRequiredCopies(clusterMap, c.bucket)
+	sites := clusterMap.GetDataSites()
+	selected = make([]rpc.NodeID, 0, required*len(sites))
+	for _, site := range sites {
+		count := 0
+		for _, node := range nodes {
+			if count < required && clusterMap.GetNode(node).GetSite() == site && !slices.Contains(selected, node) {
+				selected = append(selected, node)
+				count++
+			}
+		}
+	}
+	return selected, len(selected) == required*len(sites)
+}
+
+// selectPreferred returns those of preferred that can take a copy now.
+func (c *copySet) selectPreferred(preferred []rpc.NodeID) []rpc.NodeID {
+	if len(preferred) == 0 {
+		return nil
+	}
+	member := c.service.Member
+	selected, _ := c.selectBySite(slices.DeleteFunc(slices.Clone(preferred), func(node rpc.NodeID) bool {
+		return member.GetMap().GetNode(node).GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE ||
+			!member.IsLive(node) || member.GetTransport().IsSuspect(node) || slices.Contains(c.excluded, node)
+	}))
+	return selected
+}
+
+// chooseNodes returns the nodes that complete chosen to a full set.
+func (c *copySet) chooseNodes(size int64, chosen []rpc.NodeID) ([]rpc.NodeID, error) {
+	chosen, _ = c.selectBySite(chosen)
+	return c.service.Member.ChooseNodes(cluster.PlacementRequest{
+		Size: max(size, 0), CopiesPerSite: max(int(c.bucket.CopiesPerSite), 1), Chosen: chosen, Exclude: c.excluded,
+	})
+}
+
+// waitForNodes is chooseNodes that waits out a short failover.
+func (c *copySet) waitForNodes(ctx context.Context, size int64, chosen []rpc.NodeID) ([]rpc.NodeID, error) {
+	for start := time.Now(); ; {
+		nodes, err := c.chooseNodes(size, chosen)
+		if err == nil || rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout || !waitForRetry(ctx) {
+			return nodes, err
+		}
+	}
+}
+
+// createCopies runs create on all nodes at once, records the outcomes, and returns the first error.
+func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error) (err error) {
+	errs := make([]error, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() { errs[index] = create(node) })
+	}
+	group.Wait()
+	c.attempted = append(c.attempted, nodes...)
+	for index, node := range nodes {
+		if errs[index] == nil {
+			c.durable = append(c.durable, node)
+			continue
+		}
+		c.excluded = append(c.excluded, node)
+		if err == nil {
+			err = errs[index]
+		}
+	}
+	return err
+}
+
+// replicateMissing completes the set from the durable copies, after a node failed during a transfer.
+func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uint64) (*blobpb.Blob, error) {
+	defer func() { c.excluded = nil }() // A later attempt may use any node.
+	for {
+		if complete := c.getCompleteBlob(size, checksum); complete != nil {
+			return complete, nil
+		}
+		nodes, err := c.waitForNodes(ctx, size, c.durable)
+		if err != nil {
+			return nil, err
+		}
+		source := c.newBlob(size, checksum, c.durable)
+		err = c.createCopies(nodes, func(node rpc.NodeID) error {
+			return c.service.Blobs.Replicate(ctx, node, c.ticket.ID, source)
+		})
+		if err != nil {
+			c.service.logger.Warn("replacement copy failed", "error", err)
+		}
+		if ctx.Err() != nil {
+			return nil, rpc.Errorf(rpc.Unreachable, "replicate %d bytes: %w", size, ctx.Err())
+		}
+	}
+}
+
+// getCompleteBlob returns the blob if every data site has its durable copies, and otherwise nil.
+func (c *copySet) getCompleteBlob(size int64, checksum uint64) *blobpb.Blob {
+	nodes, complete := c.selectBySite(c.durable)
+	if !complete {
+		return nil
+	}
+	return c.newBlob(size, checksum, nodes)
+}
+
+func (c *copySet) newBlob(size int64, checksum uint64, nodes []rpc.NodeID) *blobpb.Blob {
+	copies := make([]*blobpb.Copy, len(nodes))
+	for index, node := range nodes {
+		copies[index] = &blobpb.Copy{Node: uint32(node), Id: c.ticket.ID}
+	}
+	return &blobpb.Blob{Id: c.ticket.ID, Size: size, Checksum: checksum, Copies: copies}
+}
+
+// close closes the ticket and deletes the copies that no proposal has named.
+func (c *copySet) close() {
+	for _, node := range c.attempted {
+		if !slices.ContainsFunc(c.proposed, func(named *blobpb.Copy) bool { return named.Node == uint32(node) }) {
+			c.service.discardCopies(node, c.ticket.ID)
+		}
+	}
+	c.attempted = nil
+	c.ticket.Close()
+}
+
+// discardCopies deletes copies in the background. Any that it misses are collected as orphans.
+func (s *Service) discardCopies(node rpc.NodeID, ids ...*blobpb.WriteID) {
+	if s.Member.GetTransport().IsSuspect(node) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+		defer cancel()
+		_ = s.Blobs.DeleteCopies(ctx, node, ids)
+	}()
+}

@@ -1,0 +1,73 @@
+// Package object is the write and read protocol over the metadata shards and
+// the blob stores. Gateways, jobs and maintenance all go through it.
+//
+// A write opens a ticket in the key's shard, makes copies named by that ticket
+// durable in every data site, and then commits the record. While the ticket is
+// open the copies cannot be collected; once it is closed without a commit, the
+// shard can prove that they are orphans. So a write that fails at any step
+// needs no cleanup for safety, and its own deletes only return space sooner.
+//
+// A read gets the record, then the bytes. If the version is collected in
+// between, it starts again.
+package object
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/metadata"
+)
+
+const (
+	// requestTimeout bounds a request's wait for the cluster, and leaves time to answer within 10 s.
+	requestTimeout = 8 * time.Second
+	// retryInterval separates attempts that failed at once.
+	retryInterval = 50 * time.Millisecond
+)
+
+// Definitive errors, besides metadata.ErrNoSuchKey, ErrPreconditionFailed and ErrNoSuchUpload.
+var (
+	ErrNoSuchBucket   = errors.New("bucket does not exist")
+	ErrBucketExists   = errors.New("bucket already exists")
+	ErrBucketNotEmpty = errors.New("bucket is not empty")
+	// ErrBucketReplaced means that the name now belongs to another bucket. The caller resolves and
+	// authorizes the name again. For a write, the body has been consumed.
+	ErrBucketReplaced = errors.New("bucket was deleted and created again")
+)
+
+// Service bounds each wait for the cluster, so that a caller that cannot be
+// served gets a transient error (rpc.IsTransient) with the cause within 10 s.
+type Service struct {
+	Member   *cluster.Member
+	Metadata *metadata.Client
+	Blobs    *blob.Client
+
+	logger       *slog.Logger
+	storeLatency latencyEstimate
+}
+
+// NewService returns a service over a node's clients.
+func NewService(member *cluster.Member, records *metadata.Client, blobs *blob.Client, logger *slog.Logger) *Service {
+	return &Service{Member: member, Metadata: records, Blobs: blobs, logger: logger}
+}
+
+// RefreshMap is Member.RefreshMap with the service's timeout.
+func (s *Service) RefreshMap(ctx context.Context) (*cluster.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.Member.RefreshMap(ctx)
+}
+
+// waitForRetry sleeps for retryInterval and reports whether ctx is still active.
+func waitForRetry(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryInterval):
+		return true
+	}
+}

@@ -1,0 +1,128 @@
+package object
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// A copy is hedged to another node after hedgeLatencyFactor times the usual latency. The
+	// factor keeps a general overload, in which every node is slow, from doubling the traffic.
+	hedgeLatencyFactor = 3
+	minHedgeDelay      = 100 * time.Millisecond
+	maxHedgeDelay      = 2 * time.Second
+	// maxCopiesInFlight bounds one blob's unanswered copies, hedges included.
+	maxCopiesInFlight = 8
+)
+
+// latencyEstimate is a moving average. A lost concurrent update is harmless.
+type latencyEstimate struct{ nanoseconds atomic.Int64 }
+
+func (e *latencyEstimate) addSample(latency time.Duration) {
+	average := e.nanoseconds.Load()
+	e.nanoseconds.Store(average + (int64(latency)-average)/64)
+}
+
+func (e *latencyEstimate) getHedgeDelay() time.Duration {
+	return min(max(hedgeLatencyFactor*time.Duration(e.nanoseconds.Load()), minHedgeDelay), maxHedgeDelay)
+}
+
+type copyOutcome struct {
+	node rpc.NodeID
+	err  error
+}
+
+// smallStore is one attempt to make a buffered blob durable in every data site.
+type smallStore struct {
+	*copySet
+	data     []byte
+	checksum uint64
+	inFlight []rpc.NodeID
+	outcomes chan copyOutcome
+	// nodeErr is the last error that a node returned, and placementErr the current one of placement.
+	nodeErr, placementErr error
+}
+
+// storeSmall sends data to a node in each site, replaces a node that fails, and hedges one that is slow.
+func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, preferred []rpc.NodeID) (*blobpb.Blob, error) {
+	store := smallStore{copySet: c, data: data, checksum: checksum, outcomes: make(chan copyOutcome, maxCopiesInFlight)}
+	c.excluded = nil
+	start, hedgeDelay := time.Now(), c.service.storeLatency.getHedgeDelay()
+	hedge := time.NewTicker(hedgeDelay)
+	defer hedge.Stop()
+	store.startCopies(c.selectPreferred(preferred))
+	for {
+		if len(store.inFlight) == 0 && store.placementErr != nil {
+			if err := store.getError(); rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout {
+				return nil, err
+			}
+		}
+		select {
+		case outcome := <-store.outcomes:
+			store.inFlight = slices.DeleteFunc(store.inFlight, func(node rpc.NodeID) bool { return node == outcome.node })
+			if outcome.err != nil {
+				store.nodeErr, c.excluded = outcome.err, append(c.excluded, outcome.node)
+				store.startCopies(nil)
+				continue
+			}
+			c.durable = append(c.durable, outcome.node)
+		case <-hedge.C:
+			if store.placementErr != nil {
+				c.excluded = nil // Every node has failed once; they may have recovered.
+			}
+			c.excluded = append(c.excluded, store.inFlight...)
+			store.startCopies(nil)
+		case <-ctx.Done():
+			return nil, store.getError()
+		}
+		if stored := c.getCompleteBlob(int64(len(data)), checksum); stored != nil {
+			c.service.storeLatency.addSample(time.Since(start))
+			return stored, nil
+		}
+	}
+}
+
+// startCopies sends the blob to preferred, and to the further nodes that a full set needs.
+func (s *smallStore) startCopies(preferred []rpc.NodeID) {
+	chosen := slices.Concat(s.durable, preferred)
+	for _, node := range s.inFlight {
+		if !slices.Contains(s.excluded, node) {
+			chosen = append(chosen, node)
+		}
+	}
+	var nodes []rpc.NodeID
+	if nodes, s.placementErr = s.chooseNodes(int64(len(s.data)), chosen); s.placementErr != nil {
+		return
+	}
+	outcomes := s.outcomes
+	for _, node := range append(nodes, preferred...) {
+		if len(s.inFlight) == maxCopiesInFlight {
+			return
+		}
+		s.inFlight = append(s.inFlight, node)
+		if !slices.Contains(s.attempted, node) {
+			s.attempted = append(s.attempted, node)
+		}
+		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, func(err error) { outcomes <- copyOutcome{node, err} })
+	}
+}
+
+// getError returns the error that best names why the blob is not durable.
+func (s *smallStore) getError() error {
+	if code := rpc.GetCode(s.nodeErr); code == rpc.NoSpace || code == rpc.Overloaded {
+		return s.nodeErr
+	}
+	switch {
+	case s.placementErr != nil && s.nodeErr != nil:
+		return rpc.Errorf(rpc.GetCode(s.placementErr), "%w; last failure: %w", s.placementErr, s.nodeErr)
+	case s.placementErr != nil:
+		return s.placementErr
+	default:
+		return rpc.Errorf(rpc.SiteUnreachable, "a site is unreachable or overloaded: %d storage nodes did not acknowledge their copy in time", len(s.inFlight))
+	}
+}

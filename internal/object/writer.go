@@ -1,0 +1,185 @@
+package object
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"hash"
+	"io"
+	"sync"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+var errWriterFinished = errors.New("write after Finish")
+
+// WriteOptions configure a Writer.
+type WriteOptions struct {
+	// SizeHint is the expected size, or -1.
+	SizeHint int64
+	// LocalCopy places one copy on this node.
+	LocalCopy bool
+}
+
+// Digest summarizes a Writer's bytes.
+type Digest struct {
+	Size int64
+	MD5  []byte
+	// Checksum is the CRC-64/NVME.
+	Checksum uint64
+}
+
+// Writer stores one new blob for a key, in constant memory. Nothing is visible before a Commit method.
+// It buffers up to blob.MaxSmallSize bytes and streams anything larger. It is not safe for concurrent use.
+type Writer struct {
+	ctx       context.Context
+	copies    copySet
+	key       string
+	uploadID  string
+	sizeHint  int64
+	preferred []rpc.NodeID
+
+	// current receives input while spare, the previous chunk, is being hashed.
+	current, spare *buffer
+	hashing        sync.WaitGroup
+	md5            hash.Hash
+	large          *largeStore
+	digest         Digest
+	// err is the failure of the stream. It makes every later call fail.
+	err error
+
+	// stored is set once the bytes are durable in every data site.
+	stored         *blobpb.Blob
+	modifiedUnixMs int64
+}
+
+// NewWriter returns a Writer for a new version of key. The caller must close it.
+func (s *Service) NewWriter(ctx context.Context, bucket *clusterpb.Bucket, key string, options WriteOptions) *Writer {
+	w := &Writer{ctx: ctx, copies: s.openCopySet(bucket, key), key: key, sizeHint: options.SizeHint, current: allocateBuffer(options.SizeHint)}
+	if options.LocalCopy {
+		w.preferred = []rpc.NodeID{s.Member.GetTransport().Self().ID}
+	}
+	return w
+}
+
+// NewPartWriter returns a Writer that places its blob beside the upload's other parts.
+func (s *Service) NewPartWriter(ctx context.Context, bucket *clusterpb.Bucket, upload *metadatapb.Upload, sizeHint int64) *Writer {
+	w := s.NewWriter(ctx, bucket, upload.Key, WriteOptions{SizeHint: sizeHint})
+	w.uploadID = upload.Id
+	for _, node := range upload.Nodes {
+		w.preferred = append(w.preferred, rpc.NodeID(node))
+	}
+	return w
+}
+
+// Write appends data to the blob.
+func (w *Writer) Write(data []byte) (written int, err error) {
+	for written < len(data) {
+		free, err := w.getFreeSpace()
+		if err != nil {
+			return written, err
+		}
+		count := copy(free, data[written:])
+		w.extendBuffer(count)
+		written += count
+	}
+	return written, w.err
+}
+
+// ReadFrom appends reader's bytes to the blob. It returns the reader's errors unchanged.
+func (w *Writer) ReadFrom(reader io.Reader) (total int64, err error) {
+	for {
+		free, err := w.getFreeSpace()
+		if err != nil {
+			return total, err
+		}
+		count, err := reader.Read(free)
+		w.extendBuffer(count)
+		total += int64(count)
+		if err == io.EOF {
+			return total, w.err
+		}
+		if err != nil {
+			return total, err
+		}
+	}
+}
+
+func (w *Writer) getFreeSpace() ([]byte, error) {
+	if w.digest.MD5 != nil {
+		return nil, errWriterFinished
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	if full := w.current; len(full.data) == cap(full.data) {
+		w.current = allocateBuffer(int64(len(full.data)))
+		w.current.data = append(w.current.data, full.data...)
+		full.release()
+	}
+	return w.current.data[len(w.current.data):cap(w.current.data)], nil
+}
+
+// extendBuffer accepts count bytes of the free space, and streams a chunk once there is more than one.
+func (w *Writer) extendBuffer(count int) {
+	data := w.current.data[:len(w.current.data)+count]
+	w.current.data = data
+	if len(data) <= blob.MaxSmallSize {
+		return
+	}
+	if w.large == nil {
+		if w.large, w.err = w.copies.startLargeStore(w.ctx, w.sizeHint, w.preferred); w.err != nil {
+			return
+		}
+		w.md5, w.spare = md5.New(), allocateBuffer(blob.MaxSmallSize)
+	}
+	w.streamChunk(data[:blob.MaxSmallSize])
+	w.current, w.spare = w.spare, w.current
+	w.current.data = append(w.current.data[:0], data[blob.MaxSmallSize:]...)
+}
+
+// streamChunk sends chunk. MD5, the slowest step, runs beside the send and the next read.
+func (w *Writer) streamChunk(chunk []byte) {
+	w.hashing.Wait()
+	w.hashing.Go(func() { w.md5.Write(chunk) })
+	w.digest.Size += int64(len(chunk))
+	w.digest.Checksum = checksum.Update(w.digest.Checksum, chunk)
+	w.err = w.large.writeChunk(chunk)
+}
+
+// Finish ends the input and returns its digest, for the caller to verify before it commits.
+func (w *Writer) Finish() Digest {
+	switch data := w.current.data; {
+	case w.digest.MD5 != nil:
+	case w.large == nil:
+		sum := md5.Sum(data)
+		w.digest = Digest{Size: int64(len(data)), MD5: sum[:], Checksum: checksum.Compute(data)}
+	default:
+		if w.err == nil {
+			w.streamChunk(data)
+		} else {
+			w.hashing.Wait()
+			w.md5.Write(data)
+		}
+		w.hashing.Wait()
+		w.digest.MD5 = w.md5.Sum(nil)
+	}
+	return w.digest
+}
+
+// Close releases the Writer, and discards its bytes unless a commit was attempted.
+func (w *Writer) Close() {
+	if w.large != nil {
+		w.large.abortStreams()
+	}
+	w.hashing.Wait()
+	w.current.release()
+	w.spare.release()
+	w.current, w.spare = nil, nil
+	w.copies.close()
+}
