@@ -1,0 +1,115 @@
+package s3
+
+import (
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+)
+
+// resolveAddress sets the bucket name and the key from the host and the path.
+func (e *exchange) resolveAddress() error {
+	path := strings.TrimPrefix(e.request.URL.Path, "/")
+	firstSegment, remainder, _ := strings.Cut(path, "/")
+	host := e.getHostName()
+	bucket, certain := matchDomain(host, e.Domains)
+	if !certain {
+		var err error
+		if bucket, err = e.inferHostBucket(host, firstSegment); err != nil {
+			return err
+		}
+	}
+	if bucket != "" {
+		e.bucketName, e.key = bucket, path
+		return nil
+	}
+	if firstSegment == "" && path != "" {
+		return newBadRequest("InvalidBucketName", "the bucket name in path %q is empty", e.request.URL.Path)
+	}
+	e.bucketName, e.key = firstSegment, remainder
+	return nil
+}
+
+func (e *exchange) getHostName() string {
+	return strings.ToLower(strings.TrimSuffix((&url.URL{Host: e.request.Host}).Hostname(), "."))
+}
+
+// matchDomain returns the bucket that host names, or "" for path style. It is not certain of
+// a dotted name in an unknown domain, unless domains is configured.
+func matchDomain(host string, domains []string) (bucket string, certain bool) {
+	if !strings.Contains(host, ".") || slices.Contains(domains, host) {
+		return "", true
+	}
+	if last := host[len(host)-1]; '0' <= last && last <= '9' {
+		if _, err := netip.ParseAddr(host); err == nil {
+			return "", true
+		}
+	}
+	for index := range len(host) {
+		if host[index] != '.' {
+			continue
+		}
+		// The first match is the longest domain.
+		domain := host[index+1:]
+		if domain == "localhost" || domain == "s3.localhost" || domain == "127.0.0.1" || slices.Contains(domains, domain) {
+			if host == "s3.localhost" {
+				return "", true
+			}
+			return host[:index], true
+		}
+	}
+	return "", len(domains) > 0
+}
+
+// inferHostBucket decides the addressing style for a host in an unknown domain. The host names a bucket
+// if it starts with one that the caller owns, so nobody can redirect other users' requests by creating a bucket.
+func (e *exchange) inferHostBucket(host, firstSegment string) (string, error) {
+	clusterMap := e.objects.Member.GetMap()
+	bucket := e.findOwnedHostBucket(clusterMap, host)
+	if bucket == "" && clusterMap.GetBucket(firstSegment) == nil {
+		var err error
+		if clusterMap, err = e.objects.RefreshMap(e.ctx); err != nil {
+			return "", err
+		}
+		bucket = e.findOwnedHostBucket(clusterMap, host)
+	}
+	if bucket == "" {
+		if firstSegment == "" && !e.isListBuckets() {
+			bucket, _, _ = strings.Cut(host, ".")
+		}
+		return bucket, nil
+	}
+	if other := clusterMap.GetBucket(firstSegment); other != nil && e.isAllowed(clusterMap, other, "", accessRead) {
+		return "", newBadRequest("InvalidRequest", "the address is ambiguous: host %q names bucket %q and the path names bucket %q; "+
+			"use the gateway's IP address, or configure the gateway's domains", host, bucket, firstSegment)
+	}
+	return bucket, nil
+}
+
+// findOwnedHostBucket returns the longest sequence of leading labels that names a bucket of the caller.
+func (e *exchange) findOwnedHostBucket(clusterMap *cluster.Map, host string) string {
+	for end := strings.LastIndexByte(host, '.'); end > 0; end = strings.LastIndexByte(host[:end], '.') {
+		if bucket := clusterMap.GetBucket(host[:end]); bucket != nil && bucket.OwnerId == e.user.Id {
+			return bucket.Name
+		}
+	}
+	return ""
+}
+
+// isListBuckets reports whether the method and query are valid for the only operation without a bucket.
+func (e *exchange) isListBuckets() bool {
+	return e.request.Method == http.MethodGet && listBucketsOperation.findUnknownParameter(e.query) == ""
+}
+
+// checkShadowedEndpoint rejects a bucket name that would make inferHostBucket misread this endpoint's path-style requests.
+func (e *exchange) checkShadowedEndpoint() error {
+	host := e.getHostName()
+	if _, certain := matchDomain(host, e.Domains); !certain && e.request.URL.Path != "/" && strings.HasPrefix(host, e.bucketName+".") {
+		return newBadRequest("InvalidBucketName", "bucket name %q is the start of the endpoint %q, so its addresses would be ambiguous; "+
+			"choose another name, or configure the gateway's domains", e.bucketName, host)
+	}
+	return nil
+}

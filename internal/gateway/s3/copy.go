@@ -1,0 +1,266 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+// errChecksumRequiresRead ends a copy on the storage nodes in favor of one through the gateway.
+var errChecksumRequiresRead = errors.New("the source has no checksum of the requested algorithm")
+
+// parseCopySource parses [/]BUCKET/KEY[?versionId=null], percent-encoded. As in S3, "+" stands for itself.
+func parseCopySource(text string) (bucketName, key string, err error) {
+	encoded, version, hasVersion := strings.Cut(text, "?versionId=")
+	if hasVersion {
+		if err := checkVersionID(version); err != nil {
+			return "", "", err
+		}
+	}
+	path, err := url.PathUnescape(encoded)
+	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || bucketName == "" || key == "" {
+		return "", "", newBadRequest("InvalidArgument", "x-amz-copy-source is %q; expected BUCKET/KEY, percent-encoded", text)
+	}
+	return bucketName, key, validateKey(key)
+}
+
+// copySource is an object that the user may read.
+type copySource struct {
+	bucket *clusterpb.Bucket
+	key    string
+}
+
+func (e *exchange) authorizeCopySource() (source copySource, err error) {
+	var bucketName string
+	if bucketName, source.key, err = parseCopySource(e.getHeader("X-Amz-Copy-Source")); err != nil {
+		return source, err
+	}
+	if source.bucket, err = e.openBucket(bucketName, source.key, accessRead); err != nil {
+		return source, err
+	}
+	return source, checkExpectedOwner(source.bucket, e.getHeader("X-Amz-Source-Expected-Bucket-Owner"))
+}
+
+func (e *exchange) checkSourceConditions(version *metadatapb.Object) error {
+	err := sourceConditionHeaders.evaluateConditions(e.request.Header, version)
+	if errors.Is(err, errNotModified) {
+		return fmt.Errorf("the copy source is not modified: %w", metadata.ErrPreconditionFailed)
+	}
+	return err
+}
+
+// copyOptions says how the attributes of a copy derive from those of its source.
+type copyOptions struct {
+	replacement                 *metadatapb.Attributes
+	replaceHeaders, replaceTags bool
+	algorithm                   *algorithm
+	condition                   *metadatapb.Condition
+}
+
+func (e *exchange) parseCopyOptions() (options copyOptions, err error) {
+	if e.getHeader("X-Amz-Copy-Source-Range") != "" {
+		return options, newNotImplemented("CopyObject with x-amz-copy-source-range")
+	}
+	if options.replaceHeaders, err = e.parseDirective("X-Amz-Metadata-Directive"); err != nil {
+		return options, err
+	}
+	if options.replaceTags, err = e.parseDirective("X-Amz-Tagging-Directive"); err != nil {
+		return options, err
+	}
+	if options.replacement, err = parseAttributes(e.request.Header); err != nil {
+		return options, err
+	}
+	if options.algorithm, err = parseAlgorithm(e.getHeader("X-Amz-Checksum-Algorithm")); err != nil {
+		return options, err
+	}
+	options.condition, err = parseWriteCondition(e.request.Header)
+	return options, err
+}
+
+func (e *exchange) parseDirective(name string) (replace bool, err error) {
+	switch value := e.getHeader(name); strings.ToUpper(value) {
+	case "", "COPY":
+		return false, nil
+	case "REPLACE":
+		return true, nil
+	default:
+		return false, newBadRequest("InvalidArgument", "%s is %q; expected COPY or REPLACE", strings.ToLower(name), value)
+	}
+}
+
+func (o *copyOptions) deriveAttributes(source *metadatapb.Object) *metadatapb.Attributes {
+	attributes := &metadatapb.Attributes{Headers: source.Attributes.GetHeaders(), Tags: source.Attributes.GetTags(), Checksum: source.Attributes.GetChecksum()}
+	if o.replaceHeaders {
+		attributes.Headers = o.replacement.Headers
+	}
+	if o.replaceTags {
+		attributes.Tags = o.replacement.Tags
+	}
+	if o.algorithm == algorithmCRC64NVME {
+		attributes.Checksum = newBlobChecksum(source.Blob.GetChecksum())
+	}
+	return attributes
+}
+
+func (e *exchange) copyObject() error {
+	options, err := e.parseCopyOptions()
+	if err != nil {
+		return err
+	}
+	source, err := e.authorizeCopySource()
+	if err != nil {
+		return err
+	}
+	changesAttributes := options.replaceHeaders || options.replaceTags || options.algorithm != nil || e.getHeader("X-Amz-Storage-Class") != ""
+	if source.bucket.Id == e.bucket.Id && source.key == e.key && !changesAttributes {
+		return newBadRequest("InvalidRequest", "copying an object to itself requires x-amz-metadata-directive: REPLACE")
+	}
+	var version *metadatapb.Object
+	err = e.runWithKeepAlive(func() (err error) {
+		if version, err = e.copyOnStorageNodes(source, options); errors.Is(err, errChecksumRequiresRead) {
+			version, err = e.copyThroughGateway(source, options)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	result := newDocument("CopyObjectResult")
+	result.addTime("LastModified", version.ModifiedUnixMs)
+	result.addETag(version.Md5, version.PartCount)
+	result.addObjectChecksum(version)
+	e.writeDocument(http.StatusOK, result)
+	return nil
+}
+
+func (e *exchange) copyOnStorageNodes(source copySource, options copyOptions) (*metadatapb.Object, error) {
+	return e.objects.CopyObject(e.ctx, object.CopyRequest{
+		SourceBucket: source.bucket, SourceKey: source.key, Bucket: e.bucket, Key: e.key, Condition: options.condition,
+		Prepare: func(version *metadatapb.Object) (*metadatapb.Attributes, error) {
+			if err := e.checkSourceConditions(version); err != nil {
+				return nil, err
+			}
+			attributes := options.deriveAttributes(version)
+			if options.algorithm != nil && (attributes.Checksum.GetAlgorithm() != options.algorithm.name || attributes.Checksum.Composite) {
+				return nil, errChecksumRequiresRead
+			}
+			return attributes, nil
+		},
+	})
+}
+
+func (e *exchange) copyThroughGateway(source copySource, options copyOptions) (*metadatapb.Object, error) {
+	version, reader, length, err := e.openCopySource(source, "")
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	writer := e.objects.NewWriter(e.ctx, e.bucket, e.key, object.WriteOptions{SizeHint: length})
+	defer writer.Close()
+	attributes := options.deriveAttributes(version)
+	if attributes.Checksum, err = transferBytes(writer, reader, length, options.algorithm); err != nil {
+		return nil, err
+	}
+	return writer.CommitObject(attributes, options.condition)
+}
+
+// openCopySource checks the source's conditions, and opens rangeText, or the whole object if it is empty.
+func (e *exchange) openCopySource(source copySource, rangeText string) (version *metadatapb.Object, reader io.ReadCloser, length int64, err error) {
+	version, reader, err = e.objects.OpenObject(e.ctx, source.bucket, source.key, func(version *metadatapb.Object) (int64, int64, error) {
+		if err := e.checkSourceConditions(version); err != nil {
+			return 0, 0, err
+		}
+		selected, err := parseCopyRange(rangeText, version.Blob.GetSize())
+		if err != nil {
+			return 0, 0, err
+		}
+		length = selected.length
+		return selected.offset, length, e.reserveMemory(2 * min(length, streamBufferBytes))
+	})
+	return version, reader, length, err
+}
+
+// parseCopyRange is stricter than parseRange: both offsets are required, and must lie within the source.
+func parseCopyRange(text string, size int64) (byteRange, error) {
+	if text == "" {
+		return byteRange{length: size}, nil
+	}
+	specification, isBytes := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, _ := strings.Cut(specification, "-")
+	first, firstValid := parseOffset(firstText)
+	last, lastValid := parseOffset(lastText)
+	if !isBytes || !firstValid || !lastValid || last < first {
+		return byteRange{}, newBadRequest("InvalidArgument", "x-amz-copy-source-range is %q; expected bytes=FIRST-LAST", text)
+	}
+	if last >= size {
+		return byteRange{}, newBadRequest("InvalidRange", "x-amz-copy-source-range is %q; the source has %d bytes", text, size)
+	}
+	return byteRange{offset: first, length: last - first + 1}, nil
+}
+
+// transferBytes copies length bytes to writer, and returns their checksum if chosen is set.
+func transferBytes(writer *object.Writer, reader io.Reader, length int64, chosen *algorithm) (*metadatapb.ClientChecksum, error) {
+	check := integrityCheck{algorithm: chosen}
+	running := check.newHash()
+	var destination io.Writer = writer
+	if running != nil {
+		destination = io.MultiWriter(running, writer)
+	}
+	if _, err := io.Copy(destination, reader); err != nil {
+		return nil, err
+	}
+	digest := writer.Finish()
+	if digest.Size != length {
+		return nil, fmt.Errorf("read %d bytes of the copy source; expected %d", digest.Size, length)
+	}
+	return check.collectChecksum(running, digest), nil
+}
+
+func (e *exchange) uploadPartCopy() error {
+	number, err := parsePartNumber(e.query)
+	if err != nil {
+		return err
+	}
+	source, err := e.authorizeCopySource()
+	if err != nil {
+		return err
+	}
+	state, err := e.getOpenUpload(false)
+	if err != nil {
+		return err
+	}
+	var part *metadatapb.Part
+	err = e.runWithKeepAlive(func() error {
+		_, reader, length, err := e.openCopySource(source, e.getHeader("X-Amz-Copy-Source-Range"))
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, length)
+		defer writer.Close()
+		partChecksum, err := transferBytes(writer, reader, length, getUploadAlgorithm(state.Upload))
+		if err != nil {
+			return err
+		}
+		part, err = writer.CommitPart(number, partChecksum)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	result := newDocument("CopyPartResult")
+	result.addTime("LastModified", part.ModifiedUnixMs)
+	result.addETag(part.Md5, 0)
+	result.addChecksum(part.Checksum, 0)
+	e.writeDocument(http.StatusOK, result)
+	return nil
+}

@@ -1,0 +1,122 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	maxDeleteKeys = 1000
+	// deleteMemoryBytes estimates the goroutine and the queued request of one key.
+	deleteMemoryBytes = 16 << 10
+)
+
+func (e *exchange) deleteObject() error {
+	condition, err := parseWriteCondition(e.request.Header)
+	if err != nil {
+		return err
+	}
+	return e.answerNoContent(e.objects.DeleteObject(e.ctx, e.bucket, e.key, condition))
+}
+
+// answerNoContent answers 204 if err is nil.
+func (e *exchange) answerNoContent(err error) error {
+	if err == nil {
+		e.response.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+type deleteRequest struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []deleteEntry `xml:"Object"`
+}
+
+type deleteEntry struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	ETag      *string
+	Unknown   []struct{ XMLName xml.Name } `xml:",any"`
+}
+
+func (entry *deleteEntry) parseCondition() (*metadatapb.Condition, error) {
+	if entry.Key == "" {
+		return nil, newBadRequest("InvalidArgument", "the key is empty")
+	}
+	if err := validateKey(entry.Key); err != nil {
+		return nil, err
+	}
+	if len(entry.Unknown) > 0 {
+		return nil, newNotImplemented("deletion with the element %q", entry.Unknown[0].XMLName.Local)
+	}
+	if entry.VersionID != "" {
+		if err := checkVersionID(entry.VersionID); err != nil {
+			return nil, err
+		}
+	}
+	if entry.ETag == nil {
+		return nil, nil
+	}
+	return parseETagCondition(*entry.ETag)
+}
+
+// deleteObjects deletes all keys at once, so that the metadata client sends one batch to each shard.
+func (e *exchange) deleteObjects() error {
+	var request deleteRequest
+	if err := e.readCheckedXML(&request, false); err != nil {
+		return err
+	}
+	if count := len(request.Objects); count == 0 || count > maxDeleteKeys {
+		return newBadRequest("MalformedXML", "the request names %d keys; expected 1 to %d", count, maxDeleteKeys)
+	}
+	if err := e.reserveMemory(int64(len(request.Objects)) * deleteMemoryBytes); err != nil {
+		return err
+	}
+	outcomes := make([]error, len(request.Objects))
+	var deletions sync.WaitGroup
+	for index := range request.Objects {
+		entry := &request.Objects[index]
+		var condition *metadatapb.Condition
+		if condition, outcomes[index] = entry.parseCondition(); outcomes[index] == nil {
+			deletions.Go(func() { outcomes[index] = e.objects.DeleteObject(e.ctx, e.bucket, entry.Key, condition) })
+		}
+	}
+	deletions.Wait()
+
+	// Clients retry a 503 but overlook errors inside a 200, so an unknown outcome fails the whole request.
+	for _, err := range outcomes {
+		if err == nil {
+			continue
+		}
+		failure := classifyError(err)
+		if isUnknownOutcome(failure) || failure.Code == "NoSuchBucket" && !slices.Contains(outcomes, nil) {
+			return err
+		}
+	}
+	result := newDocument("DeleteResult")
+	for index, err := range outcomes {
+		if err == nil && request.Quiet {
+			continue
+		}
+		element := "Deleted"
+		if err != nil {
+			element = "Error"
+		}
+		result.openElement(element)
+		result.addText("Key", request.Objects[index].Key)
+		result.addOptionalText("VersionId", request.Objects[index].VersionID)
+		if err != nil {
+			failure := classifyError(err)
+			result.addText("Code", failure.Code)
+			result.addText("Message", failure.Message)
+		}
+		result.closeElement(element)
+	}
+	e.writeDocument(http.StatusOK, result)
+	return nil
+}

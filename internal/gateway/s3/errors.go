@@ -1,0 +1,103 @@
+package s3
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const retryAfterSeconds = "1"
+
+func newBadRequest(code, format string, arguments ...any) error {
+	return auth.Errorf(http.StatusBadRequest, code, format, arguments...)
+}
+
+func newNotImplemented(format string, arguments ...any) error {
+	return auth.Errorf(http.StatusNotImplemented, "NotImplemented", format+" is not implemented; nothing was changed", arguments...)
+}
+
+var knownErrors = []struct {
+	err    error
+	status int
+	code   string
+}{
+	{metadata.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
+	{metadata.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{metadata.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
+	{metadata.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},
+	{metadata.ErrStaleBucket, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{object.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
+	{object.ErrBucketExists, http.StatusConflict, "BucketAlreadyExists"},
+	{object.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
+	{object.ErrBucketReplaced, http.StatusServiceUnavailable, "ServiceUnavailable"},
+}
+
+var unavailabilityCauses = map[rpc.Code]string{
+	rpc.Unreachable:     "node unreachable",
+	rpc.Overloaded:      "overloaded",
+	rpc.NoSpace:         "out of space",
+	rpc.NoMajority:      "no majority",
+	rpc.SiteUnreachable: "other site unreachable",
+	rpc.NotReady:        "node not ready",
+	// The record exists, so these describe its copies, which repair may restore.
+	rpc.Absent:  "no copy available",
+	rpc.Corrupt: "no intact copy available",
+}
+
+// classifyError maps err to its S3 form. Only an error that is known to be definitive becomes a 4xx.
+func classifyError(err error) *auth.Error {
+	if !rpc.IsTransient(err) {
+		if rejection, ok := errors.AsType[*auth.Error](err); ok {
+			return rejection
+		}
+		for _, known := range knownErrors {
+			if errors.Is(err, known.err) {
+				return &auth.Error{Status: known.status, Code: known.code, Message: err.Error()}
+			}
+		}
+	}
+	code := rpc.GetCode(err)
+	cause, unavailable := unavailabilityCauses[code]
+	switch {
+	case code == rpc.Overloaded:
+		return auth.Errorf(http.StatusServiceUnavailable, "SlowDown", "%s: %v", cause, err)
+	case unavailable:
+		return auth.Errorf(http.StatusServiceUnavailable, "ServiceUnavailable", "%s: %v", cause, err)
+	default:
+		return auth.Errorf(http.StatusInternalServerError, "InternalError", "%v", err)
+	}
+}
+
+// isUnknownOutcome reports whether the failed request may have been applied.
+func isUnknownOutcome(failure *auth.Error) bool {
+	return failure.Status == http.StatusServiceUnavailable || failure.Status == http.StatusInternalServerError
+}
+
+func (e *exchange) writeError(err error) {
+	failure := classifyError(err)
+	if failure.Status == http.StatusServiceUnavailable {
+		e.setHeader("Retry-After", retryAfterSeconds)
+	}
+	if isUnknownOutcome(failure) {
+		e.logFailure(err)
+	}
+	document := newErrorDocument()
+	document.addText("Code", failure.Code)
+	document.addText("Message", replaceInvalidXML(failure.Message))
+	document.addOptionalText("BucketName", replaceInvalidXML(e.bucketName))
+	document.addOptionalText("Key", replaceInvalidXML(e.key))
+	document.addText("RequestId", e.requestID)
+	e.writeDocument(failure.Status, document)
+}
+
+func (e *exchange) logFailure(err error) {
+	if second := time.Now().Unix(); e.ctx.Err() == nil && e.lastLogSecond.Swap(second) != second {
+		e.logger.Warn("S3 request failed", "request_id", e.requestID, "method", e.request.Method,
+			"bucket", e.bucketName, "key", e.key, "error", err)
+	}
+}
