@@ -29,7 +29,9 @@ func newRootCommand() *cobra.Command {
 	root.SilenceUsage, root.SilenceErrors = true, true
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageErrorf("%w", err) })
 	root.AddCommand(
-	// One line for each command.
+		// One line for each command.
+		newInitCommand(),
+		newNodeCommand(),
 	)
 	return root
 }

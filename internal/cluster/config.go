@@ -187,14 +187,22 @@ func validateName(kind, name string) error {
 
 // validateNode checks the fields that a node chooses for itself.
 func validateNode(node *clusterpb.Node, settings *clusterpb.Settings) error {
-	if err := errors.Join(validateName("node", node.Name), validateName("site", node.Site)); err != nil {
+	if err := validateIdentity(node, settings); err != nil {
 		return err
 	}
 	host, port, _ := net.SplitHostPort(node.Address)
 	portNumber, err := strconv.ParseUint(port, 10, 16)
+	if err != nil || portNumber == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
+		return rpc.Errorf(rpc.Invalid, "node %q advertises %q, expected a HOST:PORT that other nodes can dial", node.Name, node.Address)
+	}
+	return nil
+}
+
+func validateIdentity(node *clusterpb.Node, settings *clusterpb.Settings) error {
+	if err := errors.Join(validateName("node", node.Name), validateName("site", node.Site)); err != nil {
+		return err
+	}
 	switch {
-	case err != nil || portNumber == 0 || host == "" || net.ParseIP(host).IsUnspecified():
-		return rpc.Errorf(rpc.Invalid, "node %q has address %q, expected a HOST:PORT that other nodes can dial", node.Name, node.Address)
 	case node.Site != settings.WitnessSite && !slices.Contains(settings.ConfiguredDataSites, node.Site):
 		return rpc.Errorf(rpc.Invalid, "node %q has site %q, expected one of %q or %q", node.Name, node.Site, settings.ConfiguredDataSites, settings.WitnessSite)
 	case len(node.Roles) == 0:
@@ -203,6 +211,17 @@ func validateNode(node *clusterpb.Node, settings *clusterpb.Settings) error {
 		return rpc.Errorf(rpc.Invalid, "node %q has the storage role, but the witness site %q stores no objects", node.Name, node.Site)
 	}
 	return nil
+}
+
+// ValidateIdentity checks a node's name, site and roles against the configuration. An initial metadata
+// node runs its replicas before it registers, so it must be refused here if it claims another identity.
+func (c *Config) ValidateIdentity(name, site string, roles []clusterpb.Role) error {
+	for _, node := range c.MetadataNodes {
+		if rpc.ComputeNodeID(node.Name) == rpc.ComputeNodeID(name) && (node.Name != name || node.Site != site) {
+			return rpc.Errorf(rpc.Conflict, "node %q of site %q has the same ID as metadata node %q of site %q", name, site, node.Name, node.Site)
+		}
+	}
+	return validateIdentity(&clusterpb.Node{Name: name, Site: site, Roles: roles}, c.buildSettings())
 }
 
 func (n MetadataNode) buildRow() *clusterpb.Node {

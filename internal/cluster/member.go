@@ -118,6 +118,9 @@ func (m *Member) Close() {
 // GetTransport returns the node's transport.
 func (m *Member) GetTransport() *rpc.Transport { return m.transport }
 
+// GetIncarnation returns the random number that identifies this run of the node in its heartbeats.
+func (m *Member) GetIncarnation() uint64 { return m.incarnation }
+
 // GetRouter returns a router that follows the map's replica assignments.
 func (m *Member) GetRouter() *consensus.Router { return m.router }
 

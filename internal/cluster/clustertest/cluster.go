@@ -230,18 +230,28 @@ func (c *Cluster) RestartNodeWithDisk(name string, disk *vfs.MemFS) *Node {
 
 // WaitReady waits until every running node is registered and sees every running node as live.
 func (c *Cluster) WaitReady() {
+	var members []*cluster.Member
+	for _, node := range c.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
+		members = append(members, node.Member)
+	}
+	WaitLive(c.t, members)
+}
+
+// WaitLive waits until each of members is registered and sees all of them as live.
+func WaitLive(t testing.TB, members []*cluster.Member) {
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
-	nodes := c.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED)
-	for _, node := range nodes {
-		require.NoError(c.t, node.Member.WaitRegistered(ctx))
+	for _, member := range members {
+		require.NoError(t, member.WaitRegistered(ctx))
 	}
-	for _, observer := range nodes {
-		for _, node := range nodes {
+	for _, observer := range members {
+		for _, member := range members {
+			peer := member.GetTransport().Self()
 			isLive := func() bool {
-				return observer.Member.IsLive(node.ID) && observer.Member.GetMap().GetNode(node.ID) != nil
+				return observer.IsLive(peer.ID) && observer.GetNodeStatus(peer.ID).GetIncarnation() == member.GetIncarnation() &&
+					observer.GetMap().GetNode(peer.ID) != nil
 			}
-			require.True(c.t, observer.Member.WaitUntil(ctx, isLive), "%s does not see %s as live", observer.Name, node.Name)
+			require.True(t, observer.WaitUntil(ctx, isLive), "%s does not see %s as live", observer.GetTransport().Self().Name, peer.Name)
 		}
 	}
 }

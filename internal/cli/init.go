@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/node"
+)
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init --dir DIR --metadata-node NAME=SITE=HOST:PORT...",
+		Short: "Write a new cluster's configuration, certificates and first administrator key",
+		Long: "Write a new cluster's configuration, certificates and first administrator key.\n" +
+			"List at least two metadata nodes in each of two data sites, and one in the witness site.",
+		Example: `  mobula init --dir /etc/mobula \
+    --metadata-node east-1=east=10.0.0.1:7400 --metadata-node east-2=east=10.0.0.2:7400 \
+    --metadata-node west-1=west=10.1.0.1:7400 --metadata-node west-2=west=10.1.0.2:7400 \
+    --metadata-node witness-1=witness=10.2.0.1:7400`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	directory := flags.String("dir", "", "directory to create; it must be absent or empty")
+	nodeSpecs := flags.StringSlice("metadata-node", nil, "an initial metadata node as `NAME=SITE=HOST:PORT`; may repeat")
+	witnessSite := flags.String("witness-site", "witness", "the site that holds metadata only")
+	shardCount := flags.Uint32("shards", cluster.DefaultShardCount, "number of metadata shards; it cannot be changed later")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := requireFlags(command, "dir", "metadata-node"); err != nil {
+			return err
+		}
+		var nodes []cluster.MetadataNode
+		for _, spec := range *nodeSpecs {
+			fields := strings.Split(spec, "=")
+			if len(fields) != 3 {
+				return usageErrorf("--metadata-node is %q, expected NAME=SITE=HOST:PORT", spec)
+			}
+			nodes = append(nodes, cluster.MetadataNode{Name: fields[0], Site: fields[1], Address: fields[2]})
+		}
+		config, err := cluster.NewConfig(nodes, *witnessSite, *shardCount)
+		if err != nil {
+			return usageErrorf("%w", err)
+		}
+		if err := node.WriteClusterFiles(*directory, config); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(),
+			"Wrote the configuration of cluster %s to %s.\nCopy %s, ca.crt, node.crt and node.key to every node.\n"+
+				"The administrator's key is in %s; the metadata nodes need it at their first start.\n",
+			config.ClusterID, *directory, cluster.ConfigFileName, filepath.Join(*directory, cluster.AdministratorFileName))
+		return err
+	}
+	return command
+}
+
+// requireFlags returns a usage error for the first of the named flags that is absent or empty.
+func requireFlags(command *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := command.Flags().Lookup(name); !flag.Changed || flag.Value.String() == "" {
+			return usageErrorf("--%s is required", name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "node --config DIR --name NAME --site SITE --roles ROLES --listen ADDRESS --data-dir DIR",
+		Short:   "Run one node until SIGTERM",
+		Example: "  mobula node --config /etc/mobula --name east-storage-7 --site east --roles storage \\\n    --listen 10.0.0.17:7400 --data-dir /var/lib/mobula",
+		Args:    cobra.NoArgs,
+	}
+	var config node.Config
+	var logLevel slog.Level
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.ConfigDirectory, "config", "", "directory that 'mobula init' wrote")
+	flags.StringVar(&config.Name, "name", "", "the node's unique and permanent name")
+	flags.StringVar(&config.Site, "site", "", "the node's site")
+	roleNames := flags.StringSlice("roles", nil, "any of gateway, metadata, storage and scheduler")
+	flags.StringVar(&config.ListenAddress, "listen", "", "HOST:PORT for connections from other nodes")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "HOST:PORT that other nodes dial (default: the configured address, or --listen)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the node's data")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", node.DefaultHTTPListenAddress, "HOST:PORT of a gateway's S3 and JSON APIs")
+	flags.StringVar(&config.HTTPCertificateFile, "http-cert", "", "PEM certificate chain; a gateway then serves HTTPS")
+	flags.StringVar(&config.HTTPKeyFile, "http-key", "", "PEM key of --http-cert")
+	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
+	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
+	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
+	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
+	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")
+	flags.IntVar(&config.TaskSlots, "task-slots", 0, "cores offered to tasks (0: all)")
+	flags.StringVar(&config.PprofListenAddress, "pprof-listen", "", "HOST:PORT of unauthenticated Go profiles")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	command.MarkFlagsRequiredTogether("http-cert", "http-key")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := requireFlags(command, "config", "name", "site", "roles", "listen", "data-dir"); err != nil {
+			return err
+		}
+		for _, name := range *roleNames {
+			role, err := clusterpb.ParseRole(name)
+			if err != nil {
+				return usageErrorf("--roles: %w", err)
+			}
+			config.Roles = append(config.Roles, role)
+		}
+		if config.StorageCapacityBytes, err = humanize.ParseBytes(*capacity); err != nil {
+			return usageErrorf("--storage-capacity is %q, expected a size such as 8TB", *capacity)
+		}
+		if config.TaskSlots < 0 {
+			return usageErrorf("--task-slots is %d, expected 0 or more", config.TaskSlots)
+		}
+		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})).With("node", config.Name)
+		return node.Run(command.Context(), config)
+	}
+	return command
+}

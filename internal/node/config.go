@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+
+	"golang.org/x/net/proxy"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// DefaultHTTPListenAddress is where a gateway listens unless told otherwise.
+const DefaultHTTPListenAddress = "127.0.0.1:9000"
+
+// Config configures one node.
+type Config struct {
+	// ConfigDirectory holds the files that InitCluster wrote.
+	ConfigDirectory string
+	Name, Site      string
+	Roles           []clusterpb.Role
+	DataDirectory   string
+
+	// ListenAddress is the address of the RPC listener.
+	ListenAddress string
+	// AdvertiseAddress is the address that other nodes dial. The default is the node's
+	// address in the cluster configuration if it has one, and otherwise the listener's.
+	AdvertiseAddress string
+	// ProxyAddress, if set, is a SOCKS5 proxy for the connections to other sites.
+	ProxyAddress string
+
+	// HTTPListenAddress is a gateway's endpoint. It serves TLS if the two files are set.
+	HTTPListenAddress                string
+	HTTPCertificateFile, HTTPKeyFile string
+	// PprofListenAddress, if set, serves net/http/pprof without authentication.
+	PprofListenAddress string
+
+	// StorageCapacityBytes, if positive, limits the space that copies may use.
+	StorageCapacityBytes uint64
+	// DisableTasks makes a storage node run no task.
+	DisableTasks    bool
+	DisableCgroups  bool
+	ToolDirectories []string
+	// TaskSlots, if positive, is the number of cores offered to tasks. The default is all cores.
+	TaskSlots int
+
+	// Logger defaults to text on stderr.
+	Logger *slog.Logger
+	// Listener, HTTPListener and Dial replace the corresponding addresses, for nodes that share a process.
+	Listener, HTTPListener net.Listener
+	Dial                   func(ctx context.Context, peer rpc.Peer) (net.Conn, error)
+}
+
+func (c *Config) hasRole(role clusterpb.Role) bool { return slices.Contains(c.Roles, role) }
+
+// resolveAdvertiseAddress returns the address for the node's row.
+func (c *Config) resolveAdvertiseAddress(clusterConfig *cluster.Config, listener net.Listener) string {
+	if c.AdvertiseAddress != "" {
+		return c.AdvertiseAddress
+	}
+	for _, node := range clusterConfig.MetadataNodes {
+		if node.Name == c.Name {
+			return node.Address
+		}
+	}
+	return listener.Addr().String()
+}
+
+// buildDialer returns the transport's Dial function, or nil for its default.
+func (c *Config) buildDialer() (func(context.Context, rpc.Peer) (net.Conn, error), error) {
+	if c.Dial != nil || c.ProxyAddress == "" {
+		return c.Dial, nil
+	}
+	if _, _, err := net.SplitHostPort(c.ProxyAddress); err != nil {
+		return nil, fmt.Errorf("proxy: %w", err)
+	}
+	direct := &net.Dialer{}
+	proxied, err := proxy.SOCKS5("tcp", c.ProxyAddress, nil, direct)
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context, peer rpc.Peer) (net.Conn, error) {
+		if peer.Site == c.Site {
+			return direct.DialContext(ctx, "tcp", peer.Address)
+		}
+		return proxied.(proxy.ContextDialer).DialContext(ctx, "tcp", peer.Address)
+	}, nil
+}
+
+// InitCluster writes a new cluster's configuration, certificates and first administrator key to
+// directory, which must be absent or empty. The data sites are the nodes' sites other than witnessSite.
+func InitCluster(directory string, metadataNodes []cluster.MetadataNode, witnessSite string, shardCount uint32) (*cluster.Config, error) {
+	config, err := cluster.NewConfig(metadataNodes, witnessSite, shardCount)
+	if err != nil {
+		return nil, err
+	}
+	return config, WriteClusterFiles(directory, config)
+}
+
+// WriteClusterFiles is InitCluster for an existing Config.
+func WriteClusterFiles(directory string, config *cluster.Config) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("directory %s is not empty (it holds %q); a cluster's configuration is never overwritten", directory, entries[0].Name())
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := config.Write(directory); err != nil {
+		return err
+	}
+	return rpc.WriteCertificates(directory)
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// The entries of a data directory.
+const (
+	identityFileName       = "identity"
+	consensusDirectoryName = "consensus"
+	blobDirectoryName      = "blobs"
+	sandboxDirectoryName   = "sandboxes"
+	agentDirectoryName     = "task-cache"
+)
+
+// lockDataDirectory creates the directory if necessary, and locks it until the returned file is closed.
+func lockDataDirectory(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		directory.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data directory %s is in use by another process", path)
+		}
+		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
+	}
+	return directory, nil
+}
+
+// encodeIdentity returns the identity file: one line of text, and a line with the CRC-32 of that text.
+func encodeIdentity(text string) string {
+	return fmt.Sprintf("%s\n%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
+}
+
+// claimDataDirectory refuses the directory of another node or cluster, whose Raft votes and copies this
+// node would take for its own. An absent or damaged identity file is rewritten, so a damaged disk can recover.
+func claimDataDirectory(directory, clusterID, nodeName string) error {
+	path, expected := filepath.Join(directory, identityFileName), fmt.Sprintf("format=1 cluster=%s node=%s", clusterID, nodeName)
+	content, _ := os.ReadFile(path) // An unreadable file is a damaged one.
+	stored, _, _ := strings.Cut(string(content), "\n")
+	switch {
+	case string(content) != encodeIdentity(stored):
+		return os.WriteFile(path, []byte(encodeIdentity(expected)), 0o600)
+	case stored != expected:
+		return fmt.Errorf("data directory %s belongs to %q, expected %q", directory, stored, expected)
+	}
+	return nil
+}

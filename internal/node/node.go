@@ -1,0 +1,283 @@
+// Package node builds a node's roles from its configuration. It is the only wiring.
+//
+// Components stop in the reverse order of their start. The RPC listener accepts
+// connections, and heartbeats begin, only after every handler is registered.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/agent"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/scheduler"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// Node is a running node. A field is nil unless one of the node's roles needs it.
+type Node struct {
+	Member  *cluster.Member
+	Objects *object.Service
+	Jobs    *job.Service
+	Store   *blob.Store
+	// Sandboxes is nil on a storage node that runs no task.
+	Sandboxes *sandbox.Manager
+
+	config        Config
+	logger        *slog.Logger
+	clusterConfig *cluster.Config
+	transport     *rpc.Transport
+	taskResources agent.Resources
+
+	// failure receives the first error that ends a listener.
+	failure   chan error
+	closers   []func() error
+	closeOnce sync.Once
+}
+
+// Start starts the node's roles and returns without waiting for other nodes. It changes no process-wide setting.
+func Start(config Config) (*Node, error) {
+	n := &Node{config: config, logger: config.Logger, failure: make(chan error, 1)}
+	if n.logger == nil {
+		n.logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name)
+	}
+	steps := []func() error{
+		n.openDataDirectory, n.openListeners, n.openStore, n.openSandboxes, n.createMember,
+		n.startMetadata, n.createObjectService, n.startStorage, n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler,
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	return n, nil
+}
+
+// Close stops the node gracefully. It is idempotent.
+func (n *Node) Close() (err error) {
+	n.closeOnce.Do(func() {
+		for _, closer := range slices.Backward(n.closers) {
+			err = errors.Join(err, closer())
+		}
+	})
+	return err
+}
+
+func (n *Node) addCloser(closer func()) {
+	n.closers = append(n.closers, func() error { closer(); return nil })
+}
+
+// runListener runs serve in the background. Its error stops the node.
+func (n *Node) runListener(name string, serve func() error) {
+	go func() {
+		if err := serve(); err != nil {
+			select {
+			case n.failure <- fmt.Errorf("%s listener: %w", name, err):
+			default:
+			}
+		}
+	}()
+}
+
+func (n *Node) getDataPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
+
+func (n *Node) openDataDirectory() (err error) {
+	if n.clusterConfig, err = cluster.LoadConfig(n.config.ConfigDirectory); err != nil {
+		return fmt.Errorf("read the cluster configuration: %w", err)
+	}
+	if n.config.DataDirectory == "" {
+		return errors.New("the data directory is not set")
+	}
+	if n.config.DataDirectory, err = filepath.Abs(n.config.DataDirectory); err != nil {
+		return err
+	}
+	if err := n.clusterConfig.ValidateIdentity(n.config.Name, n.config.Site, n.config.Roles); err != nil {
+		return err
+	}
+	lock, err := lockDataDirectory(n.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock.Close)
+	return claimDataDirectory(n.config.DataDirectory, n.clusterConfig.ClusterID, n.config.Name)
+}
+
+// openListeners binds the ports before the slow steps, so that a port conflict is reported at once.
+func (n *Node) openListeners() (err error) {
+	if n.config.Listener, err = n.openListener(n.config.Listener, n.config.ListenAddress); err != nil {
+		return fmt.Errorf("RPC listener: %w", err)
+	}
+	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
+		return nil
+	}
+	if n.config.HTTPListenAddress == "" {
+		n.config.HTTPListenAddress = DefaultHTTPListenAddress
+	}
+	if n.config.HTTPListener, err = n.openListener(n.config.HTTPListener, n.config.HTTPListenAddress); err != nil {
+		return fmt.Errorf("HTTP listener: %w", err)
+	}
+	return nil
+}
+
+// openListener listens on address unless listener is set. The result is closed with the node.
+func (n *Node) openListener(listener net.Listener, address string) (_ net.Listener, err error) {
+	if listener == nil {
+		if listener, err = net.Listen("tcp", address); err != nil {
+			return nil, err
+		}
+	}
+	n.addCloser(func() { _ = listener.Close() }) // Its server has usually closed it.
+	return listener, nil
+}
+
+func (n *Node) openStore() (err error) {
+	if !n.config.hasRole(clusterpb.Role_ROLE_STORAGE) {
+		return nil
+	}
+	n.Store, err = blob.OpenStore(blob.Config{FS: vfs.Default, Directory: n.getDataPath(blobDirectoryName), Logger: n.logger})
+	if err != nil {
+		return fmt.Errorf("open the blob store: %w", err)
+	}
+	n.closers = append(n.closers, n.Store.Close)
+	return nil
+}
+
+func (n *Node) openSandboxes() error {
+	if n.Store == nil || n.config.DisableTasks {
+		return nil
+	}
+	manager, err := sandbox.NewManager(sandbox.Config{
+		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
+		ToolDirectories: n.config.ToolDirectories, Logger: n.logger,
+	})
+	if err != nil {
+		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)
+		return nil
+	}
+	n.Sandboxes = manager
+	n.addCloser(manager.Close)
+	n.taskResources, err = agent.DetectResources(n.config.DataDirectory)
+	if n.config.TaskSlots > 0 {
+		n.taskResources.Millicores = uint64(n.config.TaskSlots) * 1000
+	}
+	return err
+}
+
+func (n *Node) createMember() error {
+	tlsConfig, err := rpc.LoadTLS(n.config.ConfigDirectory)
+	if err != nil {
+		return err
+	}
+	dial, err := n.config.buildDialer()
+	if err != nil {
+		return err
+	}
+	self := rpc.Peer{
+		ID: rpc.ComputeNodeID(n.config.Name), Name: n.config.Name, Site: n.config.Site,
+		Address: n.config.resolveAdvertiseAddress(n.clusterConfig, n.config.Listener),
+	}
+	n.transport = rpc.NewTransport(rpc.Config{Self: self, TLS: tlsConfig, Dial: dial, Logger: n.logger})
+	n.addCloser(n.transport.Close)
+	n.Member, err = cluster.NewMember(cluster.MemberConfig{
+		Cluster: n.clusterConfig, Transport: n.transport, Address: self.Address, Roles: n.config.Roles, Logger: n.logger,
+		TaskMillicores: n.taskResources.Millicores, TaskMemoryBytes: n.taskResources.MemoryBytes, TaskDiskBytes: n.taskResources.DiskBytes,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.Member.Close)
+	return nil
+}
+
+func (n *Node) startMetadata() error {
+	if !n.config.hasRole(clusterpb.Role_ROLE_METADATA) {
+		return nil
+	}
+	host, err := consensus.OpenHost(consensus.Config{
+		FS: vfs.Default, Directory: n.getDataPath(consensusDirectoryName),
+		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the Raft log: %w", err)
+	}
+	n.closers = append(n.closers, host.Close)
+	control, err := cluster.NewControlServer(host, n.Member)
+	if err != nil {
+		return err
+	}
+	n.addCloser(control.Close)
+	shards, err := metadata.NewServer(host, n.Member, n.logger)
+	if err != nil {
+		return fmt.Errorf("start the metadata shards: %w", err)
+	}
+	n.addCloser(shards.Close)
+	return nil
+}
+
+func (n *Node) createObjectService() error {
+	if !slices.ContainsFunc(n.config.Roles, func(role clusterpb.Role) bool { return role != clusterpb.Role_ROLE_METADATA }) {
+		return nil
+	}
+	records := metadata.NewClient(n.Member, n.logger)
+	n.addCloser(records.Close)
+	n.Objects = object.NewService(n.Member, records, blob.NewClient(n.transport), n.logger)
+	return nil
+}
+
+func (n *Node) startStorage() error {
+	if n.Store == nil {
+		return nil
+	}
+	blob.Serve(n.transport, n.Store, n.Objects.Blobs)
+	n.Member.AddStatusSource(func(status *clusterpb.NodeStatus) {
+		usage := n.Store.GetUsage()
+		// Placement takes a capacity of 0 for unknown, and this store's usage is known.
+		status.CapacityBytes, status.FreeBytes, status.CopyCount = max(usage.CapacityBytes, 1), usage.FreeBytes, usage.CopyCount
+	})
+	if n.Sandboxes == nil {
+		return nil
+	}
+	taskAgent, err := agent.New(agent.Config{
+		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Logger: n.logger,
+		Resources: n.taskResources, Directory: n.getDataPath(agentDirectoryName),
+	})
+	if err != nil {
+		return fmt.Errorf("start the task agent: %w", err)
+	}
+	n.addCloser(taskAgent.Close)
+	return nil
+}
+
+func (n *Node) startScheduler() error {
+	if !n.config.hasRole(clusterpb.Role_ROLE_SCHEDULER) {
+		return nil
+	}
+	jobScheduler, err := scheduler.New(n.Objects, n.logger)
+	if err != nil {
+		return fmt.Errorf("start the scheduler: %w", err)
+	}
+	n.addCloser(jobScheduler.Close)
+	return nil
+}
+
+func (n *Node) joinCluster() error {
+	n.runListener("RPC", func() error { return n.transport.Serve(n.config.Listener) })
+	n.Member.Start()
+	n.addCloser(n.Member.Leave)
+	return nil
+}

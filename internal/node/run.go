@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+)
+
+const (
+	garbageCollectionPercent = 200
+	// A node's live heap is a few MiB and it allocates hundreds of MiB a second, which would
+	// start a collection every few milliseconds. Padding raises the heap goal; its pages are never touched.
+	storageHeapPaddingBytes = 16 << 20
+	serverHeapPaddingBytes  = 32 << 20
+	// recommendedOpenFileCount covers several connections to each of a thousand peers, and the open segments.
+	recommendedOpenFileCount = 65536
+	// joinWarningInterval separates the warnings of a node that has not joined.
+	joinWarningInterval = 10 * time.Second
+)
+
+// Run runs a node as the main work of its process, until ctx ends, a listener fails or the cluster refuses the node.
+func Run(ctx context.Context, config Config) error {
+	defer runtime.KeepAlive(configureGarbageCollector(config))
+	n, err := Start(config)
+	if err != nil {
+		return err
+	}
+	n.checkOpenFileLimit()
+	n.logger.Info("node started", "site", config.Site, "roles", config.Roles, "address", n.transport.Self().Address)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.logJoinProgress(ctx)
+	refusal := make(chan error, 1)
+	go func() { refusal <- n.Member.WaitRefused(ctx) }()
+	select {
+	case err = <-n.failure:
+	case err = <-refusal:
+		if err != nil {
+			err = fmt.Errorf("the cluster refused this node: %w", err)
+		}
+	}
+	n.logger.Info("node stopping")
+	return errors.Join(err, n.Close())
+}
+
+// configureGarbageCollector returns the heap padding, which the caller keeps alive. GOGC overrides it.
+func configureGarbageCollector(config Config) []byte {
+	if os.Getenv("GOGC") != "" {
+		return nil
+	}
+	debug.SetGCPercent(garbageCollectionPercent)
+	if len(config.Roles) == 1 && config.hasRole(clusterpb.Role_ROLE_STORAGE) {
+		return make([]byte, storageHeapPaddingBytes)
+	}
+	return make([]byte, serverHeapPaddingBytes)
+}
+
+// checkOpenFileLimit only warns: the Go runtime has already raised the soft limit to the hard one.
+func (n *Node) checkOpenFileLimit() {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && limit.Max < recommendedOpenFileCount {
+		n.logger.Warn("the hard limit of open files is low; raise it with ulimit -Hn or LimitNOFILE", "limit", limit.Max, "recommended", recommendedOpenFileCount)
+	}
+}
+
+func (n *Node) logJoinProgress(ctx context.Context) {
+	for {
+		waitCtx, cancel := context.WithTimeout(ctx, joinWarningInterval)
+		err := n.Member.WaitRegistered(waitCtx)
+		timedOut := errors.Is(waitCtx.Err(), context.DeadlineExceeded)
+		cancel()
+		if err == nil {
+			n.logger.Info("node joined the cluster", "map_version", n.Member.GetMap().GetVersion())
+		}
+		if err == nil || !timedOut {
+			return
+		}
+		n.logger.Warn("node has not joined the cluster yet", "error", err)
+	}
+}
