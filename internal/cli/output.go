@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"strconv"
@@ -26,9 +27,28 @@ func printJSON(output io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
+// printJSONLines writes one line of JSON for each value.
+func printJSONLines[Value any](output io.Writer, values []Value) error {
+	for _, value := range values {
+		if err := printJSON(output, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // newTable returns a writer that aligns tab-separated columns. The caller flushes it.
 func newTable(output io.Writer) *tabwriter.Writer {
 	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+// printRow writes escaped cells to a table.
+func printRow(table *tabwriter.Writer, cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = escapeText(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(table, strings.Join(texts, "\t"))
 }
 
 func isTerminal(stream any) bool {

@@ -32,6 +32,16 @@ func newRootCommand() *cobra.Command {
 		// One line for each command.
 		newInitCommand(),
 		newNodeCommand(),
+		newMakeBucketCommand(),
+		newRemoveBucketCommand(),
+		newCopyCommand(),
+		newListCommand(),
+		newCatCommand(),
+		newStatCommand(),
+		newRemoveCommand(),
+		newRunCommand(),
+		newJobCommand(),
+		newAdminCommand(),
 	)
 	return root
 }

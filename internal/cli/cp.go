@@ -1,0 +1,255 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/minio/crc64nvme"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+)
+
+const (
+	// defaultParallelism is the number of small files in flight. Each waits for cross-site round trips.
+	defaultParallelism = 512
+	// slotBytes is the size for which a file counts as one more file in flight.
+	slotBytes = 256 << 10
+	// minLargeFileCount is the number of files of any size that can be in flight.
+	minLargeFileCount = 4
+	// maxQueuedTransfers bounds how far enumeration runs ahead, which gives the progress bar its total.
+	maxQueuedTransfers = 1 << 17
+)
+
+type copyOptions struct {
+	recursive, skipIdentical bool
+	parallelism              int64
+}
+
+// copier runs one cp command.
+type copier struct {
+	*invocation
+	copyOptions
+	progress *progressBar
+}
+
+// transfer is the copy of one file or object of a recursive cp.
+type transfer struct {
+	source string
+	size   int64
+	run    func() error
+}
+
+func newCopyCommand() *cobra.Command {
+	var options copyOptions
+	command := &cobra.Command{
+		Use:   "cp [-r] SRC DST",
+		Short: "Copy between local paths, s3:// URLs, and - for stdin or stdout",
+		Long: `Copy between local paths, s3:// URLs, and - for stdin or stdout.
+
+With -r, the contents of the directory or prefix SRC are copied into DST. Every byte is verified
+against a checksum. To resume an interrupted copy of a large file, repeat the command.`,
+		Example: `  mobula cp sample.bam s3://runs/2027/
+  mobula cp -r s3://runs/2027/ ./2027
+  samtools sort in.bam | mobula cp - s3://runs/sorted.bam`,
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeURL,
+		PreRunE:           func(_ *cobra.Command, arguments []string) error { return options.validate(arguments[0], arguments[1]) },
+		RunE: runWithClient(func(in *invocation) error {
+			return (&copier{invocation: in, copyOptions: options}).run(in.arguments[0], in.arguments[1])
+		}),
+	}
+	command.Flags().BoolVarP(&options.recursive, "recursive", "r", false, "copy everything under a directory or prefix")
+	command.Flags().BoolVar(&options.skipIdentical, "skip-identical", false, "skip files whose destination has the same size and checksum")
+	command.Flags().Int64Var(&options.parallelism, "parallel", defaultParallelism, "number of small files in flight")
+	return command
+}
+
+func isURL(argument string) bool { return strings.HasPrefix(argument, "s3://") }
+
+func (o copyOptions) validate(source, destination string) error {
+	for _, argument := range []string{source, destination} {
+		if _, err := parseURL(argument); err != nil && (isURL(argument) || argument == "") {
+			return err
+		}
+	}
+	from, _ := parseURL(source)
+	to, _ := parseURL(destination)
+	switch {
+	case o.parallelism < 1:
+		return usageErrorf("--parallel is %d; expected at least 1", o.parallelism)
+	case !isURL(source) && !isURL(destination):
+		return usageErrorf("neither %q nor %q is an s3:// URL", source, destination)
+	case o.recursive && (source == "-" || destination == "-"):
+		return usageErrorf("-r cannot copy to or from -")
+	case source == "-" && to.isPrefix():
+		return usageErrorf("%s is a prefix; a copy from stdin needs a whole key", to)
+	case isURL(source) && from.isPrefix() && !o.recursive:
+		return usageErrorf("%s is a prefix; use -r to copy everything under it", from)
+	case o.recursive && from.bucket == to.bucket && strings.HasPrefix(to.asPrefix().key, from.asPrefix().key):
+		return usageErrorf("destination %s is inside source %s", to, from)
+	}
+	return nil
+}
+
+func (c *copier) run(source, destination string) error {
+	from, _ := parseURL(source)
+	to, _ := parseURL(destination)
+	if destination == "-" {
+		return prefixError(source, streamObject(c.invocation, from, c.stdout))
+	}
+	c.progress = newProgressBar(c.stderr, formatBytes)
+	defer c.progress.close()
+	switch {
+	case source == "-":
+		return prefixError(destination, c.uploadStream(c.openStdin(), to))
+	case !isURL(source):
+		return c.uploadPath(source, to)
+	case !isURL(destination) && c.recursive:
+		return c.downloadPrefix(from.asPrefix(), destination)
+	case !isURL(destination):
+		return prefixError(source, c.downloadToPath(from, destination))
+	case c.recursive:
+		return c.transferPrefix(from.asPrefix(), func(object client.ObjectInfo, suffix string) error {
+			defer c.progress.addProgress(object.Size)
+			return c.copyObject(objectName{from.bucket, object.Key}, to.asPrefix().join(suffix))
+		})
+	case to.isPrefix():
+		to = to.join(from.getBaseName())
+	}
+	return prefixError(source, c.copyObject(from, to))
+}
+
+// prefixError names the subject of err, which may be nil.
+func prefixError(subject string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", escapeText(subject), err)
+}
+
+func (c *copier) copyObject(from, to objectName) error {
+	if c.skipIdentical {
+		source, err := c.client.StatRecord(c.ctx, from.bucket, from.key)
+		if err != nil {
+			return err
+		}
+		if existing, err := c.client.StatRecord(c.ctx, to.bucket, to.key); err == nil && existing.Size == source.Size && existing.Checksum == source.Checksum {
+			return nil
+		}
+	}
+	return c.client.CopyObject(c.ctx, from.bucket, from.key, to.bucket, to.key)
+}
+
+// transferPrefix calls copyOne for each object under prefix, with the rest of its key.
+func (c *copier) transferPrefix(prefix objectName, copyOne func(object client.ObjectInfo, suffix string) error) error {
+	return c.runTransfers(func(enqueue func(*transfer)) error {
+		objectCount := 0
+		for object, err := range c.client.ListObjects(c.ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}) {
+			if err != nil {
+				return prefixError(prefix.String(), err)
+			}
+			objectCount++
+			enqueue(&transfer{source: client.FormatURL(prefix.bucket, object.Key), size: object.Size, run: func() error {
+				return copyOne(object, object.Key[len(prefix.key):])
+			}})
+		}
+		if objectCount == 0 {
+			return fmt.Errorf("no key starts with %s; to copy one object, omit -r", prefix)
+		}
+		return nil
+	})
+}
+
+// affectsAllTransfers reports whether the remaining transfers would fail with err too.
+func affectsAllTransfers(err error) bool {
+	switch client.GetErrorCode(err) {
+	case api.CodeNoSuchBucket, api.CodeAccessDenied, "InvalidAccessKeyId", "SignatureDoesNotMatch":
+		return true
+	}
+	return client.IsTransient(err) || errors.Is(err, syscall.ENOSPC)
+}
+
+// runTransfers runs the transfers that enumerate enqueues. A failed one is reported and does not stop the others.
+func (c *copier) runTransfers(enumerate func(enqueue func(*transfer)) error) error {
+	var cancel context.CancelCauseFunc
+	c.ctx, cancel = context.WithCancelCause(c.ctx)
+	defer cancel(nil)
+
+	queue := make(chan *transfer, maxQueuedTransfers)
+	var enumerationError error
+	go func() {
+		defer close(queue)
+		enumerationError = enumerate(func(next *transfer) {
+			c.progress.addTotal(next.size)
+			queue <- next
+		})
+	}()
+
+	var running sync.WaitGroup
+	var transferCount, failureCount atomic.Int64
+	slots := semaphore.NewWeighted(c.parallelism)
+	for next := range queue {
+		weight := min(1+next.size/slotBytes, max(1, c.parallelism/minLargeFileCount))
+		if slots.Acquire(c.ctx, weight) != nil {
+			continue
+		}
+		transferCount.Add(1)
+		running.Go(func() {
+			defer slots.Release(weight)
+			switch err := next.run(); {
+			case err == nil || c.ctx.Err() != nil:
+			case affectsAllTransfers(err):
+				cancel(prefixError(next.source, err))
+			default:
+				failureCount.Add(1)
+				c.progress.printMessage("mobula: %s: %v", next.source, err)
+			}
+		})
+	}
+	running.Wait()
+	if err := cmp.Or(context.Cause(c.ctx), enumerationError); err != nil {
+		return err
+	}
+	if failureCount.Load() > 0 {
+		return fmt.Errorf("%d of %d files were not copied; correct the causes and repeat with --skip-identical", failureCount.Load(), transferCount.Load())
+	}
+	return nil
+}
+
+// hasContent reports whether file has the size and the checksum of status.
+func hasContent(file *os.File, status *api.ObjectStatus) bool {
+	if info, err := file.Stat(); err != nil || info.Size() != status.Size {
+		return false
+	}
+	digest := crc64nvme.New()
+	_, err := io.Copy(digest, io.NewSectionReader(file, 0, status.Size))
+	return err == nil && api.FormatChecksum(digest.Sum64()) == status.Checksum
+}
+
+// lockFile takes an exclusive lock that ends with the process. It fails if another process holds the
+// lock, or if that one has since renamed or removed the file, which stat then no longer finds.
+func lockFile(file *os.File, stat func() (fs.FileInfo, error)) error {
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return err
+	}
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if named, err := stat(); err != nil || !os.SameFile(opened, named) {
+		return syscall.EWOULDBLOCK
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+func newJobCommand() *cobra.Command {
+	return newGroupCommand("job", "Submit, inspect and manage jobs",
+		newJobSubmitCommand(),
+		newJobWaitCommand(),
+		newJobStatusCommand(),
+		newJobResultsCommand(),
+		newJobIDCommand("cat", "Wait for a job and print its final outputs in order", printOutputs),
+		newJobIDCommand("cancel", "Cancel a job; committed outputs remain", func(in *invocation, id string) error {
+			return in.client.CancelJob(in.ctx, id)
+		}),
+		newJobRetryCommand(),
+		newJobIDCommand("rm", "Remove an ended job's record, results and pinned inputs", func(in *invocation, id string) error {
+			return in.client.RemoveJob(in.ctx, id)
+		}),
+		newJobListCommand(),
+	)
+}
+
+// newJobIDCommand returns a command whose one argument is a job ID.
+func newJobIDCommand(name, summary string, run func(in *invocation, id string) error) *cobra.Command {
+	return &cobra.Command{
+		Use:               name + " ID",
+		Short:             summary,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeJobID,
+		RunE:              runWithClient(func(in *invocation) error { return run(in, in.arguments[0]) }),
+	}
+}
+
+func newJobWaitCommand() *cobra.Command {
+	var asJSON *bool
+	command := newJobIDCommand("wait", "Wait for a job; exit with status 3 unless it succeeded", func(in *invocation, id string) error {
+		status, err := waitForJob(in, id)
+		if err == nil && *asJSON {
+			err = printJSON(in.stdout, status)
+		}
+		if err != nil {
+			return err
+		}
+		return reportOutcome(in, status)
+	})
+	asJSON = addJSONFlag(command)
+	return command
+}
+
+func newJobRetryCommand() *cobra.Command {
+	var limits api.Limits
+	var asJSON *bool
+	command := newJobIDCommand("retry", "Run a job's failed inputs again and print the new job's ID", func(in *invocation, id string) error {
+		newID, err := in.client.RetryJob(in.ctx, id, limits)
+		if err != nil {
+			return err
+		}
+		return printJobID(in, newID, *asJSON)
+	})
+	command.Long = "Start a job over the same pinned inputs, and print its ID. It reuses the intact outputs,\nruns the other inputs and reduces over all. A limit that is not given keeps its value."
+	command.Example = `  mobula job wait "$(mobula job retry --memory 8GiB $id)"`
+	addLimitFlags(command, &limits)
+	asJSON = addJSONFlag(command)
+	return command
+}
+
+func newJobStatusCommand() *cobra.Command {
+	var asJSON *bool
+	command := newJobIDCommand("status", "Show a job's state and counts", func(in *invocation, id string) error {
+		status, err := in.client.GetJobStatus(in.ctx, id)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(in.stdout, status)
+		}
+		return printJobStatus(in.stdout, status)
+	})
+	asJSON = addJSONFlag(command)
+	return command
+}
+
+func printJobStatus(output io.Writer, status *api.JobStatus) error {
+	table := newTable(output)
+	printRow(table, "id", status.ID)
+	printRow(table, "state", status.State)
+	if status.Waiting != "" {
+		printRow(table, "waiting", status.Waiting)
+	}
+	printRow(table, "owner", status.Owner)
+	printRow(table, "inputs", fmt.Sprintf("%d: %d succeeded, %d failed", status.InputCount, status.SucceededCount, status.FailedCount))
+	printRow(table, "tasks", fmt.Sprintf("%d running, %d retried, %d read a remote input", status.RunningCount, status.RetryCount, status.RemoteInputCount))
+	for _, phase := range status.Phases {
+		printRow(table, phase.Type, phase.Command)
+	}
+	printRow(table, "output", status.Output)
+	printRow(table, "submitted", formatTime(status.SubmittedAt))
+	if !status.EndedAt.IsZero() {
+		printRow(table, "duration", status.EndedAt.Sub(status.SubmittedAt).Round(time.Millisecond))
+	}
+	return table.Flush()
+}
+
+func newJobResultsCommand() *cobra.Command {
+	var asJSON, failedOnly *bool
+	command := newJobIDCommand("results", "Print one line for each input, and then for each reduce task", func(in *invocation, id string) error {
+		output := bufio.NewWriterSize(in.stdout, streamBufferBytes)
+		err := in.client.ScanJobResults(in.ctx, id, *failedOnly, func(result *api.TaskResult) error {
+			if *asJSON {
+				return printJSON(output, result)
+			}
+			detail := result.Output
+			if failure := result.Error; failure != nil {
+				detail = strings.TrimSuffix(fmt.Sprintf("%s: %s: %s", failure.Code, failure.Message, strings.TrimSpace(failure.Stderr)), ": ")
+			}
+			_, err := fmt.Fprintf(output, "%s\t%s\t%s\n", result.Status, escapeText(describeTask(result)), escapeText(detail))
+			return err
+		})
+		return cmp.Or(err, output.Flush())
+	})
+	command.Example = "  mobula job results --failed --json $id | jq -r .input"
+	asJSON = addJSONFlag(command)
+	failedOnly = command.Flags().Bool("failed", false, "print only the failures")
+	return command
+}
+
+func describeTask(result *api.TaskResult) string {
+	if result.Phase != nil && result.Reducer != nil {
+		return fmt.Sprintf("phase %d, reducer %d", *result.Phase, *result.Reducer)
+	}
+	return result.Input
+}
+
+func newJobListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "ls", Short: "List jobs", Args: cobra.NoArgs}
+	asJSON := addJSONFlag(command)
+	command.RunE = runWithClient(func(in *invocation) error {
+		jobs, err := in.client.ListJobs(in.ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSONLines(in.stdout, jobs)
+		}
+		table := newTable(in.stdout)
+		printRow(table, "ID", "STATE", "OWNER", "SUBMITTED", "INPUTS", "SUCCEEDED", "FAILED", "COMMAND")
+		for _, job := range jobs {
+			var firstCommand string
+			if len(job.Phases) > 0 {
+				firstCommand = fmt.Sprintf("%.40s", job.Phases[0].Command)
+			}
+			printRow(table, job.ID, job.State, job.Owner, formatTime(job.SubmittedAt), job.InputCount, job.SucceededCount, job.FailedCount, firstCommand)
+		}
+		return table.Flush()
+	})
+	return command
+}

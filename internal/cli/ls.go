@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/client"
+)
+
+// listEntry is one line of ls. A bucket or a common prefix has no size.
+type listEntry struct {
+	URL        string    `json:"url"`
+	Key        string    `json:"key,omitempty"`
+	Size       *int64    `json:"size,omitempty"`
+	ETag       string    `json:"etag,omitempty"`
+	ModifiedAt time.Time `json:"modified_at,omitzero"`
+}
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "ls [s3://BUCKET/PREFIX]",
+		Short:             "List buckets, or the keys that start with a prefix",
+		Example:           "  mobula ls\n  mobula ls s3://runs/2027/\n  mobula ls -r --json s3://runs/ | jq -r .url",
+		Args:              validateURLs(cobra.MaximumNArgs(1), parseURL),
+		ValidArgsFunction: completeURL,
+	}
+	recursive := command.Flags().BoolP("recursive", "r", false, `list every key instead of grouping keys at "/"`)
+	asJSON := addJSONFlag(command)
+	command.RunE = runWithClient(func(in *invocation) error {
+		output := bufio.NewWriter(in.stdout)
+		printEntry := func(entry listEntry) error {
+			if *asJSON {
+				return printJSON(output, entry)
+			}
+			return printListEntry(output, entry)
+		}
+		var err error
+		if len(in.arguments) == 0 {
+			err = listBuckets(in, printEntry)
+		} else {
+			err = listObjects(in, in.getNames()[0], *recursive, printEntry)
+		}
+		return cmp.Or(err, output.Flush())
+	})
+	return command
+}
+
+func listBuckets(in *invocation, visit func(listEntry) error) error {
+	buckets, err := in.client.ListBuckets(in.ctx)
+	for _, bucket := range buckets {
+		err = cmp.Or(err, visit(listEntry{URL: client.FormatURL(bucket.Name, ""), ModifiedAt: bucket.CreatedAt}))
+	}
+	return err
+}
+
+func listObjects(in *invocation, prefix objectName, recursive bool, visit func(listEntry) error) error {
+	options := client.ListOptions{Prefix: prefix.key}
+	if !recursive {
+		options.Delimiter = "/"
+	}
+	for object, err := range in.client.ListObjects(in.ctx, prefix.bucket, options) {
+		if err != nil {
+			return fmt.Errorf("%s: %w", prefix, err)
+		}
+		entry := listEntry{URL: client.FormatURL(prefix.bucket, object.Key), Key: object.Key, ETag: object.ETag, ModifiedAt: object.ModifiedAt}
+		if !object.IsPrefix {
+			entry.Size = &object.Size
+		}
+		if err := visit(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printListEntry(output io.Writer, entry listEntry) error {
+	size := "-"
+	if entry.Size != nil {
+		size = fmt.Sprint(*entry.Size)
+	}
+	_, err := fmt.Fprintf(output, "%-19s %13s  %s\n", formatTime(entry.ModifiedAt), size, escapeText(entry.URL))
+	return err
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.Local().Format(time.DateTime)
+}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+const inputHelp = `An INPUT is an object, a prefix that ends in "/", or a quoted glob such as 's3://runs/**/*.vcf'.
+Inputs are read as they stood at submission. A map task gets one input on stdin and as the file
+$MOBULA_INPUT_FILE, and its stdout is its output. Commands run as under bash -e -o pipefail, except
+that grep without a match and a stage ended by SIGPIPE succeed.`
+
+func newRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run [flags] INPUT...",
+		Short: "Run a job, wait for it and print its final outputs",
+		Long: "Run a job, wait for it and print its final outputs in input order.\n\n" + inputHelp +
+			"\n\nThe exit status is 3 if the job does not succeed. An interrupt leaves the job running.",
+		Example: `  mobula run --map 'zcat | grep -c GATTACA' --reduce 'awk "{n+=\$1} END {print n}"' s3://runs/2027/
+  mobula run --sidecar .bai --map 'samtools view -c "$MOBULA_INPUT_FILE" chr1' 's3://runs/**/*.bam'
+  mobula run --asset filter.py --map 'python3 filter.py' --inputs-from samples.txt`,
+	}
+	flags := addJobFlags(command)
+	command.RunE = runWithClient(func(in *invocation) error {
+		return submitJob(in, flags, func(id string) error {
+			fmt.Fprintln(in.stderr, "job", id)
+			return printOutputs(in, id)
+		})
+	})
+	return command
+}

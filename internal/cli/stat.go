@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func newStatCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "stat s3://BUCKET/KEY",
+		Short:             "Show an object's size, checksum, version and confirmed copies",
+		Example:           "  mobula stat --json s3://runs/2027/a.vcf",
+		Args:              validateURLs(cobra.ExactArgs(1), parseObjectURL),
+		ValidArgsFunction: completeURL,
+	}
+	asJSON := addJSONFlag(command)
+	command.RunE = runWithClient(func(in *invocation) error {
+		name := in.getNames()[0]
+		status, err := in.client.StatObject(in.ctx, name.bucket, name.key)
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if *asJSON {
+			return printJSON(in.stdout, status)
+		}
+		table := newTable(in.stdout)
+		printRow(table, "size", fmt.Sprintf("%d (%s)", status.Size, formatBytes(status.Size)))
+		printRow(table, "etag", status.ETag)
+		printRow(table, "checksum", status.Checksum)
+		printRow(table, "version", status.Version)
+		printRow(table, "modified", formatTime(status.ModifiedAt))
+		for _, stored := range status.Copies {
+			printRow(table, "copy", stored.Node+" in "+stored.Site)
+		}
+		if origin := status.Provenance; origin != nil {
+			printRow(table, "job", fmt.Sprintf("%s, phase %d", origin.JobID, origin.Phase))
+			if origin.Input != "" {
+				printRow(table, "input", origin.Input+", version "+origin.InputVersion)
+			}
+		}
+		return table.Flush()
+	})
+	return command
+}
