@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// applyBatchBytes is the size at which a batch takes no further entry.
+	applyBatchBytes = 256 << 10
+	// discardInterval is the least time between two discards, in case a rebuild fails in the same way.
+	discardInterval = time.Second
+)
+
+// applyTask is committed entries, or a snapshot to install. An empty one only wakes the applier.
+type applyTask struct {
+	generation uint64
+	entries    []*raftpb.Entry
+	// snapshotIndex is the index of the incoming database. installed is closed when it has been handled.
+	snapshotIndex uint64
+	installed     chan struct{}
+}
+
+// applyReport describes one committed batch to the loop.
+type applyReport struct {
+	entries    []*raftpb.Entry
+	outcomes   []proposalOutcome
+	changes    []*raftpb.ConfChange
+	membership *consensuspb.Membership
+}
+
+// applier runs the state machine. Raft bounds its queue by maxApplyingBytes.
+type applier struct {
+	group       *Group
+	tasks       *queue[applyTask]
+	generation  uint64
+	state       appliedState
+	lastDiscard time.Time
+}
+
+func newApplier(g *Group) *applier { return &applier{group: g, tasks: newQueue[applyTask]()} }
+
+func (a *applier) run() {
+	var tasks []applyTask
+	for {
+		select {
+		case <-a.tasks.ready:
+		case <-a.group.ctx.Done():
+			return
+		}
+		tasks = a.tasks.drain(tasks)
+		if err := a.handleTasks(tasks); err != nil {
+			a.group.logger.Error("replica is out of service until the node restarts", "error", err)
+			failure := rpc.Errorf(rpc.NotReady, "database of group %d on node %s failed: %w", a.group.config.ID, a.group.host.self.Name, err)
+			a.group.post(func(r *replica) { r.stop(failure) })
+			return
+		}
+	}
+}
+
+// handleTasks returns an error only if the database can neither be used nor replaced.
+func (a *applier) handleTasks(tasks []applyTask) error {
+	var entries []*raftpb.Entry
+	var install applyTask
+	for _, task := range tasks {
+		if task.installed != nil {
+			install = task
+			defer close(task.installed)
+		} else if task.generation == a.generation {
+			entries = append(entries, task.entries...)
+		}
+	}
+	d := a.group.store.database
+	for len(entries) > 0 && d.damage.Load() == nil && a.group.ctx.Err() == nil {
+		count, err := a.applyBatch(d, entries)
+		if isEnvironmentError(err) {
+			return err
+		} else if err != nil {
+			d.reportDamage(err)
+		}
+		entries = entries[count:]
+	}
+	if install.snapshotIndex > a.state.index {
+		return a.replaceDatabase(nil)
+	}
+	if damage := d.damage.Load(); damage != nil {
+		select {
+		case <-time.After(time.Until(a.lastDiscard.Add(discardInterval))):
+		case <-a.group.ctx.Done():
+		}
+		a.lastDiscard = time.Now()
+		return a.replaceDatabase(*damage)
+	}
+	return nil
+}
+
+func (a *applier) replaceDatabase(discardReason error) error {
+	state, err := a.group.store.replace(discardReason)
+	if err != nil {
+		return errors.Join(discardReason, err)
+	}
+	a.state = state
+	a.generation++
+	generation := a.generation
+	a.group.post(func(r *replica) { r.finishReplacement(generation, state) })
+	return nil
+}
+
+// applyBatch commits a prefix of entries as one batch and returns its length.
+func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, err error) {
+	batch := d.NewIndexedBatch()
+	defer batch.Close()
+	report := applyReport{membership: a.state.membership}
+	isHashDue := false
+	for count < len(entries) && batch.Len() < applyBatchBytes && !isHashDue {
+		entry := entries[count]
+		if isHashDue, err = a.applyEntry(batch, entry, &report); err != nil {
+			return 0, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+		count++
+	}
+	report.entries = entries[:count]
+	last := entries[count-1]
+	state := appliedState{entryID: entryID{term: last.GetTerm(), index: last.GetIndex()}, membership: report.membership}
+	if damage := d.damage.Load(); damage != nil {
+		return 0, *damage
+	}
+	if err := writeAppliedState(batch, state); err != nil {
+		return 0, err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return 0, err
+	}
+	a.state = state
+	a.group.config.StateMachine.Publish(state.index)
+	a.group.store.appliedIndex.Store(state.index)
+	if isHashDue {
+		a.group.startStateHash(state.index)
+	}
+	a.group.post(func(r *replica) { r.finishApply(report) })
+	return count, nil
+}
+
+func (a *applier) applyEntry(batch *pebble.Batch, entry *raftpb.Entry, report *applyReport) (isHashDue bool, err error) {
+	if entry.GetType() == raftpb.EntryConfChange {
+		change := &raftpb.ConfChange{}
+		if err := proto.Unmarshal(entry.Data, change); err != nil {
+			return false, err
+		}
+		report.changes = append(report.changes, change)
+		report.membership = applyMembershipChange(report.membership, change, entry.GetIndex())
+		return false, nil
+	}
+	if len(entry.Data) == 0 || entry.Data[0] == kindStateHash {
+		return len(entry.Data) > 0, nil
+	}
+	incarnation, sequence, valid := decodeCommandHeader(entry.Data)
+	if !valid {
+		return false, fmt.Errorf("%w %d of a log entry", errUnsupportedVersion, entry.Data[0])
+	}
+	isOwn := incarnation == a.group.incarnation
+	var results [][]byte
+	for rest := entry.Data[commandHeaderBytes:]; len(rest) > 0; {
+		var command []byte
+		if command, rest, err = cutField(rest); err != nil {
+			return false, err
+		}
+		result, err := a.group.config.StateMachine.Apply(batch, entry.GetIndex(), command)
+		if err != nil {
+			return false, err
+		}
+		if isOwn {
+			results = append(results, result)
+		}
+	}
+	if isOwn {
+		report.outcomes = append(report.outcomes, proposalOutcome{sequence: sequence, index: entry.GetIndex(), results: results})
+	}
+	return false, nil
+}

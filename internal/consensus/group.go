@@ -1,0 +1,322 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// GroupID identifies a Raft group.
+type GroupID uint32
+
+// ReservedKeyPrefix starts the keys that this package stores in a group's database.
+const ReservedKeyPrefix = 0x00
+
+const (
+	// MaxCommandBytes bounds one command.
+	MaxCommandBytes = 32 << 20
+	// entryTargetBytes is the size at which an entry takes no further command.
+	entryTargetBytes = 256 << 10
+	// maxProposalBytes and maxProposalCount bound a replica's unanswered proposals.
+	maxProposalBytes = 64 << 20
+	maxProposalCount = 1 << 16
+)
+
+var errStopped = rpc.Errorf(rpc.NotReady, "replica is stopped")
+
+// StateMachine is the deterministic state of one replica. All of it is in the group's database.
+type StateMachine interface {
+	// Load rebuilds in-memory state at start and after the database was replaced, by a
+	// snapshot or by an empty one. No Apply or View runs during Load.
+	Load(reader pebble.Reader) error
+	// Apply executes one command. The commands of one log entry share index. batch is
+	// indexed, and is committed atomically with the applied index. An error means that
+	// the local database is damaged: the replica is discarded and rebuilt.
+	Apply(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
+	// Publish runs after a batch is committed, and before its proposers and readers resume.
+	Publish(appliedIndex uint64)
+}
+
+// GroupConfig configures one replica.
+type GroupConfig struct {
+	ID GroupID
+	// InitialVoters is the membership at the creation of the cluster. It never changes,
+	// and a replica that is added later is not in it.
+	InitialVoters []rpc.NodeID
+	// GetReplicas returns the membership according to the cluster map, or nil if that is
+	// unknown. The leader changes the voters to match. It must not block.
+	GetReplicas  func() []rpc.NodeID
+	StateMachine StateMachine
+}
+
+// Durability is the condition under which a proposal is confirmed.
+type Durability uint8
+
+const (
+	// AllSites requires a majority that includes a replica of each data site.
+	AllSites Durability = iota
+	// Majority requires a Raft majority. It is for the system's own bookkeeping.
+	Majority
+)
+
+// Status describes a replica. Its slices are read-only.
+type Status struct {
+	Leader       rpc.NodeID
+	Term         uint64
+	AppliedIndex uint64
+	// Recovering is set while the replica neither votes nor answers.
+	Recovering bool
+	Voters     []rpc.NodeID
+	Learners   []rpc.NodeID
+	// SilentSite names a data site that does not acknowledge the leader's messages.
+	SilentSite string
+	// StateHash is the hash of the database at StateHashIndex, from the latest comparison.
+	StateHash      []byte
+	StateHashIndex uint64
+	// HashMismatchIndex is the last index at which a voter reported another hash, or 0.
+	HashMismatchIndex uint64
+	// DiscardCount is how often the database was found damaged or divergent since the
+	// start, and DiscardReason is the latest cause.
+	DiscardCount  int
+	DiscardReason string
+	// SnapshotCount is the number of snapshots installed since the start.
+	SnapshotCount int
+	// Failure is set once the replica is stopped or its log has failed.
+	Failure error
+}
+
+// Group is the local replica of a Raft group. Every method works on any replica.
+type Group struct {
+	host   *Host
+	config GroupConfig
+	logger *slog.Logger
+	// incarnation is the node ID and a random number. See consensuspb.Envelope.
+	incarnation uint64
+	store       *store
+	applier     *applier
+	// replica belongs to the event loop.
+	replica *replica
+
+	// ctx ends the goroutines.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex  sync.Mutex
+	status Status
+	// statusChanged, if not nil, is closed at the next change of status.
+	statusChanged chan struct{}
+	// The batches that the loop has not yet taken.
+	newProposals  []*proposalBatch
+	openProposals [Majority + 1]*proposalBatch
+	openRead      *readBatch
+	// The totals of all unanswered proposals.
+	proposalBytes, proposalCount int
+}
+
+func startGroup(host *Host, config GroupConfig) (*Group, error) {
+	g := &Group{
+		host: host, config: config, logger: host.config.Logger.With("group", config.ID),
+		incarnation: uint64(host.self.ID)<<32 | uint64(rand.Uint32()),
+	}
+	g.applier = newApplier(g)
+	g.store = newStore(g)
+	state, err := g.store.open()
+	if err != nil {
+		return nil, err
+	}
+	g.applier.state = state
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	host.loop.call(func() { startReplica(g, state) })
+	g.goroutines.Go(g.applier.run)
+	return g, nil
+}
+
+// stop waits for the handover of leadership until ctx ends.
+func (g *Group) stop(ctx context.Context) error {
+	handedOver := make(chan struct{})
+	g.host.loop.call(func() { g.replica.beginHandover(handedOver) })
+	select {
+	case <-handedOver:
+	case <-ctx.Done():
+	}
+	g.host.loop.call(func() { g.replica.stop(errStopped) })
+	g.cancel()
+	g.goroutines.Wait()
+	return g.store.close()
+}
+
+// post runs event on the loop, unless the replica has stopped by then.
+func (g *Group) post(event func(r *replica)) {
+	g.host.loop.post(func() {
+		if r := g.replica; r.status.Failure == nil {
+			r.activate()
+			event(r)
+		}
+	})
+}
+
+// Propose replicates command and returns the result of its local Apply. Concurrent proposals
+// share log entries. After an error (NoMajority, SiteUnreachable, Overloaded, NotReady) the
+// command may still be applied, so a command that the caller resends must be idempotent.
+func (g *Group) Propose(ctx context.Context, command []byte, durability Durability) ([]byte, error) {
+	if len(command) > MaxCommandBytes {
+		return nil, rpc.Errorf(rpc.Invalid, "command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	batch, position, err := g.enqueueCommand(command, durability)
+	if err != nil {
+		return nil, err
+	}
+	if err := batch.wait(ctx); err != nil {
+		return nil, err
+	}
+	return batch.results[position], nil
+}
+
+func (g *Group) enqueueCommand(command []byte, durability Durability) (batch *proposalBatch, position int, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.status.Failure != nil {
+		return nil, 0, g.status.Failure
+	}
+	if g.proposalBytes+len(command) > maxProposalBytes || g.proposalCount >= maxProposalCount {
+		return nil, 0, rpc.Errorf(rpc.Overloaded, "group %d has %d unanswered proposals of %d bytes", g.config.ID, g.proposalCount, g.proposalBytes)
+	}
+	batch = g.openProposals[durability]
+	if batch == nil || len(batch.data)+len(command) > entryTargetBytes {
+		batch = newProposalBatch(durability, binary.MaxVarintLen32+len(command))
+		g.openProposals[durability], g.newProposals = batch, append(g.newProposals, batch)
+		g.post((*replica).takeProposals)
+	}
+	batch.data = appendField(batch.data, command)
+	batch.commandCount++
+	batch.commandBytes += len(command)
+	g.proposalCount++
+	g.proposalBytes += len(command)
+	return batch, batch.commandCount - 1, nil
+}
+
+// Read calls view with state that includes every command committed before the call.
+// An iterator is consistent in itself; view takes a snapshot if it needs more.
+func (g *Group) Read(ctx context.Context, view func(database *pebble.DB) error) error {
+	g.mutex.Lock()
+	if err := g.status.Failure; err != nil {
+		g.mutex.Unlock()
+		return err
+	}
+	if g.openRead == nil {
+		g.openRead = &readBatch{completion: newCompletion()}
+		g.post((*replica).takeRead)
+	}
+	batch := g.openRead
+	g.mutex.Unlock()
+	if err := batch.wait(ctx); err != nil {
+		return err
+	}
+	return g.store.view(batch.index, view)
+}
+
+// View calls view with the local state once it includes minimumIndex. It needs no quorum,
+// but fails with NotReady if the replica stays in recovery.
+func (g *Group) View(ctx context.Context, minimumIndex uint64, view func(database *pebble.DB) error) error {
+	isReady := func(status *Status) bool { return !status.Recovering }
+	if g.GetStatus().Recovering {
+		recoveryCtx, cancel := context.WithTimeout(ctx, startupTimeout)
+		defer cancel()
+		if err := g.waitForStatus(recoveryCtx, isReady); errors.Is(err, context.DeadlineExceeded) {
+			return g.newRecoveringError()
+		}
+	}
+	err := g.waitForStatus(ctx, func(status *Status) bool { return isReady(status) && status.AppliedIndex >= minimumIndex })
+	if err != nil {
+		return err
+	}
+	return g.store.view(minimumIndex, view)
+}
+
+// GetStatus never blocks on the disk or the network.
+func (g *Group) GetStatus() Status {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.status
+}
+
+func (g *Group) waitForStatus(ctx context.Context, condition func(*Status) bool) error {
+	for {
+		g.mutex.Lock()
+		if err := g.status.Failure; err != nil || condition(&g.status) {
+			g.mutex.Unlock()
+			return err
+		}
+		if g.statusChanged == nil {
+			g.statusChanged = make(chan struct{})
+		}
+		changed := g.statusChanged
+		g.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (g *Group) publishStatus(status *Status) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.status = *status
+	if g.statusChanged != nil {
+		close(g.statusChanged)
+		g.statusChanged = nil
+	}
+}
+
+func (g *Group) newRecoveringError() error {
+	return rpc.Errorf(rpc.NotReady, "replica of group %d on node %s is recovering", g.config.ID, g.host.self.Name)
+}
+
+// getDesiredVoters returns the sorted result of GetReplicas.
+func (g *Group) getDesiredVoters() []uint64 {
+	if g.config.GetReplicas == nil {
+		return nil
+	}
+	voters := convertIDs[uint64](g.config.GetReplicas())
+	slices.Sort(voters)
+	return slices.Compact(voters)
+}
+
+// completion is the outcome of a batch of requests. Only the loop completes it.
+type completion struct {
+	done chan struct{}
+	err  error
+	// deadline is in the loop's time.
+	deadline time.Duration
+}
+
+func newCompletion() completion { return completion{done: make(chan struct{})} }
+
+func (c *completion) complete(err error) {
+	c.err = err
+	close(c.done)
+}
+
+func (c *completion) wait(ctx context.Context) error {
+	select {
+	case <-c.done:
+		return c.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,190 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// siteSilenceTimeout is the silence of a data site after which AllSites proposals are refused.
+	siteSilenceTimeout = 2 * time.Second
+	// rebalanceDelay is how long a preferred replica must have been eligible before it is made leader.
+	rebalanceDelay = 2 * time.Second
+	// The wait between a replica's transfers doubles, so that a target that cannot win causes no churn.
+	minTransferBackoff = 2 * time.Second
+	maxTransferBackoff = 2 * time.Minute
+	// snapshotReminderInterval is the period at which a follower is told that it needs a snapshot.
+	snapshotReminderInterval = 5 * heartbeatInterval
+)
+
+type leadership struct {
+	isTransferring                    bool
+	nextTransferTime, transferBackoff time.Duration
+	// catchUpIndex is the commit index at the previous heartbeat. A peer that holds it is caught up.
+	catchUpIndex      uint64
+	isPeerFetching    bool
+	nextStateHashTime time.Duration
+	// desiredVoters has been the result of GetReplicas since desiredSince.
+	desiredVoters []uint64
+	desiredSince  time.Duration
+	isStopping    bool
+	// handedOver, if not nil, is closed once this replica does not lead.
+	handedOver chan struct{}
+}
+
+func (r *replica) startLeading() {
+	r.group.logger.Info("elected leader", "term", r.status.Term)
+	r.catchUpIndex, r.desiredSince = r.log.getLastIndex(), r.loop.now
+	for _, p := range r.peers {
+		p.surveyReadID = 0
+	}
+	// Followers do not hear each other, so only a site that was already silent counts as silent.
+	for _, id := range r.status.Voters {
+		if id != r.self && r.getSite(id) != r.status.SilentSite {
+			r.getPeer(id).silenceDeadline = r.loop.now + siteSilenceTimeout
+		}
+	}
+}
+
+func (r *replica) tickLeader() {
+	matches := map[rpc.NodeID]uint64{}
+	var needSnapshot []uint64
+	r.replicatedIndex = math.MaxUint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		matches[rpc.NodeID(id)] = progress.Match
+		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
+		if progress.State == tracker.StateSnapshot {
+			needSnapshot = append(needSnapshot, id)
+		}
+	})
+	r.isPeerFetching = slices.ContainsFunc(needSnapshot, func(id uint64) bool { return r.getPeer(rpc.NodeID(id)).isLive() })
+	if r.loop.now%snapshotReminderInterval == 0 {
+		for _, id := range needSnapshot {
+			r.node.ReportSnapshot(id, raft.SnapshotFailure)
+		}
+	}
+	isCaughtUp := func(id rpc.NodeID) bool {
+		p := r.peers[id]
+		return p != nil && p.isLive() && p.canLead && matches[id] >= r.catchUpIndex
+	}
+	r.status.SilentSite = r.findSilentSite()
+	r.reconcileMembership(isCaughtUp)
+	r.balanceLeadership(isCaughtUp)
+	r.scheduleStateHash()
+	r.catchUpIndex = r.log.commit
+}
+
+func (r *replica) findSilentSite() string {
+	for _, site := range r.loop.dataSites {
+		if !slices.ContainsFunc(r.status.Voters, func(id rpc.NodeID) bool {
+			return r.getSite(id) == site && (id == r.self || r.loop.now < r.getPeer(id).silenceDeadline)
+		}) {
+			return site
+		}
+	}
+	return ""
+}
+
+// advanceSiteIndex derives siteIndex from the voters' acknowledgements, each of which
+// follows a sync, and notifies the peers that wait for it.
+func (r *replica) advanceSiteIndex() {
+	if r.siteIndex >= r.log.commit {
+		return
+	}
+	var buffer [4]uint64
+	siteMatches := append(buffer[:0], make([]uint64, len(r.loop.dataSites))...)
+	r.node.WithProgress(func(id uint64, progressType raft.ProgressType, progress tracker.Progress) {
+		if progressType == raft.ProgressTypePeer && progress.Match > r.siteIndex {
+			if site := slices.Index(r.loop.dataSites, r.getSite(rpc.NodeID(id))); site >= 0 {
+				siteMatches[site] = max(siteMatches[site], progress.Match)
+			}
+		}
+	})
+	index := slices.Min(append(siteMatches, r.log.commit))
+	// A new leader's own Match is assumed, not acknowledged, until it reaches an entry of its term.
+	if index <= r.siteIndex || r.log.getID(index).term != r.status.Term {
+		return
+	}
+	r.siteIndex = index
+	for _, p := range r.peers {
+		if p.awaitedIndex > p.sentSiteIndex {
+			p.getEnvelope()
+		}
+	}
+}
+
+// rankVoters orders the voters by preference as leader. Those in data sites come first,
+// rotated by the group ID to spread the leaders. Those about to be removed come last.
+func (r *replica) rankVoters() []rpc.NodeID {
+	var preferred, others, leaving []rpc.NodeID
+	desired := r.group.getDesiredVoters()
+	for _, id := range r.status.Voters {
+		switch {
+		case len(desired) > 0 && !slices.Contains(desired, uint64(id)):
+			leaving = append(leaving, id)
+		case slices.Contains(r.loop.dataSites, r.getSite(id)):
+			preferred = append(preferred, id)
+		default:
+			others = append(others, id)
+		}
+	}
+	rotation := int(r.log.group) % max(len(preferred), 1)
+	return slices.Concat(preferred[rotation:], preferred[:rotation], others, leaving)
+}
+
+// balanceLeadership transfers leadership to a preferred replica, or to any if this one is unfit.
+func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
+	now, isFit := r.loop.now, r.canLead()
+	if r.isTransferring || isFit && now < r.nextTransferTime {
+		return
+	}
+	isInDataSite := slices.Contains(r.loop.dataSites, r.getSite(r.self))
+	for _, id := range r.rankVoters() {
+		if id == r.self && isFit {
+			return
+		}
+		if !isCaughtUp(id) || isFit && isInDataSite && now-r.peers[id].eligibleSince < rebalanceDelay {
+			continue
+		}
+		if now > r.nextTransferTime+2*r.transferBackoff {
+			r.transferBackoff = 0
+		}
+		r.transferBackoff = min(max(2*r.transferBackoff, minTransferBackoff), maxTransferBackoff)
+		r.nextTransferTime = now + r.transferBackoff
+		r.group.logger.Info("transferring leadership", "target", id, "can_lead", isFit)
+		r.node.TransferLeader(uint64(id))
+		r.observeLeader()
+		return
+	}
+}
+
+// beginHandover closes done once this replica does not lead, or has no one to hand over to.
+func (r *replica) beginHandover(done chan struct{}) {
+	r.isStopping = true
+	if r.isLeader() {
+		r.activate()
+		r.balanceLeadership(func(id rpc.NodeID) bool {
+			p := r.peers[id]
+			return p != nil && p.isLive() && p.canLead && !r.group.host.config.Transport.IsSuspect(id)
+		})
+	}
+	if r.isLeader() && r.isTransferring {
+		r.handedOver = done
+	} else {
+		close(done)
+	}
+}
+
+func (r *replica) checkHandover() {
+	// The pending write is the vote for the successor.
+	if r.handedOver != nil && !r.isLeader() && r.pendingWriteCount == 0 {
+		close(r.handedOver)
+		r.handedOver = nil
+	}
+}

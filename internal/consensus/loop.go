@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/consensus/wal"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// maxQueuedPackets bounds the received packets that await the loop. Further ones are dropped.
+	maxQueuedPackets = 1 << 16
+	// packetTargetBytes is the size above which a packet is sent before the end of the iteration.
+	packetTargetBytes = 4 << 20
+)
+
+var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packet", rpc.Control)
+
+// eventLoop drives all replicas of a host. Other goroutines use only post, call and receivePacket.
+type eventLoop struct {
+	host          *Host
+	events        *queue[func()]
+	queuedPackets atomic.Int64
+	stopping      chan struct{}
+	goroutines    sync.WaitGroup
+
+	// now advances by tickInterval at each tick.
+	now       time.Duration
+	dataSites []string
+	replicas  map[GroupID]*replica
+	logs      map[GroupID]*memoryLog
+	// active lists the replicas that had an event in this iteration.
+	active   []*replica
+	outboxes map[rpc.NodeID]*outbox
+	logWriter
+}
+
+// outbox is the packet under construction for one node.
+type outbox struct {
+	packet    consensuspb.Packet
+	peers     []*peer
+	byteCount int
+}
+
+func newEventLoop(host *Host) *eventLoop {
+	return &eventLoop{
+		host: host, events: newQueue[func()](), stopping: make(chan struct{}),
+		replicas: map[GroupID]*replica{}, logs: map[GroupID]*memoryLog{}, outboxes: map[rpc.NodeID]*outbox{},
+	}
+}
+
+func (l *eventLoop) start(log *wal.Log) {
+	l.wal, l.writeRequests = log, newQueue[writeRequest]()
+	l.goroutines.Go(l.runLogWriter)
+	l.goroutines.Go(l.run)
+}
+
+func (l *eventLoop) stop() error {
+	close(l.stopping)
+	l.goroutines.Wait()
+	return l.wal.Close()
+}
+
+// post runs event on the loop.
+func (l *eventLoop) post(event func()) { l.events.push(event) }
+
+// call runs event on the loop, which must be running, and waits for it.
+func (l *eventLoop) call(event func()) {
+	done := make(chan struct{})
+	l.post(func() {
+		event()
+		close(done)
+	})
+	<-done
+}
+
+func (l *eventLoop) run() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var events []func()
+	for {
+		ticked := false
+		select {
+		case <-l.events.ready:
+		case <-ticker.C:
+			ticked = true
+		case <-l.stopping:
+			return
+		}
+		events = l.events.drain(events)
+		l.dataSites = l.host.config.DataSites()
+		for _, event := range events {
+			event()
+		}
+		// Queued heartbeats come first, so that a delay of this loop starts no election.
+		if ticked {
+			l.now += tickInterval
+			for _, r := range l.replicas {
+				r.tick()
+			}
+		}
+		for _, r := range l.active {
+			r.advance()
+			r.isActive = false
+		}
+		clear(l.active)
+		l.active = l.active[:0]
+		l.submitWrites()
+		for node, outbox := range l.outboxes {
+			l.sendPacket(node, outbox)
+		}
+	}
+}
+
+func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _ func(*rpc.Empty, error)) {
+	if l.queuedPackets.Load() >= maxQueuedPackets {
+		return
+	}
+	l.queuedPackets.Add(1)
+	l.post(func() {
+		l.queuedPackets.Add(-1)
+		for _, envelope := range packet.Envelopes {
+			if r := l.replicas[GroupID(envelope.Group)]; r != nil {
+				r.receiveEnvelope(from, envelope)
+			}
+		}
+	})
+}
+
+// reserveEnvelope returns the envelope for p in this iteration's packet, with room for byteCount more bytes.
+func (l *eventLoop) reserveEnvelope(p *peer, byteCount int) *consensuspb.Envelope {
+	box := l.outboxes[p.id]
+	if box == nil {
+		box = &outbox{}
+		l.outboxes[p.id] = box
+	}
+	if box.byteCount+byteCount > packetTargetBytes {
+		l.sendPacket(p.id, box)
+	}
+	box.byteCount += byteCount
+	if p.envelope == nil {
+		p.envelope = &consensuspb.Envelope{}
+		box.packet.Envelopes, box.peers = append(box.packet.Envelopes, p.envelope), append(box.peers, p)
+	}
+	return p.envelope
+}
+
+func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
+	if len(box.peers) == 0 {
+		return
+	}
+	for _, p := range box.peers {
+		p.sealEnvelope()
+	}
+	// Raft, proposals, reads and surveys all recover from a lost packet.
+	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)
+	clear(box.packet.Envelopes)
+	clear(box.peers)
+	box.packet.Envelopes, box.peers, box.byteCount = box.packet.Envelopes[:0], box.peers[:0], 0
+}

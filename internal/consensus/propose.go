@@ -1,0 +1,211 @@
+package consensus
+
+// A batch of commands is sent with a term and a sequence. Only the leader of that term appends it,
+// and only in order of sequence. So once the proposer has applied an entry of a later term, or its
+// own batch of a later sequence, an unapplied batch can never commit and is sent again. Resending
+// therefore applies no command twice. After a silence the proposer sends an empty batch to find out.
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// lossTimeout is the silence after which a proposal or read request is suspected lost.
+	lossTimeout = 3 * heartbeatInterval
+	// proposalTimeout bounds the wait for a proposal while there is a leader.
+	proposalTimeout = 10 * time.Second
+)
+
+// proposalBatch is the commands of one entry.
+type proposalBatch struct {
+	completion
+	durability                 Durability
+	data                       []byte
+	commandCount, commandBytes int
+	term, sequence             uint64
+	// index and results are set when the entry is applied.
+	index   uint64
+	results [][]byte
+}
+
+func newProposalBatch(durability Durability, capacity int) *proposalBatch {
+	return &proposalBatch{completion: newCompletion(), durability: durability, data: make([]byte, commandHeaderBytes, commandHeaderBytes+capacity)}
+}
+
+// proposalOutcome is the result of applying a batch of this incarnation.
+type proposalOutcome struct {
+	sequence, index uint64
+	results         [][]byte
+}
+
+// proposer holds a replica's batches by stage. sent is in order of sequence. applied
+// awaits siteIndex, in order of index. confirmed is answered at the end of the iteration.
+type proposer struct {
+	unsent, sent, applied, confirmed []*proposalBatch
+	lastSequence                     uint64
+	lastProposalProgress             time.Duration
+	// appendQueue holds the entries that this leader has accepted in this iteration.
+	appendQueue []*raftpb.Entry
+}
+
+func (r *replica) takeProposals() {
+	g := r.group
+	g.mutex.Lock()
+	batches := g.newProposals
+	g.newProposals = nil
+	clear(g.openProposals[:])
+	g.mutex.Unlock()
+	for _, batch := range batches {
+		batch.deadline = r.loop.now + proposalTimeout
+		if err := r.checkProposal(batch); err != nil {
+			r.finishProposal(batch, err)
+		} else {
+			r.unsent = append(r.unsent, batch)
+		}
+	}
+}
+
+// checkProposal returns the error with which batch should fail now, if any.
+func (r *replica) checkProposal(batch *proposalBatch) error {
+	if err := r.checkAvailability(); err != nil {
+		return err
+	}
+	switch isExpired := r.loop.now > batch.deadline; {
+	case r.needsSnapshot() || r.isFetching:
+		return r.group.newRecoveringError()
+	case batch.durability == AllSites && r.status.SilentSite != "":
+		return rpc.Errorf(rpc.SiteUnreachable, "site %s does not acknowledge writes of group %d", r.status.SilentSite, r.log.group)
+	case isExpired && batch.index != 0:
+		return rpc.Errorf(rpc.SiteUnreachable, "a data site has not acknowledged a write of group %d within %v", r.log.group, proposalTimeout)
+	case isExpired:
+		return rpc.Errorf(rpc.NoMajority, "group %d has not committed a write within %v", r.log.group, proposalTimeout)
+	default:
+		return nil
+	}
+}
+
+func (r *replica) canAppend() bool {
+	return r.isLeader() && !r.isTransferring && r.log.countBytesAfter(r.log.appliedIndex) < maxLeaderUnappliedBytes
+}
+
+func (r *replica) sendProposals() {
+	if len(r.unsent) > 0 && r.status.Leader != 0 && (!r.isLeader() || r.canAppend()) {
+		if len(r.sent) == 0 {
+			r.lastProposalProgress = r.loop.now
+		}
+		for _, batch := range r.unsent {
+			r.sendBatch(batch)
+		}
+		clear(r.unsent)
+		r.unsent = r.unsent[:0]
+	}
+	// An entry that was accepted earlier in this iteration may belong to a term that has since ended.
+	entries := slices.DeleteFunc(r.appendQueue, func(entry *raftpb.Entry) bool { return entry.GetTerm() != r.status.Term })
+	if len(entries) > 0 {
+		r.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.self)), Entries: entries})
+	}
+	clear(entries)
+	r.appendQueue = entries[:0]
+}
+
+func (r *replica) sendBatch(batch *proposalBatch) {
+	r.lastSequence++
+	batch.term, batch.sequence = r.status.Term, r.lastSequence
+	encodeCommandHeader(batch.data, r.group.incarnation, batch.sequence)
+	r.sent = append(r.sent, batch)
+	if r.isLeader() {
+		r.appendQueue = append(r.appendQueue, &raftpb.Entry{Term: new(batch.term), Data: batch.data})
+		return
+	}
+	envelope := r.loop.reserveEnvelope(r.getPeer(r.status.Leader), len(batch.data))
+	envelope.Proposals = append(envelope.Proposals, &consensuspb.Proposal{Term: batch.term, Data: batch.data})
+}
+
+// receiveProposals accepts forwarded batches. The proposer resends those that are dropped.
+func (r *replica) receiveProposals(p *peer, proposals []*consensuspb.Proposal) {
+	for _, proposal := range proposals {
+		incarnation, sequence, valid := decodeCommandHeader(proposal.Data)
+		if !valid || !r.canAppend() || proposal.Term != r.status.Term || incarnation == p.proposalIncarnation && sequence <= p.proposalSequence {
+			continue
+		}
+		p.proposalIncarnation, p.proposalSequence = incarnation, sequence
+		r.appendQueue = append(r.appendQueue, &raftpb.Entry{Term: &proposal.Term, Data: proposal.Data})
+		p.awaitedIndex = r.log.getLastIndex() + uint64(len(r.appendQueue))
+	}
+}
+
+// resolveProposals handles applied entries, the last of which has appliedTerm.
+func (r *replica) resolveProposals(outcomes []proposalOutcome, appliedTerm uint64) {
+	for len(r.sent) > 0 {
+		batch := r.sent[0]
+		for len(outcomes) > 0 && outcomes[0].sequence < batch.sequence {
+			outcomes = outcomes[1:]
+		}
+		if len(outcomes) == 0 && batch.term >= appliedTerm {
+			return
+		}
+		r.sent[0], r.sent, r.lastProposalProgress = nil, r.sent[1:], r.loop.now
+		switch {
+		case len(outcomes) > 0 && outcomes[0].sequence == batch.sequence:
+			batch.index, batch.results = outcomes[0].index, outcomes[0].results
+			if batch.durability == AllSites {
+				r.applied = append(r.applied, batch)
+			} else {
+				r.confirmed = append(r.confirmed, batch)
+			}
+		case batch.commandCount > 0:
+			r.unsent = append(r.unsent, batch)
+		}
+	}
+}
+
+// completeProposals answers the applied batches that are as durable as they asked.
+func (r *replica) completeProposals() {
+	for len(r.applied) > 0 && r.applied[0].index <= r.siteIndex {
+		r.finishProposal(r.applied[0], nil)
+		r.applied[0], r.applied = nil, r.applied[1:]
+	}
+	for _, batch := range r.confirmed {
+		r.finishProposal(batch, nil)
+	}
+	clear(r.confirmed)
+	r.confirmed = r.confirmed[:0]
+}
+
+func (r *replica) tickProposals() {
+	r.failProposals(r.checkProposal)
+	if len(r.sent) > 0 && r.status.Leader != 0 && r.loop.now-r.lastProposalProgress >= lossTimeout {
+		r.lastProposalProgress = r.loop.now
+		probe := newProposalBatch(Majority, 0)
+		probe.deadline = r.loop.now + lossTimeout
+		r.sendBatch(probe)
+	}
+}
+
+// failProposals fails each batch for which check returns an error.
+func (r *replica) failProposals(check func(*proposalBatch) error) {
+	for _, stage := range []*[]*proposalBatch{&r.unsent, &r.sent, &r.applied, &r.confirmed} {
+		*stage = slices.DeleteFunc(*stage, func(batch *proposalBatch) bool {
+			err := check(batch)
+			if err != nil {
+				r.finishProposal(batch, err)
+			}
+			return err != nil
+		})
+	}
+}
+
+func (r *replica) finishProposal(batch *proposalBatch, err error) {
+	g := r.group
+	g.mutex.Lock()
+	g.proposalBytes -= batch.commandBytes
+	g.proposalCount -= batch.commandCount
+	g.mutex.Unlock()
+	batch.complete(err)
+}

@@ -1,0 +1,307 @@
+package consensus
+
+// Raft assumes that a disk never forgets. Ours may come back empty, old or damaged, and an old
+// disk looks like a current one. So every start is treated as a loss of votes and entries.
+//
+// A started replica is isolated: it takes no part in Raft while it surveys its peers. The survey
+// ends when the replies cover every majority that the replica can have been part of, or when a
+// leader has confirmed its term with a majority that excludes the replica. From then on the
+// replica follows no leader below the highest term reported, votes only above that term, and only
+// for a log at least as current as the best one reported. It campaigns once its own log is.
+//
+// A vote or acknowledgement of the previous incarnation may still be in flight, or counted toward
+// a majority that is not yet complete and that the survey therefore cannot see. Any such majority
+// includes a surveyed peer. Every envelope lists the incarnations that its sender knows, so the
+// leader or candidate learns of the restart no later than it receives that peer's response, and
+// fences the previous incarnation first.
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// placeholderVoter is an ID that no node has. See resetProgress.
+	placeholderVoter = math.MaxUint32 + 1
+	// maxSeenIncarnations bounds the remembered incarnations. Forgetting one only repeats a fence.
+	maxSeenIncarnations = 1024
+	// eagerCampaignPeriod is how long after its survey the preferred leader campaigns without an election timeout.
+	eagerCampaignPeriod = time.Second
+)
+
+// survey holds the latest reply of each peer to one incarnation.
+type survey map[rpc.NodeID]*consensuspb.SurveyReply
+
+// surveyProgress says how far the replies of a survey suffice.
+type surveyProgress uint8
+
+const (
+	surveyInsufficient surveyProgress = iota
+	// surveySufficient waits a little for the other peers, whose replies help if several disks were lost.
+	surveySufficient
+	surveyComplete
+)
+
+func getLastEntry(reply *consensuspb.SurveyReply) entryID {
+	return entryID{term: reply.LastTerm, index: reply.LastIndex}
+}
+
+// summarize returns the highest term, the most current log and the latest membership among own and the replies.
+func (s survey) summarize(own *consensuspb.SurveyReply) (term uint64, best entryID, membership *consensuspb.Membership) {
+	term, best, membership = own.Term, getLastEntry(own), own.Membership
+	for _, reply := range s {
+		term = max(term, reply.Term)
+		if last := getLastEntry(reply); best.isBehind(last) {
+			best = last
+		}
+		if reply.Membership.GetIndex() > membership.Index {
+			membership = reply.Membership
+		}
+	}
+	return term, best, membership
+}
+
+// evaluate judges the survey of replica self, whose own state is own.
+func (s survey) evaluate(self rpc.NodeID, own *consensuspb.SurveyReply, desiredVoters []uint64) surveyProgress {
+	for _, reply := range s {
+		if reply.LeaderConfirmed {
+			return surveyComplete
+		}
+	}
+	_, best, membership := s.summarize(own)
+	if best == initialEntry {
+		// A new group, unless the initial voters have since been replaced.
+		return min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true))
+	}
+	// Two replicas that both lost their disks cannot vouch for each other.
+	return s.evaluateVoters(self, membership.Voters, getLastEntry(own) != initialEntry)
+}
+
+func (s survey) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs bool) surveyProgress {
+	peerCount, replyCount, vouchingCount := 0, 0, 0
+	for _, voter := range voters {
+		if rpc.NodeID(voter) == self {
+			continue
+		}
+		peerCount++
+		if reply := s[rpc.NodeID(voter)]; reply != nil {
+			replyCount++
+			if countEmptyLogs || getLastEntry(reply) != initialEntry {
+				vouchingCount++
+			}
+		}
+	}
+	// A majority that included self had this many other members. One of them must have replied.
+	otherMemberCount := (peerCount + 1) / 2
+	switch {
+	case replyCount == peerCount:
+		return surveyComplete
+	case peerCount-vouchingCount < otherMemberCount:
+		return surveySufficient
+	default:
+		return surveyInsufficient
+	}
+}
+
+type recovery struct {
+	isIsolated bool
+	// survey is nil unless one is in progress.
+	survey survey
+	// wasSufficient is set if the survey was sufficient at the previous tick.
+	wasSufficient bool
+	// surveyTerm and surveyEntry are the result of the survey.
+	surveyTerm            uint64
+	surveyEntry           entryID
+	eagerCampaignDeadline time.Duration
+	// abandonedTerm is a term whose election counted a vote of a fenced incarnation.
+	abandonedTerm uint64
+	isCandidate   bool
+}
+
+func (r *replica) isBehindSurvey() bool {
+	return r.isIsolated || r.log.getLastID().isBehind(r.surveyEntry)
+}
+
+func (r *replica) mayVote(term uint64, candidateLog entryID) bool {
+	return term > r.surveyTerm && !candidateLog.isBehind(r.surveyEntry)
+}
+
+func (r *replica) startSurvey() {
+	r.isIsolated, r.survey = true, survey{}
+	r.sendSurveyRequests()
+	r.checkSurvey()
+}
+
+func (r *replica) tickRecovery() {
+	if !r.isIsolated && (r.status.Leader != 0 || !r.isBehindSurvey()) {
+		r.survey = nil
+		r.campaignEagerly()
+		return
+	}
+	// The best log of a survey may end in uncommitted entries that no reachable replica holds any
+	// more. While there is no leader, further surveys replace the result, so that one can be elected.
+	if r.survey == nil {
+		if r.loop.now <= r.leaderDeadline {
+			return
+		}
+		r.survey, r.wasSufficient = survey{}, false
+	}
+	if r.wasSufficient && r.evaluateSurvey() != surveyInsufficient {
+		r.finishSurvey()
+		return
+	}
+	r.wasSufficient = r.evaluateSurvey() != surveyInsufficient
+	r.sendSurveyRequests()
+	r.checkSurvey()
+}
+
+func (r *replica) sendSurveyRequests() {
+	_, _, membership := r.survey.summarize(r.buildSurveyReply())
+	known := convertIDs[uint64](slices.Collect(maps.Keys(r.peers)))
+	for _, id := range slices.Concat(membership.Voters, r.group.getDesiredVoters(), known) {
+		if rpc.NodeID(id) != r.self {
+			r.getPeer(rpc.NodeID(id)).getEnvelope().Survey = true
+		}
+	}
+}
+
+func (r *replica) buildSurveyReply() *consensuspb.SurveyReply {
+	last := r.log.getLastID()
+	return &consensuspb.SurveyReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership}
+}
+
+func (r *replica) answerSurvey(p *peer, incarnation uint64) {
+	// The reply must cover the messages that were stepped earlier in this iteration.
+	r.handleReady()
+	r.sendSurveyReply(p, incarnation, false)
+	if r.isIsolated && r.survey[p.id] == nil {
+		p.getEnvelope().Survey = true
+	}
+	if r.isLeader() && (p.surveyReadID == 0 || p.surveyIncarnation != incarnation) {
+		p.surveyReadID, p.surveyIncarnation, r.isReadRetryDue = r.lastReadID+1, incarnation, true
+	}
+}
+
+func (r *replica) sendSurveyReply(p *peer, incarnation uint64, leaderConfirmed bool) {
+	reply := r.buildSurveyReply()
+	reply.Incarnation, reply.LeaderConfirmed = incarnation, leaderConfirmed
+	p.getEnvelope().SurveyReply = reply
+}
+
+// confirmSurveys follows the answer to a read request. An isolated replica answers no
+// heartbeat, so the majority that confirmed the request excludes it.
+func (r *replica) confirmSurveys(readID uint64) {
+	for _, p := range r.peers {
+		if p.surveyReadID != 0 && p.surveyReadID <= readID {
+			p.surveyReadID = 0
+			if r.isLeader() {
+				r.sendSurveyReply(p, p.surveyIncarnation, true)
+			}
+		}
+	}
+}
+
+func (r *replica) receiveSurveyReply(p *peer, reply *consensuspb.SurveyReply) {
+	if r.survey != nil && reply.Incarnation == r.group.incarnation {
+		reply.LeaderConfirmed = reply.LeaderConfirmed && r.isIsolated
+		r.survey[p.id] = reply
+		r.checkSurvey()
+	}
+}
+
+func (r *replica) evaluateSurvey() surveyProgress {
+	return r.survey.evaluate(r.self, r.buildSurveyReply(), r.group.getDesiredVoters())
+}
+
+func (r *replica) checkSurvey() {
+	if r.evaluateSurvey() == surveyComplete {
+		r.finishSurvey()
+	}
+}
+
+func (r *replica) finishSurvey() {
+	term, best, _ := r.survey.summarize(r.buildSurveyReply())
+	r.survey, r.surveyEntry = nil, best
+	if !r.isIsolated {
+		return
+	}
+	r.isIsolated, r.surveyTerm = false, term
+	r.leaderDeadline = max(r.leaderDeadline, r.loop.now+leaderTimeout)
+	r.eagerCampaignDeadline = r.loop.now + eagerCampaignPeriod
+	// Any message raises the library's term; this one has no other effect.
+	r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
+	r.observeLeader()
+	r.campaignEagerly()
+}
+
+// campaignEagerly shortens the first election. PreVote makes it harmless if there is a leader.
+func (r *replica) campaignEagerly() {
+	if r.loop.now < r.eagerCampaignDeadline && r.status.Leader == 0 && !r.isCandidate && r.canCampaign() {
+		if ranking := r.rankVoters(); len(ranking) > 0 && ranking[0] == r.self {
+			_ = r.node.Campaign()
+		}
+	}
+}
+
+// learnIncarnations fences each peer that the envelope of sender shows to have restarted.
+func (r *replica) learnIncarnations(sender *peer, envelope *consensuspb.Envelope) {
+	if !slices.Equal(envelope.KnownIncarnations, sender.knownIncarnations) {
+		sender.knownIncarnations = envelope.KnownIncarnations
+		for _, incarnation := range envelope.KnownIncarnations {
+			if id := rpc.NodeID(incarnation >> 32); id != r.self && !r.seenIncarnations[incarnation] {
+				r.fencePeer(r.getPeer(id), incarnation)
+			}
+		}
+	}
+	if envelope.Incarnation != sender.incarnation {
+		r.fencePeer(sender, envelope.Incarnation)
+	}
+}
+
+// fencePeer discards the votes and acknowledgements that p has sent so far, received or not.
+func (r *replica) fencePeer(p *peer, incarnation uint64) {
+	if len(r.seenIncarnations) >= maxSeenIncarnations {
+		clear(r.seenIncarnations)
+	}
+	r.seenIncarnations[incarnation] = true
+	p.incarnation = incarnation
+	p.epoch++
+	r.knownIncarnations = nil
+	for _, other := range r.peers {
+		if other.incarnation != 0 {
+			r.knownIncarnations = append(r.knownIncarnations, other.incarnation)
+		}
+	}
+	r.observeLeader()
+	if r.isLeader() {
+		r.resetProgress(uint64(p.id))
+	} else if r.isCandidate && p.voteTerm == r.status.Term {
+		r.abandonedTerm = r.status.Term
+	}
+}
+
+// resetProgress makes the leader forget what id has acknowledged. The library never lowers Match
+// within a term, so the member is removed and added again, in this RawNode only. Meanwhile a
+// placeholder that acknowledges nothing keeps the quorum from shrinking.
+func (r *replica) resetProgress(id uint64) {
+	apply := func(changeType raftpb.ConfChangeType, id uint64) {
+		r.node.ApplyConfChange(newConfChange(changeType, id))
+	}
+	switch {
+	case slices.Contains(r.membership.Voters, id):
+		apply(raftpb.ConfChangeAddNode, placeholderVoter)
+		apply(raftpb.ConfChangeRemoveNode, id)
+		apply(raftpb.ConfChangeAddNode, id)
+		apply(raftpb.ConfChangeRemoveNode, placeholderVoter)
+	case slices.Contains(r.membership.Learners, id):
+		apply(raftpb.ConfChangeRemoveNode, id)
+		apply(raftpb.ConfChangeAddLearnerNode, id)
+	}
+}

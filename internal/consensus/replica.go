@@ -1,0 +1,378 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	heartbeatTicks    = 2
+	heartbeatInterval = heartbeatTicks * tickInterval
+	// A follower campaigns after 1 to 2 times electionTicks without a leader.
+	electionTicks = 12
+	// leaderTimeout is how long requests wait for an election; startupTimeout applies after a start.
+	leaderTimeout  = 1500 * time.Millisecond
+	startupTimeout = 3 * time.Second
+	// applyStallTimeout is the time without progress of the applier after which a replica should not lead.
+	applyStallTimeout = 2 * time.Second
+
+	maxAppendBytes      = 1 << 20
+	maxInflightMessages = 4096
+	maxInflightBytes    = 16 << 20
+	maxApplyingBytes    = 8 << 20
+	// A leader appends no proposal, and a follower no entry, while more than this is unapplied.
+	maxLeaderUnappliedBytes   = 32 << 20
+	maxFollowerUnappliedBytes = 512 << 20
+)
+
+// replica is the protocol state of a Group. It belongs to the event loop.
+type replica struct {
+	group    *Group
+	loop     *eventLoop
+	self     rpc.NodeID
+	log      *memoryLog
+	node     *raft.RawNode
+	isActive bool
+	status   Status
+
+	// generation counts replacements of the database. The applier drops tasks of earlier ones.
+	generation        uint64
+	membership        *consensuspb.Membership
+	lastApplyProgress time.Duration
+	pendingWriteCount int
+	// acknowledged is the last entry that this incarnation acknowledged, with the leader's term.
+	acknowledged entryID
+	// leaderDeadline is the time at which requests stop waiting for a leader.
+	leaderDeadline time.Duration
+	// siteIndex is the last entry known to be committed and durable in every data site.
+	siteIndex uint64
+	// replicatedIndex is the last entry that all replicas hold, according to the leader.
+	replicatedIndex uint64
+	isFetching      bool
+	// hashedDatabase is the database that status.StateHash describes.
+	hashedDatabase *database
+
+	peerSet
+	recovery
+	leadership
+	proposer
+	reader
+}
+
+func startReplica(g *Group, state appliedState) {
+	loop := g.host.loop
+	r := &replica{group: g, loop: loop, self: g.host.self.ID, log: loop.getLog(g.config.ID), leaderDeadline: loop.now + startupTimeout}
+	r.peerSet = peerSet{peers: map[rpc.NodeID]*peer{}, seenIncarnations: map[uint64]bool{}}
+	g.replica, loop.replicas[g.config.ID] = r, r
+	r.restartNode(state)
+	if loop.diskFailure != nil {
+		r.stop(loop.diskFailure)
+		return
+	}
+	r.startSurvey()
+	r.publishStatus()
+	r.activate()
+}
+
+// restartNode builds the RawNode over a database that was just opened or replaced.
+func (r *replica) restartNode(state appliedState) {
+	log := r.log
+	log.appliedIndex, r.lastApplyProgress = state.index, r.loop.now
+	r.setMembership(state.membership)
+	if state.discardReason != nil {
+		r.status.DiscardCount++
+		r.status.DiscardReason = state.discardReason.Error()
+	}
+	// The state is committed, so a log that lacks its last entry holds nothing of value.
+	if !r.needsSnapshot() && !log.contains(state.entryID) {
+		log.reset(state.entryID)
+	}
+	log.commit = log.clampIndex(max(log.commit, state.index))
+	if lastTerm := log.getLastID().term; log.term < lastTerm {
+		log.term, log.vote = lastTerm, raft.None
+	}
+	r.write(log.buildRecord(log.getLastIndex()), nil)
+
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.self), ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		Storage: raftStorage{log, state.membership}, Applied: log.clampIndex(state.index),
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyingBytes, Logger: libraryLogger{r.group.logger},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("invalid Raft configuration: %v", err))
+	}
+	r.node = node
+	r.observeLeader()
+}
+
+// needsSnapshot reports whether the database is behind the start of the log. Such a replica
+// still votes and acknowledges entries, as its log is intact, but cannot apply or lead.
+func (r *replica) needsSnapshot() bool { return r.log.appliedIndex < r.log.base.index }
+
+func (r *replica) isLeader() bool { return r.status.Leader == r.self }
+
+func (r *replica) isVoter(id rpc.NodeID) bool {
+	return slices.Contains(r.membership.Voters, uint64(id))
+}
+
+func (r *replica) isWritable() bool { return !r.isIsolated && !r.loop.isDiskStalled() }
+
+func (r *replica) isRecovering() bool { return r.isBehindSurvey() || r.needsSnapshot() }
+
+// canCampaign is the condition for safety; canLead adds those for good service.
+func (r *replica) canCampaign() bool { return !r.isRecovering() && r.isWritable() && !r.isStopping }
+
+func (r *replica) canLead() bool {
+	return r.canCampaign() && !r.isFetching && r.loop.now-r.lastApplyProgress < applyStallTimeout &&
+		r.log.countBytesAfter(r.log.appliedIndex) < 2*maxLeaderUnappliedBytes
+}
+
+// activate makes the loop call advance at the end of this iteration.
+func (r *replica) activate() {
+	if !r.isActive {
+		r.isActive = true
+		r.loop.active = append(r.loop.active, r)
+	}
+}
+
+// stop fails all present and future requests with cause.
+func (r *replica) stop(cause error) {
+	if r.status.Failure != nil {
+		return
+	}
+	delete(r.loop.replicas, r.log.group)
+	r.status.Failure, r.status.Leader, r.status.Recovering = cause, 0, true
+	r.group.publishStatus(&r.status)
+	r.takeProposals()
+	r.takeRead()
+	r.failProposals(func(*proposalBatch) error { return cause })
+	r.failReads(func(*readBatch) error { return cause })
+}
+
+func (r *replica) tick() {
+	r.activate()
+	if r.log.appliedIndex >= r.log.commit {
+		r.lastApplyProgress = r.loop.now
+	}
+	if !r.isIsolated {
+		r.node.Tick()
+		r.observeLeader()
+	}
+	if r.isLeader() {
+		r.extendLeaderDeadline()
+	}
+	if r.loop.now%heartbeatInterval != 0 {
+		return
+	}
+	r.tickRecovery()
+	if r.isLeader() {
+		r.tickLeader()
+	}
+	if r.needsSnapshot() {
+		r.startFetch(r.log.base.index)
+	}
+	r.tickProposals()
+	r.tickReads()
+	r.compactLog()
+}
+
+// advance acts on all the events of this iteration.
+func (r *replica) advance() {
+	if r.status.Failure != nil {
+		return
+	}
+	r.handleReady()
+	r.sendProposals()
+	r.sendReadRequest()
+	r.handleReady()
+	if r.isLeader() {
+		r.advanceSiteIndex()
+	}
+	r.publishStatus()
+	r.completeProposals()
+	r.completeReads()
+	r.checkHandover()
+}
+
+func (r *replica) publishStatus() {
+	r.status.AppliedIndex, r.status.Recovering = r.log.appliedIndex, r.isRecovering()
+	r.group.publishStatus(&r.status)
+}
+
+// step ignores errors: they mean that the sender is not a member or that a proposal was dropped.
+func (r *replica) step(message *raftpb.Message) { _ = r.node.Step(message) }
+
+// observeLeader brings the term and leader in status up to date.
+func (r *replica) observeLeader() {
+	basic := r.node.BasicStatus()
+	leader, term := rpc.NodeID(basic.Lead), basic.GetTerm()
+	r.isCandidate, r.isTransferring = basic.RaftState == raft.StateCandidate, basic.LeadTransferee != raft.None
+	if leader == r.status.Leader && term == r.status.Term {
+		return
+	}
+	r.status.Leader, r.status.Term = leader, term
+	r.isReadRetryDue = true
+	if leader != 0 {
+		r.extendLeaderDeadline()
+	}
+	if r.isLeader() {
+		r.startLeading()
+	}
+}
+
+func (r *replica) extendLeaderDeadline() { r.leaderDeadline = r.loop.now + leaderTimeout }
+
+// checkAvailability returns the error for requests once there has been no leader for leaderTimeout.
+func (r *replica) checkAvailability() error {
+	switch {
+	case r.loop.now <= r.leaderDeadline:
+		return nil
+	case r.isRecovering():
+		return r.group.newRecoveringError()
+	default:
+		return r.newNoMajorityError()
+	}
+}
+
+func (r *replica) newNoMajorityError() error {
+	return rpc.Errorf(rpc.NoMajority, "node %s cannot reach a majority of group %d", r.group.host.self.Name, r.log.group)
+}
+
+func (r *replica) handleReady() {
+	for r.node.HasReady() {
+		ready := r.node.Ready()
+		r.observeLeader()
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				r.appendToLog(message)
+			case raft.LocalApplyThread:
+				if !r.needsSnapshot() {
+					r.group.applier.tasks.push(applyTask{generation: r.generation, entries: message.Entries})
+				}
+			default:
+				r.sendMessage(message)
+			}
+		}
+		for _, state := range ready.ReadStates {
+			r.receiveReadIndex(state)
+		}
+	}
+}
+
+// appendToLog handles a MsgStorageAppend. A change of the commit index alone is not written.
+func (r *replica) appendToLog(message *raftpb.Message) {
+	log := r.log
+	mustWrite := len(message.Entries) > 0
+	if message.Term != nil {
+		mustWrite = mustWrite || message.GetTerm() != log.term || message.GetVote() != log.vote
+		log.term, log.vote, log.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+	}
+	previousIndex := log.getLastIndex()
+	if len(message.Entries) > 0 {
+		previousIndex = message.Entries[0].GetIndex() - 1
+		log.replaceAfter(previousIndex, message.Entries)
+	}
+	responses := message.Responses
+	if last := len(responses) - 1; last >= 0 && responses[last].GetType() == raftpb.MsgStorageAppendResp {
+		// This response only tells the library that it can read the entries from memoryLog. Delivering
+		// it now lets a committed entry be applied before the local sync. Votes and acknowledgements,
+		// the leader's own included, wait for the sync.
+		r.step(responses[last])
+		responses = responses[:last]
+	}
+	switch {
+	case mustWrite:
+		r.write(log.buildRecord(previousIndex), responses)
+	case r.pendingWriteCount == 0:
+		r.releaseResponses(responses)
+	case len(responses) > 0:
+		r.write(nil, responses)
+	}
+}
+
+func (r *replica) write(record *consensuspb.LogRecord, responses []*raftpb.Message) {
+	r.pendingWriteCount++
+	r.loop.write(record, func(_ uint64, err error) {
+		r.pendingWriteCount--
+		if err == nil && r.status.Failure == nil {
+			r.activate()
+			r.releaseResponses(responses)
+		}
+	})
+}
+
+// releaseResponses delivers the votes and acknowledgements that are now durable.
+func (r *replica) releaseResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == uint64(r.self) {
+			r.step(response)
+			continue
+		}
+		if id := (entryID{term: response.GetTerm(), index: response.GetIndex()}); isAcknowledgement(response) && r.acknowledged.isBehind(id) {
+			r.acknowledged = id
+		}
+		r.sendMessage(response)
+	}
+}
+
+func isAcknowledgement(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+}
+
+// finishApply handles the applier's report on consecutive entries.
+func (r *replica) finishApply(report applyReport) {
+	for _, change := range report.changes {
+		r.node.ApplyConfChange(change)
+	}
+	if len(report.changes) > 0 {
+		r.setMembership(report.membership)
+		r.group.logger.Info("membership changed", "voters", r.status.Voters, "learners", r.status.Learners)
+	}
+	last := report.entries[len(report.entries)-1]
+	r.log.appliedIndex, r.lastApplyProgress = last.GetIndex(), r.loop.now
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.self)), Entries: report.entries,
+	})
+	r.resolveProposals(report.outcomes, last.GetTerm())
+}
+
+// finishReplacement continues with a database that a snapshot or an empty one has replaced.
+func (r *replica) finishReplacement(generation uint64, state appliedState) {
+	r.generation = generation
+	if state.discardReason == nil {
+		r.status.SnapshotCount++
+	}
+	// The results of the skipped entries are unknown.
+	r.failProposals(func(*proposalBatch) error { return r.group.newRecoveringError() })
+	r.restartNode(state)
+}
+
+func (r *replica) setMembership(membership *consensuspb.Membership) {
+	r.membership = membership
+	r.status.Voters, r.status.Learners = convertIDs[rpc.NodeID](membership.Voters), convertIDs[rpc.NodeID](membership.Learners)
+}
+
+// compactLog releases the applied entries that no replica needs, and those beyond the retention limit.
+func (r *replica) compactLog() {
+	const (
+		minimumRetentionDivisor = 32
+		// A replica that is fetching a snapshot needs all entries written during the transfer.
+		catchUpRetentionFactor = 16
+	)
+	limit := r.group.host.config.RetainedLogBytes
+	index := min(r.replicatedIndex, r.log.findSuffix(limit/minimumRetentionDivisor))
+	if r.isLeader() && r.isPeerFetching {
+		limit *= catchUpRetentionFactor
+	}
+	r.log.compact(min(max(index, r.log.findSuffix(limit)), r.log.appliedIndex))
+}

@@ -1,0 +1,286 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/consensus/wal"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	stateFormatVersion = 1
+	memtableBytes      = 8 << 20
+	bloomBitsPerKey    = 10
+	// flushTimeout bounds the wait for a flush, which Pebble retries forever on a full disk.
+	flushTimeout = 30 * time.Second
+
+	stateDirectory     = "state"
+	incomingDirectory  = "incoming"
+	discardedDirectory = "discarded"
+)
+
+var (
+	appliedStateKey       = []byte{ReservedKeyPrefix, 'a'}
+	errUnsupportedVersion = errors.New("unsupported format version")
+)
+
+// appliedState describes the contents of a database.
+type appliedState struct {
+	entryID
+	// membership is replaced, never modified.
+	membership *consensuspb.Membership
+	// discardReason is set if the database is empty because its predecessor was discarded.
+	discardReason error
+}
+
+// store owns a group's database. Only the applier replaces it, and so uses it without the mutex.
+type store struct {
+	group     *Group
+	fs        vfs.FS
+	directory string
+
+	// mutex is held for reading while database is in use, and for writing while it is replaced.
+	mutex    sync.RWMutex
+	database *database
+	// appliedIndex is the last published index.
+	appliedIndex atomic.Uint64
+}
+
+// database is one Pebble instance.
+type database struct {
+	*pebble.DB
+	// ctx ends before the database is closed, and as soon as it is found damaged.
+	ctx    context.Context
+	cancel context.CancelFunc
+	damage atomic.Pointer[error]
+	// isHashing is set while a state hash is computed.
+	isHashing atomic.Bool
+	// onDamage must not block.
+	onDamage func()
+}
+
+func (d *database) reportDamage(cause error) {
+	if d.damage.CompareAndSwap(nil, &cause) {
+		d.cancel()
+		d.onDamage()
+	}
+}
+
+func (d *database) flush() error {
+	flushed, err := d.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-time.After(flushTimeout):
+		return fmt.Errorf("flush did not finish within %v", flushTimeout)
+	}
+}
+
+func newStore(g *Group) *store {
+	return &store{group: g, fs: g.host.config.FS, directory: g.host.getGroupDirectory(g.config.ID)}
+}
+
+func (s *store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
+
+func (s *store) openDatabase(name string) (*database, error) {
+	if err := wal.CreateDirectory(s.fs, s.getPath(name)); err != nil {
+		return nil, err
+	}
+	d := &database{onDamage: func() { s.group.applier.tasks.push(applyTask{}) }}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	options := &pebble.Options{
+		FS: s.fs, Cache: s.group.host.cache, Logger: libraryLogger{s.group.logger},
+		DisableWAL: true, FormatMajorVersion: pebble.FormatVirtualSSTables,
+		MemTableSize: memtableBytes, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { d.reportDamage(info.Details) },
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					d.reportDamage(err)
+				} else {
+					s.group.logger.Error("database background error", "error", err)
+				}
+			},
+		},
+	}
+	// The other levels inherit the filter.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	var err error
+	if d.DB, err = pebble.Open(s.getPath(name), options); err != nil {
+		d.cancel()
+		return nil, err
+	}
+	return d, nil
+}
+
+// open loads the database, or discards it if it is damaged.
+func (s *store) open() (appliedState, error) {
+	if err := s.fs.RemoveAll(s.getPath(incomingDirectory)); err != nil {
+		return appliedState{}, err
+	}
+	state, err := s.load()
+	if err == nil || isEnvironmentError(err) {
+		return state, err
+	}
+	return s.replaceLocked(err)
+}
+
+// isEnvironmentError reports whether err says nothing about the contents of the database.
+func isEnvironmentError(err error) bool {
+	causes := []error{errUnsupportedVersion, fs.ErrPermission, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EROFS}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+func (s *store) load() (appliedState, error) {
+	d, err := s.openDatabase(stateDirectory)
+	if err != nil {
+		return appliedState{}, err
+	}
+	state, err := s.readAppliedState(d)
+	if err == nil {
+		err = s.group.config.StateMachine.Load(d.DB)
+	}
+	if err != nil {
+		return appliedState{}, errors.Join(err, d.Close())
+	}
+	s.database = d
+	s.appliedIndex.Store(state.index)
+	return state, nil
+}
+
+func (s *store) readAppliedState(reader pebble.Reader) (appliedState, error) {
+	value, closer, err := reader.Get(appliedStateKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		voters := convertIDs[uint64](s.group.config.InitialVoters)
+		slices.Sort(voters)
+		return appliedState{entryID: initialEntry, membership: &consensuspb.Membership{Index: initialEntry.index, Voters: voters}}, nil
+	}
+	if err != nil {
+		return appliedState{}, err
+	}
+	defer closer.Close()
+	var stored consensuspb.AppliedState
+	if err := stored.UnmarshalVT(value); err != nil {
+		return appliedState{}, fmt.Errorf("decode applied state: %w", err)
+	}
+	if stored.FormatVersion != stateFormatVersion {
+		return appliedState{}, fmt.Errorf("%w %d of the applied state, expected %d", errUnsupportedVersion, stored.FormatVersion, stateFormatVersion)
+	}
+	return appliedState{entryID: entryID{term: stored.Term, index: stored.Index}, membership: stored.Membership}, nil
+}
+
+func writeAppliedState(batch *pebble.Batch, state appliedState) error {
+	value, err := (&consensuspb.AppliedState{FormatVersion: stateFormatVersion, Index: state.index, Term: state.term, Membership: state.membership}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	return batch.Set(appliedStateKey, value, nil)
+}
+
+// replace swaps the database for an empty one if discardReason is set, and otherwise
+// for the incoming snapshot. It waits for the views in progress.
+func (s *store) replace(discardReason error) (appliedState, error) {
+	s.database.cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.database.Close(); err != nil {
+		s.group.logger.Warn("closing the replaced database failed", "error", err)
+	}
+	s.database = nil
+	return s.replaceLocked(discardReason)
+}
+
+// replaceLocked is safe at any crash: the state directory is the old one, the new one or
+// absent, and an absent one is an empty database that the log or a snapshot rebuilds.
+func (s *store) replaceLocked(discardReason error) (appliedState, error) {
+	if discardReason != nil {
+		s.group.logger.Error("discarding the database; it will be rebuilt from the log or from a peer", "error", discardReason)
+	}
+	discarded := s.getPath(discardedDirectory)
+	err := s.fs.RemoveAll(discarded)
+	if err == nil {
+		err = s.fs.Rename(s.getPath(stateDirectory), discarded)
+	}
+	if err == nil && discardReason == nil {
+		err = s.fs.Rename(s.getPath(incomingDirectory), s.getPath(stateDirectory))
+	}
+	if err == nil {
+		err = wal.SyncDirectory(s.fs, s.directory)
+	}
+	if err != nil {
+		return appliedState{}, err
+	}
+	state, err := s.load()
+	state.discardReason = discardReason
+	return state, err
+}
+
+// acquire returns the database if it is intact and includes minimumIndex. The caller calls release.
+func (s *store) acquire(minimumIndex uint64) (*database, error) {
+	if !s.mutex.TryRLock() {
+		return nil, s.group.newRecoveringError()
+	}
+	if s.database == nil || s.database.ctx.Err() != nil || s.appliedIndex.Load() < minimumIndex {
+		s.release()
+		return nil, s.group.newRecoveringError()
+	}
+	return s.database, nil
+}
+
+func (s *store) release() { s.mutex.RUnlock() }
+
+func (s *store) view(minimumIndex uint64, view func(*pebble.DB) error) error {
+	d, err := s.acquire(minimumIndex)
+	if err != nil {
+		return err
+	}
+	defer s.release()
+	if err = view(d.DB); pebble.IsCorruptionError(err) {
+		d.reportDamage(err)
+	}
+	// Pebble reports corruption before it returns, so this also catches a view that ignored the error.
+	if damage := d.damage.Load(); damage != nil {
+		return rpc.Errorf(rpc.NotReady, "database of group %d on node %s is damaged: %w", s.group.config.ID, s.group.host.self.Name, *damage)
+	}
+	return err
+}
+
+func (s *store) flush() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.database == nil {
+		return nil
+	}
+	return s.database.flush()
+}
+
+// close follows the exit of the applier.
+func (s *store) close() error {
+	d := s.database
+	if d == nil {
+		return nil
+	}
+	d.cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.database = nil
+	return errors.Join(d.flush(), d.Close())
+}
