@@ -92,7 +92,11 @@ type JobStatus struct {
 	RetryCount       int64    `json:"retry_count"`
 	RemoteInputCount int64    `json:"remote_input_count"`
 	// Waiting says why a running job makes no progress.
-	Waiting string  `json:"waiting,omitempty"`
+	Waiting string `json:"waiting,omitempty"`
+	// Error says why the job failed, if no task's result does.
+	Error string `json:"error,omitempty"`
+	// RetryOf is the ID of the job that this one retries.
+	RetryOf string  `json:"retry_of,omitempty"`
 	Owner   string  `json:"owner"`
 	Phases  []Phase `json:"phases"`
 	// CurrentPhase indexes Phases.
@@ -116,6 +120,8 @@ const (
 	InputNotFound       TaskErrorCode = "InputNotFound"
 	InputUnavailable    TaskErrorCode = "InputUnavailable"
 	AccessDenied        TaskErrorCode = "AccessDenied"
+	OutputKeyTooLong    TaskErrorCode = "OutputKeyTooLong"
+	LineTooLong         TaskErrorCode = "LineTooLong"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
 	Cancelled           TaskErrorCode = "Cancelled"
 	Internal            TaskErrorCode = "Internal"

@@ -36,3 +36,33 @@ func DetectResources(directory string) (Resources, error) {
 func (r Resources) FillNode(node *clusterpb.Node) {
 	node.TaskMillicores, node.TaskMemoryBytes, node.TaskDiskBytes = r.Millicores, r.MemoryBytes, r.DiskBytes
 }
+
+func (r Resources) add(other Resources) Resources {
+	return Resources{r.Millicores + other.Millicores, r.MemoryBytes + other.MemoryBytes, r.DiskBytes + other.DiskBytes}
+}
+
+func (r Resources) subtract(other Resources) Resources {
+	return Resources{r.Millicores - other.Millicores, r.MemoryBytes - other.MemoryBytes, r.DiskBytes - other.DiskBytes}
+}
+
+func (r Resources) fitsIn(capacity Resources) bool {
+	return r.Millicores <= capacity.Millicores && r.MemoryBytes <= capacity.MemoryBytes && r.DiskBytes <= capacity.DiskBytes
+}
+
+// getDominantShare returns the largest fraction of any of capacity's resources that r is.
+func (r Resources) getDominantShare(capacity Resources) float64 {
+	getShare := func(used, total uint64) float64 { return float64(used) / float64(max(1, total)) }
+	return max(getShare(r.Millicores, capacity.Millicores), getShare(r.MemoryBytes, capacity.MemoryBytes), getShare(r.DiskBytes, capacity.DiskBytes))
+}
+
+// countFitting returns how many times the nonzero resources of r fit in capacity.
+func (r Resources) countFitting(capacity Resources) int {
+	count := capacity.Millicores / max(1, r.Millicores)
+	if r.MemoryBytes > 0 {
+		count = min(count, capacity.MemoryBytes/r.MemoryBytes)
+	}
+	if r.DiskBytes > 0 {
+		count = min(count, capacity.DiskBytes/r.DiskBytes)
+	}
+	return int(count)
+}

@@ -1,17 +1,233 @@
 // Package scheduler drives jobs from their pinned inputs to one committed result for each task.
+//
+// A scheduler claims a job by incrementing the epoch in its record. The epoch fences the record and the
+// agents' sessions. Exactly-once results do not depend on it, since attempts compete for one row in a shard.
+//
+// Each job has a machine, which makes all decisions, and a runner, which does its I/O. A runner has a session
+// with each node that it uses. Within a session no message is resent: any error or 2 s of silence ends
+// it, and its attempts are placed again.
 package scheduler
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"log/slog"
+	"slices"
+	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// Scheduler runs the jobs that are assigned to this node.
-type Scheduler struct{}
+const (
+	// scanInterval separates scans of the active jobs. A change of the live schedulers also starts one.
+	scanInterval = 5 * time.Second
+	scanTimeout  = 10 * time.Second
+	// maxCleanupCount bounds the jobs that one scan cleans up at once.
+	maxCleanupCount = 16
+	// listingTimeout bounds the wait of a status request for the input count.
+	listingTimeout = 3500 * time.Millisecond
+)
 
-// New registers the scheduler's methods and starts to adopt jobs.
-func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) { return &Scheduler{}, nil }
+// Scheduler runs the jobs that it has claimed.
+type Scheduler struct {
+	objects *object.Service
+	logger  *slog.Logger
+	self    rpc.NodeID
+	ctx     context.Context
+	cancel  context.CancelFunc
+	group   sync.WaitGroup
 
-// Close stops all jobs of this scheduler. Another scheduler adopts them.
-func (s *Scheduler) Close() {}
+	mutex   sync.Mutex
+	runners map[string]*runner
+}
+
+// New registers the scheduler's methods and starts to claim jobs.
+func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
+	transport := objects.Member.GetTransport()
+	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	job.NotifyMethod.Handle(transport, s.handleNotify)
+	job.StatusMethod.Handle(transport, s.handleStatus)
+	s.group.Go(s.runScans)
+	return s, nil
+}
+
+// Close stops all jobs of this scheduler. Another scheduler claims them.
+func (s *Scheduler) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.group.Wait()
+}
+
+// ensureRunner passes record to the job's runner. If there is none, and the job has no
+// other live scheduler, it claims the job and returns the new runner.
+func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunning bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	id := record.Plan.Id
+	if r := s.runners[id]; r != nil {
+		r.observeRecord(record)
+		return nil, true
+	}
+	previous := rpc.NodeID(record.Scheduler)
+	if s.ctx.Err() != nil || previous != 0 && previous != s.self && s.objects.Member.IsLive(previous) {
+		return nil, false
+	}
+	claim := proto.CloneOf(record)
+	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
+	r := newRunner(s.ctx, s.objects, claim)
+	s.runners[id] = r
+	s.group.Go(func() {
+		err := r.run()
+		if err == nil {
+			err = job.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
+		}
+		if err != nil && s.ctx.Err() == nil && !errors.Is(context.Cause(r.ctx), errSuperseded) {
+			s.logger.Warn("job interrupted; the next scan resumes it", "job", id, "error", err, "cause", context.Cause(r.ctx))
+		}
+		s.mutex.Lock()
+		delete(s.runners, id)
+		s.mutex.Unlock()
+	})
+	return r, true
+}
+
+func (s *Scheduler) handleNotify(ctx context.Context, _ rpc.NodeID, record *jobpb.Record) (*rpc.Empty, error) {
+	if record.GetPlan() == nil || record.State != jobpb.State_STATE_RUNNING {
+		return nil, rpc.Errorf(rpc.Invalid, "the record is not that of a running job")
+	}
+	r, isRunning := s.ensureRunner(record)
+	if r == nil {
+		// Success for an unclaimed record means that this very record was committed.
+		if isRunning && record.Epoch > 0 {
+			return &rpc.Empty{}, nil
+		}
+		return nil, rpc.Errorf(rpc.Conflict, "job %s already has a scheduler", record.Plan.Id)
+	}
+	select {
+	case <-r.claimed:
+	case <-r.ctx.Done():
+	case <-ctx.Done():
+	}
+	if !isClosed(r.claimed) {
+		return nil, rpc.Errorf(rpc.NotReady, "the claim of job %s has not committed", record.Plan.Id)
+	}
+	return &rpc.Empty{}, nil
+}
+
+func (s *Scheduler) handleStatus(ctx context.Context, _ rpc.NodeID, request *jobpb.StatusRequest) (*jobpb.Record, error) {
+	s.mutex.Lock()
+	r := s.runners[request.JobId]
+	s.mutex.Unlock()
+	errNotRunning := rpc.Errorf(rpc.NotReady, "job %s is not running on this scheduler", request.JobId)
+	if r == nil {
+		return nil, errNotRunning
+	}
+	waitUntil := func(signal <-chan struct{}, timeout time.Duration) {
+		select {
+		case <-signal:
+		case <-time.After(timeout):
+		case <-r.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
+	waitUntil(r.ended, time.Duration(request.WaitMs)*time.Millisecond)
+	waitUntil(r.listed, listingTimeout)
+	isListed := isClosed(r.listed)
+	progress, err := query(r, r.getProgress)
+	if isClosed(r.ended) {
+		return r.final, nil
+	}
+	if err != nil || !isListed {
+		return nil, errNotRunning
+	}
+	progress.Waiting = cmp.Or(job.DescribeSiteOutage(s.objects.Member), progress.Waiting)
+	record := proto.CloneOf(r.initial)
+	record.Progress = progress
+	return record, nil
+}
+
+// runScans scans the active jobs periodically, and whenever the set of live schedulers changes.
+func (s *Scheduler) runScans() {
+	member := s.objects.Member
+	ticker := time.NewTicker(scanInterval)
+	defer ticker.Stop()
+	var liveSchedulers []uint32
+	for isDue := true; ; {
+		changes := member.WatchChanges()
+		var current []uint32
+		for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_SCHEDULER) {
+			if member.IsLive(rpc.NodeID(node.Id)) {
+				current = append(current, node.Id)
+			}
+		}
+		if isDue || !slices.Equal(current, liveSchedulers) {
+			liveSchedulers = current
+			s.connectAgents()
+			if err := s.scanJobs(); err != nil && s.ctx.Err() == nil {
+				s.logger.Debug("scan of active jobs failed", "error", err)
+			}
+		}
+		select {
+		case <-changes:
+			isDue = false
+		case <-ticker.C:
+			isDue = true
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// connectAgents keeps connections open, so that a job's first request to a node needs no handshake.
+func (s *Scheduler) connectAgents() {
+	member := s.objects.Member
+	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		if id := rpc.NodeID(node.Id); node.TaskMillicores > 0 && member.IsLive(id) {
+			member.GetTransport().Connect(id, rpc.Control)
+		}
+	}
+}
+
+// scanJobs claims the running jobs that lack a scheduler, and cleans up the others. Rendezvous hashing divides both among the schedulers.
+func (s *Scheduler) scanJobs() error {
+	ctx, cancel := context.WithTimeout(s.ctx, scanTimeout)
+	defer cancel()
+	records, err := job.ListRecords(ctx, s.objects.Metadata, 0, true)
+	if err != nil {
+		return err
+	}
+	var cleanups []*jobpb.Record
+	for _, record := range records {
+		s.mutex.Lock()
+		r := s.runners[record.Plan.Id]
+		s.mutex.Unlock()
+		isChosen := job.ChooseScheduler(s.objects.Member, record.Plan.Id, "") == s.self
+		switch {
+		case r != nil:
+			r.observeRecord(record)
+		case record.State == jobpb.State_STATE_RUNNING:
+			if isChosen || rpc.NodeID(record.Scheduler) == s.self {
+				s.ensureRunner(record)
+			}
+		case isChosen:
+			cleanups = append(cleanups, record)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(maxCleanupCount)
+	for _, record := range cleanups {
+		group.Go(func() error { return job.CleanUp(ctx, s.objects.Metadata, record, time.Now()) })
+	}
+	return group.Wait()
+}

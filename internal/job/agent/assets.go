@@ -1,0 +1,141 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	assetIdleTimeout   = time.Hour
+	maxAssetFetchCount = 4
+)
+
+// assetEntry is one version of an asset in the node's cache.
+type assetEntry struct {
+	size int64
+	// referenceCount and lastUsed are guarded by the cache's mutex.
+	referenceCount int
+	lastUsed       time.Time
+
+	// fetchMutex guards file, which is nil until the asset has been fetched.
+	fetchMutex sync.Mutex
+	file       *spool
+}
+
+// assetCache keeps assets, by object version, for later jobs.
+type assetCache struct {
+	// maxIdleSize bounds the bytes of the assets that no job uses.
+	maxIdleSize int64
+
+	mutex   sync.Mutex
+	entries map[string]*assetEntry
+}
+
+// acquire returns the entry of asset, which stays cached until ctx ends.
+func (c *assetCache) acquire(ctx context.Context, asset *metadatapb.Object) *assetEntry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[asset.FormatVersion()]
+	if entry == nil {
+		entry = &assetEntry{size: asset.Blob.GetSize()}
+		c.entries[asset.FormatVersion()] = entry
+	}
+	entry.referenceCount++
+	context.AfterFunc(ctx, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		entry.referenceCount--
+		entry.lastUsed = time.Now()
+	})
+	return entry
+}
+
+// evict removes the unused assets that are too old, or the least recently used ones beyond maxIdleSize.
+func (c *assetCache) evict(now time.Time) {
+	c.mutex.Lock()
+	versions := slices.SortedFunc(maps.Keys(c.entries), func(first, second string) int {
+		return c.entries[second].lastUsed.Compare(c.entries[first].lastUsed)
+	})
+	var evicted []*assetEntry
+	var idleSize int64
+	for _, version := range versions {
+		entry := c.entries[version]
+		if entry.referenceCount > 0 {
+			continue
+		}
+		if idleSize += entry.size; idleSize > c.maxIdleSize || now.Sub(entry.lastUsed) > assetIdleTimeout {
+			delete(c.entries, version)
+			evicted = append(evicted, entry)
+		}
+	}
+	c.mutex.Unlock()
+	for _, entry := range evicted {
+		entry.fetchMutex.Lock()
+		if entry.file != nil {
+			entry.file.remove()
+		}
+		entry.fetchMutex.Unlock()
+	}
+}
+
+// getAssets returns the job's assets, and fetches those that the node lacks.
+func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
+	j.assetMutex.Lock()
+	defer j.assetMutex.Unlock()
+	if len(j.assetFiles) == len(j.plan.Assets) {
+		return j.assetFiles, nil
+	}
+	assets, err := job.GetPinnedObjects(j.ctx, a.config.Objects.Metadata, j.plan, j.plan.Assets...)
+	if err != nil {
+		return nil, err
+	}
+	files := make([]sandbox.File, len(assets))
+	var group errgroup.Group
+	group.SetLimit(maxAssetFetchCount)
+	for index, asset := range assets {
+		group.Go(func() (err error) {
+			files[index], err = a.fetchAsset(j, asset)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	j.assetFiles = files
+	return files, nil
+}
+
+func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox.File, error) {
+	if asset.Object == nil {
+		return sandbox.File{}, fmt.Errorf("snapshot %s lacks asset %s", j.plan.SnapshotId, asset.Key)
+	}
+	entry := a.assets.acquire(j.ctx, asset.Object)
+	entry.fetchMutex.Lock()
+	defer entry.fetchMutex.Unlock()
+	if entry.file == nil {
+		file := a.newSpool()
+		err := file.moveToDisk()
+		if err == nil {
+			err = job.CopyExtent(j.ctx, a.config.Objects, job.NewPinnedExtent(j.plan, asset), file)
+		}
+		if err == nil {
+			err = file.finish(0o555)
+		}
+		if err != nil {
+			file.remove()
+			return sandbox.File{}, err
+		}
+		entry.file = file
+	}
+	return entry.file.getFile(job.GetFileName(asset.Key)), nil
+}

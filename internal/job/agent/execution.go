@@ -1,0 +1,195 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+)
+
+// execution turns a task's input into its output. It holds the attempt's temporary files.
+type execution struct {
+	agent    *Agent
+	attempt  *attempt
+	plan     *jobpb.Plan
+	ctx      context.Context
+	cleanups []func()
+
+	// The fields below exist once startInput has been called.
+	abort        context.CancelCauseFunc
+	inputs       sync.WaitGroup
+	commandEnded chan struct{}
+}
+
+func (e *execution) newSpool() *spool {
+	file := e.agent.newSpool()
+	e.cleanups = append(e.cleanups, file.remove)
+	return file
+}
+
+// startInput runs deliver beside the first command. An error of deliver kills the command and discards its result.
+func (e *execution) startInput(deliver func(ctx context.Context, commandEnded <-chan struct{}) error) {
+	if e.abort == nil {
+		e.ctx, e.abort = context.WithCancelCause(e.ctx)
+		e.commandEnded = make(chan struct{})
+	}
+	ctx := e.ctx
+	e.inputs.Go(func() {
+		if err := deliver(ctx, e.commandEnded); err != nil {
+			e.abort(err)
+		}
+	})
+}
+
+// produceOutput runs the task and writes its output. If err is set, the attempt has no result whatever its commands did.
+func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err error) {
+	result = &jobpb.Result{NodeName: e.agent.self.Name}
+	var partitions *partitioner
+	stageOutput := output
+	if count := job.GetPartitionCount(e.plan, e.attempt.task.Stage); count > 1 {
+		partitions = newPartitioner(count, e.newSpool())
+		stageOutput = partitions
+	}
+	result.Failure, err = e.runStage(stageOutput)
+	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
+		result.Failure, err = job.NewFailure(api.LineTooLong, "%v", partitions.err), nil
+	}
+	if e.abort != nil {
+		if err != nil {
+			e.abort(err) // This has no effect if a failed input caused err.
+		}
+		close(e.commandEnded)
+		e.inputs.Wait()
+		err = context.Cause(e.ctx)
+		e.abort(nil)
+	}
+	if partitions != nil && err == nil && result.Failure == nil {
+		result.PartitionSizes, err = partitions.writePartitions(output)
+	}
+	for _, cleanup := range e.cleanups {
+		cleanup()
+	}
+	return result, err
+}
+
+func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
+	task := &e.attempt.task
+	if task.Stage > 0 {
+		return e.runCommands(sandbox.Task{Stdin: e.startReduceInput()}, output)
+	}
+	if job.IsPassThrough(e.plan, 0) {
+		// The reducer reads the input in place. This task only establishes that a copy is readable.
+		extent := job.NewPinnedExtent(e.plan, task.Input)
+		extent.Length = min(extent.Length, 1)
+		return nil, job.CopyExtent(e.ctx, e.agent.config.Objects, extent, io.Discard)
+	}
+	input, err := e.openPinned(task.Input, !e.attempt.isRemote)
+	if err != nil {
+		return nil, err
+	}
+	if len(e.plan.Stages[0].Commands) == 0 {
+		return nil, copyFile(input, output)
+	}
+	first := sandbox.Task{Input: &input, InputURL: job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key)}
+	for _, pinned := range task.Sidecars {
+		sidecar, err := e.openPinned(pinned, !e.attempt.isRemote && pinned.Object.Blob.GetSize() > maxCopiedSidecarSize)
+		if err != nil {
+			return nil, err
+		}
+		first.Sidecars = append(first.Sidecars, sidecar)
+	}
+	return e.runCommands(first, output)
+}
+
+func copyFile(file sandbox.File, output io.Writer) error {
+	var reader io.Reader = bytes.NewReader(file.Data)
+	if file.Path != "" {
+		handle, err := os.Open(file.Path)
+		if err != nil {
+			return err
+		}
+		defer handle.Close()
+		reader = handle
+	}
+	_, err := io.Copy(output, reader)
+	return err
+}
+
+// startReduceInput streams the task's partition of the previous stage's committed outputs.
+func (e *execution) startReduceInput() io.Reader {
+	task := &e.attempt.task
+	reader, writer := io.Pipe()
+	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			<-commandEnded
+			cancel()
+			reader.Close()
+		}()
+		selection := job.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
+		err := job.CopyStageOutputs(ctx, e.agent.config.Objects, selection, writer)
+		select {
+		case <-commandEnded:
+			err = nil // The command ended without reading to the end, as `head` does.
+		default:
+		}
+		if err != nil {
+			// The attempt is aborted before the command can see the end of a short input.
+			e.abort(err)
+		}
+		writer.CloseWithError(err)
+		return err
+	})
+	return reader
+}
+
+// runCommands runs the stage's commands back to back in one sandbox. Each one's output is the input of the next.
+func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *jobpb.Failure, err error) {
+	j, stage := e.attempt.job, e.plan.Stages[e.attempt.task.Stage]
+	box, err := e.agent.acquireSandbox(e.ctx, j)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			box.Close()
+		} else {
+			e.agent.sandboxes.put(j, box)
+		}
+	}()
+	inputName := job.GetFileName(e.attempt.task.Input.GetKey())
+	for index, command := range stage.Commands {
+		var intermediate *spool
+		next.Command, next.Stdout = command, output
+		if index < len(stage.Commands)-1 {
+			intermediate = e.newSpool()
+			next.Stdout = intermediate
+		}
+		taskError, err := box.RunTask(e.ctx, next)
+		if err != nil {
+			return nil, err
+		}
+		if taskError != nil {
+			if len(stage.Commands) > 1 {
+				taskError.Message = fmt.Sprintf("phase %d: %s", int(stage.FirstPhase)+index, taskError.Message)
+			}
+			return &jobpb.Failure{Code: string(taskError.Code), ExitCode: int32(taskError.ExitCode), Message: taskError.Message, Stderr: taskError.Stderr}, nil
+		}
+		if intermediate != nil {
+			if err := intermediate.finish(0o444); err != nil {
+				return nil, err
+			}
+			next.Input, next.Stdin = new(intermediate.getFile(inputName)), nil
+		}
+	}
+	return nil, nil
+}

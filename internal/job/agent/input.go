@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	verifyChunkSize    = 8 << 20
+	verifyPollInterval = 10 * time.Millisecond
+	// Sidecars up to maxCopiedSidecarSize are copied, which makes an index newer than the file that it indexes.
+	maxCopiedSidecarSize = 256 << 20
+)
+
+// errUnreadable means that this node's copy failed, which says nothing of the other copies.
+var errUnreadable = errors.New("the local copy is unreadable")
+
+// findLocalCopy returns the ID of this node's copy of source, or nil.
+func (a *Agent) findLocalCopy(source *blobpb.Blob) *blobpb.WriteID {
+	index := slices.IndexFunc(source.GetCopies(), func(stored *blobpb.Copy) bool { return stored.Node == uint32(a.self.ID) })
+	if index < 0 {
+		return nil
+	}
+	return source.Copies[index].Id
+}
+
+// openPinned presents a pinned object as a task's file. With useLocalCopy it opens this node's copy in place, if there is one.
+func (e *execution) openPinned(pinned *metadatapb.PinnedObject, useLocalCopy bool) (sandbox.File, error) {
+	source, name, store := pinned.Object.Blob, job.GetFileName(pinned.Key), e.agent.config.Store
+	id := e.agent.findLocalCopy(source)
+	switch {
+	case source.GetSize() == 0:
+		return sandbox.File{Name: name}, nil
+	case id == nil || !useLocalCopy:
+		file := e.newSpool()
+		if err := job.CopyExtent(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, pinned), file); err != nil {
+			return sandbox.File{}, err
+		}
+		return file.getFile(name), file.finish(0o444)
+	case source.Size <= blob.MaxSmallSize:
+		data, err := store.ReadSmall(id)
+		if err == nil && int64(len(data)) != source.Size {
+			err = fmt.Errorf("it has %d bytes, expected %d", len(data), source.Size)
+		}
+		if err != nil {
+			return sandbox.File{}, fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+		return sandbox.File{Name: name, Data: data}, nil
+	}
+	file, err := store.OpenFile(e.ctx, id)
+	if err != nil {
+		return sandbox.File{}, fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	e.cleanups = append(e.cleanups, func() { _ = file.Close() })
+	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
+		if err := verifyFile(ctx, file, source.Size, commandEnded); err != nil {
+			return fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+		return nil
+	})
+	return sandbox.File{Name: name, Path: file.Path}, nil
+}
+
+// verifyFile checks every block of file. It follows the command's reads through the page cache, so that the
+// disk delivers each block once, and checks the rest when the command has ended.
+func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <-chan struct{}) error {
+	handle, err := os.Open(file.Path)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	for offset := int64(0); offset < size; offset += verifyChunkSize {
+		length := min(verifyChunkSize, size-offset)
+		if err := waitUntilCached(ctx, handle, offset+length-1, commandEnded); err != nil {
+			return err
+		}
+		if err := file.Verify(ctx, offset, length); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitUntilCached waits until the page at offset is in the page cache, or commandEnded is closed.
+// Where the kernel lacks cachestat (before Linux 6.5) or refuses it, it returns at once.
+func waitUntilCached(ctx context.Context, file *os.File, offset int64, commandEnded <-chan struct{}) error {
+	for {
+		var statistics unix.Cachestat_t
+		if unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: 1}, &statistics, 0) != nil || statistics.Cache+statistics.Evicted > 0 {
+			return nil
+		}
+		select {
+		case <-time.After(verifyPollInterval):
+		case <-commandEnded:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

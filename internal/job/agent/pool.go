@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+)
+
+const (
+	sandboxIdleTimeout  = 30 * time.Second
+	minIdleSandboxCount = 16
+)
+
+type idleSandbox struct {
+	job     *jobState
+	sandbox *sandbox.Sandbox
+	since   time.Time
+}
+
+// sandboxPool holds warm sandboxes, least recently used first. A sandbox serves one job only.
+type sandboxPool struct {
+	maxIdleCount int
+	// group tracks the closing of sandboxes, which no caller waits for.
+	group *sync.WaitGroup
+
+	mutex sync.Mutex
+	idle  []idleSandbox
+}
+
+// take returns nil if the job has no idle sandbox.
+func (p *sandboxPool) take(j *jobState) *sandbox.Sandbox {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, idle := range slices.Backward(p.idle) {
+		if idle.job == j {
+			p.idle = slices.Delete(p.idle, index, index+1)
+			return idle.sandbox
+		}
+	}
+	return nil
+}
+
+func (p *sandboxPool) put(j *jobState, used *sandbox.Sandbox) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// A job is cancelled before its idle sandboxes are closed, so this check under the mutex leaves none behind.
+	if j.ctx.Err() != nil {
+		p.group.Go(used.Close)
+		return
+	}
+	if p.idle = append(p.idle, idleSandbox{j, used, time.Now()}); len(p.idle) > p.maxIdleCount {
+		p.group.Go(p.idle[0].sandbox.Close)
+		p.idle = slices.Delete(p.idle, 0, 1)
+	}
+}
+
+func (p *sandboxPool) closeIdle(isSelected func(idleSandbox) bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle = slices.DeleteFunc(p.idle, func(idle idleSandbox) bool {
+		if !isSelected(idle) {
+			return false
+		}
+		p.group.Go(idle.sandbox.Close)
+		return true
+	})
+}
+
+// acquireSandbox returns a warm sandbox of the job, or a new one.
+func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandbox, error) {
+	if warm := a.sandboxes.take(j); warm != nil {
+		return warm, nil
+	}
+	assets, err := a.getAssets(j)
+	if err != nil {
+		return nil, err
+	}
+	limits := j.plan.Limits
+	return a.config.Sandboxes.NewSandbox(ctx, sandbox.Spec{
+		JobID: j.plan.Id, Assets: assets, Init: j.plan.Init,
+		Limits: sandbox.Limits{
+			CPU:         float64(cmp.Or(limits.GetMillicores(), job.DefaultMillicores)) / 1000,
+			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), job.DefaultMemoryBytes)),
+			DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), job.DefaultDiskBytes)),
+			Timeout:     cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, job.DefaultTimeout),
+		},
+	})
+}

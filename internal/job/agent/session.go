@@ -1,0 +1,237 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// heartbeatInterval is the longest that the agent holds a request.
+	heartbeatInterval = 500 * time.Millisecond
+	// reportDelay batches the outcomes of a job that has other work on the node. No task waits for it.
+	reportDelay = 20 * time.Millisecond
+	// The window lets the queue hold queueDuration of work, and at most maxQueuedPerSlot tasks for each slot.
+	queueDuration    = 100 * time.Millisecond
+	maxQueuedPerSlot = 64
+	// waitingLifetime is how long responses repeat the reason of a failed commit.
+	waitingLifetime = 2 * time.Second
+)
+
+// attempt is one run of a task on this node.
+type attempt struct {
+	job  *jobState
+	task jobpb.Task
+	// isRemote forbids reading the input from this node's store alone.
+	isRemote bool
+
+	// id is the attempt's ID in the current session. orphanKey is set once an earlier session has left it running.
+	id        uint64
+	orphanKey string
+
+	// These are set at admission.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	charge    Resources
+	startedAt time.Time
+
+	isCommitting bool
+	duration     time.Duration
+	bufferedSize int64
+}
+
+func (t *attempt) getTaskKey() string {
+	return strconv.Itoa(int(t.task.Stage)) + "/" + string(job.GetRowKey(t.job.plan, &t.task))
+}
+
+// jobState is a job's presence on this node.
+type jobState struct {
+	plan   *jobpb.Plan
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	epoch, session uint64
+	lastContact    time.Time
+	attempts       map[uint64]*attempt
+	queue          []*attempt
+	// orphans were running when their session ended. They still commit, and an assignment of the same task adopts them.
+	orphans map[string]*attempt
+
+	runningCount, committingCount int
+	lastStart                     uint64
+	meanDuration                  time.Duration
+
+	// heldReply answers the held request, at responseDeadline at the latest.
+	heldReply        func(*jobpb.ExchangeResponse, error)
+	responseTimer    *time.Timer
+	responseDeadline time.Time
+	outcomes         []*jobpb.Outcome
+	started          []uint64
+	reportedWindow   int
+	waiting          string
+	waitingSince     time.Time
+
+	// assetMutex guards assetFiles, which is nil until all assets are cached.
+	assetMutex sync.Mutex
+	assetFiles []sandbox.File
+}
+
+func (j *jobState) recordDuration(duration time.Duration) {
+	if j.meanDuration == 0 {
+		j.meanDuration = duration
+	}
+	j.meanDuration += (duration - j.meanDuration) / 8
+}
+
+// closeSession drops the queued attempts and leaves the others running as orphans.
+func (j *jobState) closeSession() {
+	if j.heldReply != nil {
+		j.heldReply(nil, rpc.Errorf(rpc.Absent, "session %d of job %s has ended", j.session, j.plan.Id))
+	}
+	for _, t := range j.attempts {
+		if t.ctx != nil {
+			t.orphanKey = t.getTaskKey()
+			j.orphans[t.orphanKey] = t
+		}
+	}
+	j.responseTimer.Stop()
+	j.attempts, j.queue, j.outcomes, j.started, j.heldReply, j.reportedWindow = map[uint64]*attempt{}, nil, nil, nil, nil, 0
+}
+
+func (a *Agent) addJob(plan *jobpb.Plan) *jobState {
+	j := &jobState{plan: plan, orphans: map[string]*attempt{}}
+	j.ctx, j.cancel = context.WithCancel(a.ctx)
+	j.responseTimer = time.AfterFunc(heartbeatInterval, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.sendResponse(j)
+	})
+	a.jobs[plan.Id] = j
+	return j
+}
+
+// getSession returns the job of request, after opening the request's session if it carries a plan.
+func (a *Agent) getSession(request *jobpb.ExchangeRequest) (*jobState, error) {
+	j := a.jobs[request.JobId]
+	switch {
+	case a.ctx.Err() != nil:
+		return nil, rpc.Errorf(rpc.NotReady, "node %s is stopping", a.self.Name)
+	case j != nil && request.Epoch < j.epoch:
+		return nil, rpc.Errorf(rpc.Stale, "epoch %d of job %s is superseded by %d", request.Epoch, request.JobId, j.epoch)
+	case j != nil && request.Epoch == j.epoch && request.Session == j.session:
+		return j, nil
+	case request.Plan == nil || j != nil && request.Epoch == j.epoch && request.Session < j.session:
+		return nil, rpc.Errorf(rpc.Absent, "session %d of job %s is not open", request.Session, request.JobId)
+	case j == nil:
+		j = a.addJob(request.Plan)
+	}
+	j.closeSession()
+	j.epoch, j.session = request.Epoch, request.Session
+	if !j.getCharge(a.ledger.capacity).fitsIn(a.ledger.capacity) {
+		a.dropJob(j)
+		return nil, rpc.Errorf(rpc.Invalid, "the task limits of job %s exceed the resources of node %s", request.JobId, a.self.Name)
+	}
+	return j, nil
+}
+
+func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, reply func(*jobpb.ExchangeResponse, error)) {
+	attempts := make([]*attempt, len(request.Assignments))
+	for index, assignment := range request.Assignments {
+		attempts[index] = &attempt{id: assignment.Attempt, isRemote: assignment.Remote}
+		if err := attempts[index].task.UnmarshalVTUnsafe(assignment.Task); err != nil {
+			reply(nil, rpc.Errorf(rpc.Invalid, "decode task: %w", err))
+			return
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	j, err := a.getSession(request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	j.lastContact = time.Now()
+	for _, t := range attempts {
+		j.addAttempt(t)
+	}
+	for _, id := range request.RevokedAttempts {
+		j.revokeAttempt(id)
+	}
+	if j.heldReply != nil {
+		reply(&jobpb.ExchangeResponse{}, nil)
+	} else {
+		j.heldReply, j.responseDeadline = reply, j.lastContact.Add(heartbeatInterval)
+		j.responseTimer.Reset(heartbeatInterval)
+	}
+	a.startAttempts()
+	a.scheduleResponse(j)
+}
+
+func (j *jobState) addAttempt(t *attempt) {
+	t.job = j
+	if len(j.orphans) > 0 {
+		if orphan := j.orphans[t.getTaskKey()]; orphan != nil {
+			delete(j.orphans, orphan.orphanKey)
+			orphan.id, j.attempts[t.id], j.started = t.id, orphan, append(j.started, t.id)
+			return
+		}
+	}
+	j.attempts[t.id], j.queue = t, append(j.queue, t)
+}
+
+func (j *jobState) revokeAttempt(id uint64) {
+	t := j.attempts[id]
+	if t == nil {
+		return
+	}
+	delete(j.attempts, id)
+	if t.ctx != nil {
+		t.cancel()
+	} else {
+		j.queue = slices.DeleteFunc(j.queue, func(queued *attempt) bool { return queued == t })
+	}
+}
+
+// computeWindow returns how many attempts keep the job's slots busy until the scheduler refills the queue.
+func (a *Agent) computeWindow(j *jobState) int {
+	queuedPerSlot := 1
+	if j.meanDuration > 0 {
+		queuedPerSlot = min(max(1, int(queueDuration/j.meanDuration)), maxQueuedPerSlot)
+	}
+	return max(1, j.getCharge(a.ledger.capacity).countFitting(a.ledger.capacity))*(1+queuedPerSlot) + j.committingCount
+}
+
+// scheduleResponse answers the held request now if the scheduler is waiting for this node, and soon if there is news.
+func (a *Agent) scheduleResponse(j *jobState) {
+	hasNews := len(j.outcomes)+len(j.started) > 0
+	switch {
+	case j.heldReply == nil:
+	case len(j.attempts) == 0, hasNews && j.meanDuration > 0 && a.computeWindow(j) >= 2*j.reportedWindow:
+		a.sendResponse(j)
+	case hasNews && time.Until(j.responseDeadline) > reportDelay:
+		j.responseDeadline = time.Now().Add(reportDelay)
+		j.responseTimer.Reset(reportDelay)
+	}
+}
+
+func (a *Agent) sendResponse(j *jobState) {
+	if j.heldReply == nil {
+		return
+	}
+	j.reportedWindow = a.computeWindow(j)
+	response := &jobpb.ExchangeResponse{
+		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
+	}
+	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {
+		response.Waiting = j.waiting
+	}
+	j.heldReply(response, nil)
+	j.heldReply, j.outcomes, j.started = nil, nil, nil
+}

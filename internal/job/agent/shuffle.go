@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"github.com/mobula-store/mobula/internal/checksum"
+)
+
+const (
+	// maxRunSize bounds the lines that a partitioner holds in memory.
+	maxRunSize = 16 << 20
+	// maxLineSize bounds one line of a partitioned output.
+	maxLineSize = 64 << 20
+)
+
+var errLineTooLong = errors.New("a line is longer than the limit of 64 MiB for the input of several reducers")
+
+// computePartition hashes the text before the line's first tab, or the whole line. line excludes its newline.
+// All nodes must agree on this function for the duration of a job.
+func computePartition(line []byte, partitionCount int) int {
+	key, _, _ := bytes.Cut(line, []byte{'\t'})
+	return int(uint64(checksum.ComputeBlock(key)*0x9e3779b1) * uint64(partitionCount) >> 32)
+}
+
+// partitioner reorders the lines written to it by partition, and keeps their order within each.
+// Lines beyond runSize bytes are spilled in runs, each of which is ordered by partition.
+type partitioner struct {
+	partitions   [][]byte
+	bufferedSize int
+	runSize      int
+	partialLine  []byte
+	spill        *spool
+	// runOffsets[run][partition] is the offset in spill at which that partition of that run starts; a last element ends the run.
+	runOffsets [][]int64
+	spillSize  int64
+	// err is the first error of Write.
+	err error
+}
+
+func newPartitioner(partitionCount int, spill *spool) *partitioner {
+	return &partitioner{partitions: make([][]byte, partitionCount), runSize: maxRunSize, spill: spill}
+}
+
+func (p *partitioner) Write(data []byte) (int, error) {
+	for remainder := data; len(remainder) > 0 && p.err == nil; {
+		line, next, isComplete := bytes.Cut(remainder, []byte{'\n'})
+		remainder = next
+		switch {
+		case len(p.partialLine)+len(line) > maxLineSize:
+			p.err = errLineTooLong
+		case !isComplete:
+			p.partialLine = append(p.partialLine, line...)
+		case len(p.partialLine) > 0:
+			p.err = p.addLine(append(p.partialLine, line...))
+			p.partialLine = p.partialLine[:0]
+		default:
+			p.err = p.addLine(line)
+		}
+	}
+	if p.err != nil {
+		return 0, p.err
+	}
+	return len(data), nil
+}
+
+func (p *partitioner) addLine(line []byte) error {
+	partition := &p.partitions[computePartition(line, len(p.partitions))]
+	*partition = append(append(*partition, line...), '\n')
+	if p.bufferedSize += len(line) + 1; p.bufferedSize < p.runSize {
+		return nil
+	}
+	if err := p.spill.moveToDisk(); err != nil {
+		return err
+	}
+	offsets := make([]int64, 0, len(p.partitions)+1)
+	for index, lines := range p.partitions {
+		offsets = append(offsets, p.spillSize)
+		if _, err := p.spill.Write(lines); err != nil {
+			return err
+		}
+		p.spillSize += int64(len(lines))
+		p.partitions[index] = nil
+	}
+	p.runOffsets, p.bufferedSize = append(p.runOffsets, append(offsets, p.spillSize)), 0
+	return nil
+}
+
+// writePartitions terminates the last line, writes the partitions to output in order and returns their sizes.
+func (p *partitioner) writePartitions(output io.Writer) ([]int64, error) {
+	if len(p.partialLine) > 0 {
+		if err := p.addLine(p.partialLine); err != nil {
+			return nil, err
+		}
+	}
+	sizes := make([]int64, len(p.partitions))
+	for index, lines := range p.partitions {
+		for _, offsets := range p.runOffsets {
+			size := offsets[index+1] - offsets[index]
+			if _, err := io.CopyN(struct{ io.Writer }{output}, io.NewSectionReader(p.spill.file, offsets[index], size), size); err != nil {
+				return nil, err
+			}
+			sizes[index] += size
+		}
+		if _, err := output.Write(lines); err != nil {
+			return nil, err
+		}
+		sizes[index] += int64(len(lines))
+	}
+	return sizes, nil
+}

@@ -1,0 +1,249 @@
+package job
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// A batch of small extents is fetched with one call to each node.
+	maxBatchExtentCount = 16384
+	maxBatchSize        = 8 << 20
+	readAheadBatchCount = 4
+	outputBufferSize    = 256 << 10
+)
+
+// ErrUnavailable means that stored bytes are definitively gone: every copy is absent or
+// corrupt, or the output that held them was overwritten or deleted.
+var ErrUnavailable = errors.New("data is unavailable")
+
+// Extent is a byte range of a blob.
+type Extent struct {
+	Blob           *blobpb.Blob
+	Offset, Length int64
+	Source         Source
+}
+
+// Source is the record that references a blob.
+type Source interface {
+	fmt.Stringer
+	// LocateBlob returns the same blob with its current copies.
+	LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error)
+}
+
+func isSameWrite(first, second *blobpb.WriteID) bool {
+	return first.GetShard() == second.GetShard() && first.GetWriter() == second.GetWriter() && first.GetSequence() == second.GetSequence()
+}
+
+// HaveSameCopies reports whether two records of a blob list the same copies.
+func HaveSameCopies(first, second *blobpb.Blob) bool {
+	return slices.EqualFunc(first.GetCopies(), second.GetCopies(), func(first, second *blobpb.Copy) bool {
+		return first.Node == second.Node && isSameWrite(first.Id, second.Id)
+	})
+}
+
+// extentWriter advances an extent by the bytes written, and separates write errors from read errors.
+type extentWriter struct {
+	extent *Extent
+	output io.Writer
+	err    error
+}
+
+func (w *extentWriter) Write(data []byte) (count int, _ error) {
+	count, w.err = w.output.Write(data)
+	w.extent.Offset += int64(count)
+	w.extent.Length -= int64(count)
+	return count, w.err
+}
+
+// CopyExtent writes the verified bytes of extent to output. It follows copies that repair has moved.
+func CopyExtent(ctx context.Context, objects *object.Service, extent Extent, output io.Writer) error {
+	writer := &extentWriter{extent: &extent, output: output}
+	for extent.Length > 0 {
+		reader, err := objects.Blobs.OpenReader(ctx, extent.Blob, extent.Offset, extent.Length)
+		if err == nil {
+			_, err = io.Copy(writer, reader)
+			reader.Close()
+		}
+		if writer.err != nil || extent.Length == 0 {
+			return writer.err
+		}
+		if err == nil {
+			err = io.ErrUnexpectedEOF
+		}
+		current, locateErr := extent.Source.LocateBlob(ctx, objects)
+		switch code := rpc.GetCode(err); {
+		case locateErr != nil:
+			return locateErr
+		case !HaveSameCopies(current, extent.Blob):
+			extent.Blob = current
+		case code == rpc.Absent || code == rpc.Corrupt:
+			return fmt.Errorf("%w: every copy of %s is absent or corrupt: %w", ErrUnavailable, extent.Source, err)
+		default:
+			return fmt.Errorf("read %s: %w", extent.Source, err)
+		}
+	}
+	return nil
+}
+
+// extentBatch is consecutive extents. data[i] stays nil where extent i is large or its fetch failed.
+type extentBatch struct {
+	extents []Extent
+	size    int64
+	data    [][]byte
+	fetched chan struct{}
+}
+
+// copyExtents writes the concatenation of the extents that list passes to emit. Listing, fetching
+// and writing overlap, in bounded memory.
+func copyExtents(ctx context.Context, objects *object.Service, list func(ctx context.Context, emit func(Extent) error) error, output io.Writer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	batches := make(chan *extentBatch, readAheadBatchCount)
+	group.Go(func() error {
+		defer close(batches)
+		batch := &extentBatch{}
+		startBatch := func() error {
+			full := batch
+			batch, full.fetched = &extentBatch{}, make(chan struct{})
+			select {
+			case batches <- full:
+				go full.fetch(ctx, objects)
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		err := list(ctx, func(extent Extent) error {
+			if extent.Length == 0 {
+				return nil
+			}
+			batch.extents = append(batch.extents, extent)
+			batch.size += min(extent.Length, blob.MaxSmallSize)
+			if len(batch.extents) < maxBatchExtentCount && batch.size < maxBatchSize {
+				return nil
+			}
+			return startBatch()
+		})
+		if err != nil {
+			return err
+		}
+		return startBatch()
+	})
+	group.Go(func() error {
+		buffered := bufio.NewWriterSize(output, outputBufferSize)
+		for batch := range batches {
+			<-batch.fetched
+			if err := batch.writeTo(ctx, objects, buffered); err != nil {
+				return err
+			}
+		}
+		return buffered.Flush()
+	})
+	return group.Wait()
+}
+
+func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, output io.Writer) (err error) {
+	for index, extent := range b.extents {
+		if b.data[index] != nil {
+			_, err = output.Write(b.data[index])
+		} else {
+			err = CopyExtent(ctx, objects, extent, output)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetch reads the small extents from their nearest copies, and those that failed from their second nearest.
+func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
+	defer close(b.fetched)
+	b.data = make([][]byte, len(b.extents))
+	distances := nodeDistances{objects: objects, byNode: map[uint32]int{}}
+	type nodeRequest struct {
+		indexes []int
+		ranges  []blob.Range
+	}
+	attempted := make([]*blobpb.Copy, len(b.extents))
+	for range 2 {
+		requests := map[uint32]*nodeRequest{}
+		for index, extent := range b.extents {
+			if b.data[index] != nil || extent.Length > blob.MaxSmallSize {
+				continue
+			}
+			nearest := distances.chooseCopy(extent.Blob, attempted[index])
+			if nearest == nil {
+				continue
+			}
+			attempted[index] = nearest
+			request := requests[nearest.Node]
+			if request == nil {
+				request = &nodeRequest{}
+				requests[nearest.Node] = request
+			}
+			request.indexes = append(request.indexes, index)
+			request.ranges = append(request.ranges, blob.Range{ID: nearest.Id, Offset: extent.Offset, Length: extent.Length})
+		}
+		var calls sync.WaitGroup
+		for node, request := range requests {
+			calls.Go(func() {
+				// CopyExtent reports the error of an extent that stays unread.
+				results, _ := objects.Blobs.ReadRanges(ctx, rpc.NodeID(node), request.ranges)
+				for position, result := range results {
+					if result.Err == nil && int64(len(result.Data)) == request.ranges[position].Length {
+						b.data[request.indexes[position]] = result.Data
+					}
+				}
+			})
+		}
+		calls.Wait()
+	}
+}
+
+// nodeDistances ranks nodes as sources of reads: this node, its site, other sites, and nodes that do not answer.
+type nodeDistances struct {
+	objects *object.Service
+	byNode  map[uint32]int
+}
+
+func (d nodeDistances) getDistance(node uint32) int {
+	distance, isKnown := d.byNode[node]
+	if isKnown {
+		return distance
+	}
+	member := d.objects.Member
+	switch self := member.GetTransport().Self(); {
+	case rpc.NodeID(node) == self.ID:
+		distance = 0
+	case !member.IsLive(rpc.NodeID(node)):
+		distance = 3
+	case member.GetMap().GetNode(rpc.NodeID(node)).GetSite() == self.Site:
+		distance = 1
+	default:
+		distance = 2
+	}
+	d.byNode[node] = distance
+	return distance
+}
+
+func (d nodeDistances) chooseCopy(source *blobpb.Blob, excluded *blobpb.Copy) (nearest *blobpb.Copy) {
+	for _, candidate := range source.Copies {
+		if candidate != excluded && (nearest == nil || d.getDistance(candidate.Node) < d.getDistance(nearest.Node)) {
+			nearest = candidate
+		}
+	}
+	return nearest
+}

@@ -1,0 +1,104 @@
+package job
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+func getSnapshot(plan *jobpb.Plan) *metadata.Snapshot {
+	return &metadata.Snapshot{ID: plan.SnapshotId, Indexes: plan.SnapshotIndexes}
+}
+
+// NewNamedKey returns the reference to a key in one of the plan's buckets.
+func NewNamedKey(plan *jobpb.Plan, bucketID uint64, key string) *metadatapb.NamedKey {
+	return &metadatapb.NamedKey{Bucket: metadatapb.NewBucketRef(getBucket(plan, bucketID)), Key: key}
+}
+
+// GetPinnedObjects returns the versions of keys in the job's snapshot, with their current copies.
+func GetPinnedObjects(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, keys ...*metadatapb.NamedKey) ([]*metadatapb.PinnedObject, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	return records.GetPinnedObjects(ctx, getSnapshot(plan), keys)
+}
+
+// listSidecarKeys returns the distinct sidecar keys of an input, and a rule that does not apply to key, if any.
+func listSidecarKeys(rules []*jobpb.SidecarRule, key string) (keys []string, unmatched *jobpb.SidecarRule) {
+	for _, rule := range rules {
+		stem, isMatch := strings.CutSuffix(key, rule.OldSuffix)
+		if !isMatch {
+			return nil, rule
+		}
+		if sidecarKey := stem + rule.NewSuffix; !slices.Contains(keys, sidecarKey) {
+			keys = append(keys, sidecarKey)
+		}
+	}
+	return keys, nil
+}
+
+// ScanInputs lists the tasks of stage 0, in no particular order. It scans all shards at once, and calls
+// visit concurrently. A task that cannot run has its failure set.
+func ScanInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, visit func([]*jobpb.Task) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range plan.SnapshotIndexes {
+		group.Go(func() error {
+			return records.ScanSnapshot(ctx, getSnapshot(plan), uint32(shard), func(page []*metadatapb.PinnedObject) error {
+				tasks, err := buildTasks(ctx, records, plan, page)
+				if err != nil {
+					return err
+				}
+				return visit(tasks)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, inputs []*metadatapb.PinnedObject) ([]*jobpb.Task, error) {
+	tasks := make([]*jobpb.Task, len(inputs))
+	var sidecarKeys []*metadatapb.NamedKey
+	var sidecarTasks []*jobpb.Task
+	for index, input := range inputs {
+		task := &jobpb.Task{Input: stripPinnedObject(input)}
+		tasks[index] = task
+		keys, unmatched := listSidecarKeys(plan.Sidecars, input.Key)
+		switch {
+		case input.Object == nil:
+			task.Failure = NewFailure(api.InputNotFound, "%s did not exist when the job started", FormatURL(plan, input.BucketId, input.Key))
+		case unmatched != nil:
+			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its key does not end in %[1]s", unmatched.OldSuffix, unmatched.NewSuffix)
+		case IsFinalStage(plan, 0) && len(getFinalKey(plan, task)) > maxKeySize:
+			task.Failure = NewFailure(api.OutputKeyTooLong, "the output key would have %d bytes and the limit is %d; use a shorter output prefix or suffix", len(getFinalKey(plan, task)), maxKeySize)
+		default:
+			for _, key := range keys {
+				sidecarKeys = append(sidecarKeys, NewNamedKey(plan, input.BucketId, key))
+				sidecarTasks = append(sidecarTasks, task)
+			}
+		}
+	}
+	sidecars, err := GetPinnedObjects(ctx, records, plan, sidecarKeys...)
+	for index, sidecar := range sidecars {
+		task := sidecarTasks[index]
+		task.Sidecars = append(task.Sidecars, stripPinnedObject(sidecar))
+		if sidecar.Object == nil && task.Failure == nil {
+			task.Failure = NewFailure(api.InputNotFound, "sidecar %s did not exist when the job started", FormatURL(plan, sidecar.BucketId, sidecar.Key))
+		}
+	}
+	return tasks, err
+}
+
+// stripPinnedObject clears the fields that tasks do not use, since a scheduler holds a million of them.
+func stripPinnedObject(pinned *metadatapb.PinnedObject) *metadatapb.PinnedObject {
+	if object := pinned.Object; object != nil {
+		object.Key, object.Attributes, object.PartRuns, object.ModifiedUnixMs, object.Index = "", nil, nil, 0, 0
+	}
+	return pinned
+}

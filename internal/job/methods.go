@@ -1,0 +1,24 @@
+package job
+
+import (
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// The methods of a scheduler.
+var (
+	// NotifyMethod passes a running job's record to a scheduler, which claims the job if it has no live
+	// scheduler. The call returns once a claim has been committed.
+	NotifyMethod = rpc.NewMethod[jobpb.Record, rpc.Empty]("job.Notify", rpc.Control)
+	// StatusMethod returns the record with current progress when the job ends, or after the request's wait.
+	StatusMethod = rpc.NewMethod[jobpb.StatusRequest, jobpb.Record]("job.Status", rpc.Control)
+)
+
+// The methods of an agent.
+var (
+	// ExchangeMethod assigns and revokes attempts. The agent holds one request of a session until it has
+	// outcomes to report or a heartbeat is due. The error is Stale if the request's epoch is superseded.
+	ExchangeMethod = rpc.NewMethod[jobpb.ExchangeRequest, jobpb.ExchangeResponse]("job.Exchange", rpc.Control)
+	// EndMethod ends all attempts of a job.
+	EndMethod = rpc.NewMethod[jobpb.EndRequest, rpc.Empty]("job.End", rpc.Control)
+)

@@ -1,0 +1,167 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+// pinnedSource is an object of a job's snapshot.
+type pinnedSource struct {
+	plan   *jobpb.Plan
+	pinned *metadatapb.PinnedObject
+}
+
+// NewPinnedExtent returns the extent of a whole pinned object.
+func NewPinnedExtent(plan *jobpb.Plan, pinned *metadatapb.PinnedObject) Extent {
+	return Extent{Blob: pinned.Object.Blob, Length: pinned.Object.Blob.GetSize(), Source: pinnedSource{plan, pinned}}
+}
+
+func (s pinnedSource) String() string { return FormatURL(s.plan, s.pinned.BucketId, s.pinned.Key) }
+
+func (s pinnedSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
+	current, err := GetPinnedObjects(ctx, objects.Metadata, s.plan, NewNamedKey(s.plan, s.pinned.BucketId, s.pinned.Key))
+	if err != nil {
+		return nil, err
+	}
+	if !isSameWrite(current[0].Object.GetBlob().GetId(), s.pinned.Object.Blob.GetId()) {
+		return nil, fmt.Errorf("snapshot %s returned another version of %s", s.plan.SnapshotId, s)
+	}
+	return current[0].Object.Blob, nil
+}
+
+// outputSource is the committed output of a row.
+type outputSource struct {
+	plan *jobpb.Plan
+	row  *metadatapb.TaskResult
+}
+
+func (s outputSource) String() string {
+	if s.row.OutputBucketId == intermediateBucket.Id {
+		return "intermediate output " + s.row.OutputKey
+	}
+	return "output " + location{s.plan.OutputBucket.Name, s.row.OutputKey}.String()
+}
+
+func (s outputSource) newChangedError() error {
+	return fmt.Errorf("%w: %s was overwritten or deleted after its task committed it", ErrUnavailable, s)
+}
+
+func (s outputSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
+	bucket := s.plan.OutputBucket
+	if s.row.OutputBucketId == intermediateBucket.Id {
+		bucket = intermediateBucket
+	}
+	current, err := objects.GetObject(ctx, bucket, s.row.OutputKey)
+	if errors.Is(err, metadata.ErrNoSuchKey) || IsBucketDeleted(err) || err == nil && !isSameWrite(current.Blob.GetId(), s.row.OutputBlobId) {
+		return nil, s.newChangedError()
+	}
+	return current.GetBlob(), err
+}
+
+// IsBucketDeleted reports whether err says that the bucket of a request no longer exists.
+func IsBucketDeleted(err error) bool {
+	return errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, object.ErrBucketReplaced)
+}
+
+// StageRange selects bytes of a stage's committed outputs, concatenated in task order. Failed tasks contribute nothing.
+type StageRange struct {
+	Plan  *jobpb.Plan
+	Stage uint32
+	// Partition selects one partition of each shuffle output.
+	Partition uint32
+	// RowCount is the number of tasks in the stage. The read fails if it finds another number of rows.
+	RowCount int64
+	// Offset is the number of leading bytes to skip.
+	Offset int64
+}
+
+// CopyStageOutputs writes the selected bytes to output. It is the input of reducers and of `job cat`.
+func CopyStageOutputs(ctx context.Context, objects *object.Service, selection StageRange, output io.Writer) error {
+	return copyExtents(ctx, objects, func(ctx context.Context, emit func(Extent) error) error {
+		var rowCount int64
+		skipSize := selection.Offset
+		err := objects.Metadata.ScanResults(ctx, selection.Plan.Id, selection.Stage, true, func(rows []*metadatapb.TaskResult) error {
+			rowCount += int64(len(rows))
+			extents, err := selection.listExtents(ctx, objects.Metadata, rows)
+			if err != nil {
+				return err
+			}
+			for _, extent := range extents {
+				skipped := min(skipSize, extent.Length)
+				skipSize, extent.Offset, extent.Length = skipSize-skipped, extent.Offset+skipped, extent.Length-skipped
+				if err := emit(extent); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err == nil && rowCount != selection.RowCount {
+			err = fmt.Errorf("stage %d of job %s has %d result rows, expected %d", selection.Stage, selection.Plan.Id, rowCount, selection.RowCount)
+		}
+		return err
+	}, output)
+}
+
+func (s StageRange) listExtents(ctx context.Context, records *metadata.Client, rows []*metadatapb.TaskResult) ([]Extent, error) {
+	if IsPassThrough(s.Plan, s.Stage) {
+		return s.listInputExtents(ctx, records, rows)
+	}
+	partitionCount := GetPartitionCount(s.Plan, s.Stage)
+	extents := make([]Extent, 0, len(rows))
+	for _, row := range rows {
+		if row.Failed {
+			continue
+		}
+		source := outputSource{s.Plan, row}
+		if row.Output == nil {
+			return nil, source.newChangedError()
+		}
+		extent := Extent{Blob: row.Output.Blob, Length: row.Output.Blob.GetSize(), Source: source}
+		if partitionCount > 1 {
+			result, err := DecodeResult(row)
+			if err != nil {
+				return nil, err
+			}
+			if len(result.PartitionSizes) != partitionCount {
+				return nil, fmt.Errorf("%s has %d partitions, expected %d", source, len(result.PartitionSizes), partitionCount)
+			}
+			for _, size := range result.PartitionSizes[:s.Partition] {
+				extent.Offset += size
+			}
+			extent.Length = result.PartitionSizes[s.Partition]
+		}
+		extents = append(extents, extent)
+	}
+	return extents, nil
+}
+
+// listInputExtents returns the pinned inputs that the rows of a pass-through stage stand for.
+func (s StageRange) listInputExtents(ctx context.Context, records *metadata.Client, rows []*metadatapb.TaskResult) ([]Extent, error) {
+	bucketIDs := make(map[string]uint64, len(s.Plan.Buckets))
+	for _, bucket := range s.Plan.Buckets {
+		bucketIDs[bucket.Name] = bucket.Id
+	}
+	var keys []*metadatapb.NamedKey
+	for _, row := range rows {
+		if input := parseInputRowKey(row.Task); !row.Failed {
+			keys = append(keys, NewNamedKey(s.Plan, bucketIDs[input.bucket], input.key))
+		}
+	}
+	inputs, err := GetPinnedObjects(ctx, records, s.Plan, keys...)
+	extents := make([]Extent, len(inputs))
+	for index, input := range inputs {
+		if input.Object == nil {
+			return nil, fmt.Errorf("snapshot %s lacks input %s", s.Plan.SnapshotId, FormatURL(s.Plan, input.BucketId, input.Key))
+		}
+		extents[index] = NewPinnedExtent(s.Plan, input)
+	}
+	return extents, err
+}

@@ -1,0 +1,143 @@
+package job
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// formatVersion is the version of jobpb.Record and jobpb.Result.
+const formatVersion = 1
+
+// HasEnded reports whether the job is in one of the three final states.
+func HasEnded(record *jobpb.Record) bool { return record.State > jobpb.State_STATE_RUNNING }
+
+func decodeRecord(stored *metadatapb.Job) (*jobpb.Record, error) {
+	record := &jobpb.Record{}
+	if err := record.UnmarshalVT(stored.Body); err != nil {
+		return nil, rpc.Errorf(rpc.Corrupt, "decode record of job %s: %w", stored.Id, err)
+	}
+	if record.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("record of job %s has unsupported format version %d", stored.Id, record.FormatVersion)
+	}
+	record.Revision = stored.Revision
+	return record, nil
+}
+
+// GetRecord reads a job's record. It fails with metadata.ErrNoSuchJob if there is none.
+func GetRecord(ctx context.Context, records *metadata.Client, id string) (*jobpb.Record, error) {
+	stored, err := records.GetJob(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return decodeRecord(stored)
+}
+
+// ListRecords reads the records of ownerID, or of all users if it is 0. With activeOnly
+// it returns those that are running or have not been cleaned up.
+func ListRecords(ctx context.Context, records *metadata.Client, ownerID uint64, activeOnly bool) ([]*jobpb.Record, error) {
+	stored, err := records.ListJobs(ctx, ownerID, activeOnly)
+	if err != nil {
+		return nil, err
+	}
+	decoded := make([]*jobpb.Record, len(stored))
+	for index := range stored {
+		if decoded[index], err = decodeRecord(stored[index]); err != nil {
+			return nil, err
+		}
+	}
+	return decoded, nil
+}
+
+// PutRecord replaces the revision that record was read from, and updates record.Revision.
+func PutRecord(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
+	record.FormatVersion = formatVersion
+	body, err := record.MarshalVT()
+	if err != nil {
+		return err
+	}
+	revision, err := records.PutJob(ctx, &metadatapb.Job{
+		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp, Body: body,
+	})
+	if err == nil {
+		record.Revision = revision
+	}
+	return err
+}
+
+// UpdateRecord applies change to a copy of record and stores it. After a concurrent update it repeats with
+// the current record. A change that modifies nothing writes nothing, and its error ends the update.
+func UpdateRecord(ctx context.Context, records *metadata.Client, record *jobpb.Record, change func(*jobpb.Record) error) (*jobpb.Record, error) {
+	for {
+		changed := proto.CloneOf(record)
+		if err := change(changed); err != nil {
+			return nil, err
+		}
+		if proto.Equal(record, changed) {
+			return record, nil
+		}
+		err := PutRecord(ctx, records, changed)
+		if err == nil {
+			return changed, nil
+		}
+		if !errors.Is(err, metadata.ErrJobRevision) {
+			return nil, err
+		}
+		if record, err = GetRecord(ctx, records, record.Plan.Id); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// ChooseScheduler spreads jobs over the live schedulers by rendezvous hashing, and
+// prefers those in preferredSite. It returns 0 if no scheduler is live.
+func ChooseScheduler(member *cluster.Member, jobID, preferredSite string) rpc.NodeID {
+	var chosen rpc.NodeID
+	var highestScore uint64
+	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_SCHEDULER) {
+		if node.State == clusterpb.NodeState_NODE_STATE_REMOVED || !member.IsLive(rpc.NodeID(node.Id)) {
+			continue
+		}
+		// The multiplication removes the CRC's linearity, which would correlate the scores of different nodes.
+		score := checksum.Compute(binary.BigEndian.AppendUint32([]byte(jobID), node.Id)) * 0x9e3779b97f4a7c15 >> 1
+		if node.Site == preferredSite {
+			score |= 1 << 63
+		}
+		if score >= highestScore {
+			chosen, highestScore = rpc.NodeID(node.Id), score
+		}
+	}
+	return chosen
+}
+
+// DescribeSiteOutage returns why no output can commit, or "" if every data site is reachable.
+func DescribeSiteOutage(member *cluster.Member) string {
+	for _, site := range member.GetMap().GetDataSites() {
+		if !member.IsSiteReachable(site) {
+			return "site " + site + " is unreachable, and outputs commit only when both data sites hold them"
+		}
+	}
+	return ""
+}
+
+// Sleep waits for duration, or returns the error of ctx when it ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,177 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// maxUserBucketNameCount bounds the names tried for a user's own bucket, since other users may hold some.
+const maxUserBucketNameCount = 100
+
+// EnsureUserBucket returns the user's own bucket for default outputs and uploaded assets, and creates it if necessary.
+func (s *Service) EnsureUserBucket(ctx context.Context, user *clusterpb.User) (*clusterpb.Bucket, error) {
+	for index := range maxUserBucketNameCount {
+		name := fmt.Sprintf("mobula-user-%d", user.Id)
+		if index > 0 {
+			name = fmt.Sprintf("%s-%d", name, index)
+		}
+		bucket, err := s.objects.ResolveBucket(ctx, name)
+		if errors.Is(err, object.ErrNoSuchBucket) {
+			if bucket, err = s.objects.CreateBucket(ctx, name, user.Id); errors.Is(err, object.ErrBucketExists) {
+				bucket, err = s.objects.ResolveBucket(ctx, name)
+			}
+		}
+		if err != nil || bucket.OwnerId == user.Id {
+			return bucket, err
+		}
+	}
+	return nil, rpc.Errorf(rpc.Conflict, "other users own every name for the default bucket of user %s; name an output bucket", user.Name)
+}
+
+// resolvedSpec is a specification that the user is permitted to run.
+type resolvedSpec struct {
+	plan     *jobpb.Plan
+	snapshot metadata.SnapshotRequest
+	// selectorURLs names the leading selectors of snapshot, which select inputs.
+	selectorURLs []string
+}
+
+// resolver maps locations to buckets and checks the user's permissions.
+type resolver struct {
+	service    *Service
+	user       *clusterpb.User
+	plan       *jobpb.Plan
+	references map[string]*metadatapb.BucketRef
+}
+
+func (s *Service) resolveBucket(ctx context.Context, name string) (*clusterpb.Bucket, error) {
+	bucket, err := s.objects.ResolveBucket(ctx, name)
+	if errors.Is(err, object.ErrNoSuchBucket) {
+		return nil, rpc.Errorf(rpc.Absent, "bucket %s does not exist", name)
+	}
+	return bucket, err
+}
+
+func (s *Service) checkPermission(user *clusterpb.User, bucket *clusterpb.Bucket, prefix string, permission cluster.Permission) error {
+	if s.objects.Member.GetMap().IsAllowed(user, bucket, prefix, permission) {
+		return nil
+	}
+	verb := "read"
+	if permission == cluster.PermissionWrite {
+		verb = "write"
+	}
+	return rpc.Errorf(rpc.Denied, "user %s may not %s %s", user.Name, verb, location{bucket.Name, prefix})
+}
+
+// resolveReadable adds the bucket of source to the plan if the user may read every key that starts with source.key.
+func (r *resolver) resolveReadable(ctx context.Context, source location) (*metadatapb.BucketRef, error) {
+	reference := r.references[source.bucket]
+	if reference == nil {
+		if len(r.references) == maxBucketCount {
+			return nil, rpc.Errorf(rpc.Invalid, "the job reads more than the limit of %d buckets", maxBucketCount)
+		}
+		bucket, err := r.service.resolveBucket(ctx, source.bucket)
+		if err != nil {
+			return nil, err
+		}
+		reference = metadatapb.NewBucketRef(bucket)
+		r.references[source.bucket] = reference
+		r.plan.Buckets = append(r.plan.Buckets, bucket)
+	}
+	return reference, r.service.checkPermission(r.user, getBucket(r.plan, reference.Id), source.key, cluster.PermissionRead)
+}
+
+// resolveSpec validates and authorizes spec. It leaves the plan's output bucket unset for the default.
+func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (*resolvedSpec, error) {
+	parsed, err := parseSpec(spec)
+	if err != nil {
+		return nil, err
+	}
+	plan := parsed.plan
+	plan.Id, plan.OwnerId = id, user.Id
+	if err := s.checkLimits(plan.Limits); err != nil {
+		return nil, err
+	}
+	resolved := &resolvedSpec{plan: plan}
+	resolver := &resolver{service: s, user: user, plan: plan, references: map[string]*metadatapb.BucketRef{}}
+	if resolved.snapshot.Selectors, err = resolver.resolveSelectors(ctx, parsed.selectors); err != nil {
+		return nil, err
+	}
+	if resolved.snapshot.Keys, err = resolver.resolveKeys(ctx, parsed); err != nil {
+		return nil, err
+	}
+	for _, selector := range parsed.selectors {
+		resolved.selectorURLs = append(resolved.selectorURLs, selector.url)
+	}
+	if parsed.output.bucket != "" {
+		if plan.OutputBucket, err = s.resolveBucket(ctx, parsed.output.bucket); err != nil {
+			return nil, err
+		}
+		return resolved, s.checkPermission(user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionWrite)
+	}
+	return resolved, nil
+}
+
+func (s *Service) checkLimits(limits *jobpb.Limits) error {
+	return checkLimitsFit(s.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE), limits)
+}
+
+// resolveSelectors returns the selectors of the inputs, followed by those that pin their sidecars.
+func (r *resolver) resolveSelectors(ctx context.Context, selectors []selector) ([]*metadatapb.Selector, error) {
+	var inputs, sidecars []*metadatapb.Selector
+	for _, selector := range selectors {
+		bucket, err := r.resolveReadable(ctx, selector.location)
+		if err != nil {
+			return nil, err
+		}
+		inputs = append(inputs, &metadatapb.Selector{Bucket: bucket, Prefix: selector.key, Glob: selector.glob})
+		if len(r.plan.Sidecars) > 0 && selector.glob != "" {
+			// A sidecar is in its input's directory, since suffixes contain no slash.
+			directory, _ := path.Split(selector.key)
+			if _, err := r.resolveReadable(ctx, location{selector.bucket, directory}); err != nil {
+				return nil, err
+			}
+			sidecars = append(sidecars, &metadatapb.Selector{Bucket: bucket, Prefix: directory, LookupOnly: true})
+		}
+	}
+	return append(inputs, sidecars...), nil
+}
+
+// resolveKeys returns the named inputs, their sidecars and the assets.
+func (r *resolver) resolveKeys(ctx context.Context, parsed *parsedSpec) ([]*metadatapb.NamedKey, error) {
+	keys := make([]*metadatapb.NamedKey, 0, len(parsed.keys)+len(parsed.assets))
+	addKey := func(source location, lookupOnly bool) error {
+		bucket, err := r.resolveReadable(ctx, source)
+		keys = append(keys, &metadatapb.NamedKey{Bucket: bucket, Key: source.key, LookupOnly: lookupOnly})
+		return err
+	}
+	for _, asset := range parsed.assets {
+		if err := addKey(asset, true); err != nil {
+			return nil, err
+		}
+		r.plan.Assets = append(r.plan.Assets, keys[len(keys)-1])
+	}
+	for _, input := range parsed.keys {
+		if err := addKey(input, false); err != nil {
+			return nil, err
+		}
+		sidecarKeys, _ := listSidecarKeys(r.plan.Sidecars, input.key)
+		for _, key := range sidecarKeys {
+			if err := addKey(location{input.bucket, key}, true); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,98 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// maxRetryCount bounds the retries over one snapshot.
+const maxRetryCount = 1000
+
+// RetryJob starts a job over the pinned inputs of a failed or cancelled one, and reuses its intact outputs.
+func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string, request *api.RetryRequest) (newID string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	previous, err := s.getVisibleRecord(ctx, user, id)
+	if err != nil {
+		return "", err
+	}
+	plan, err := s.planRetry(user, previous, request)
+	if err != nil {
+		return "", err
+	}
+	digest, err := computeRequestDigest(id, request.Limits)
+	if err != nil {
+		return "", err
+	}
+	// The record exists before the pin owner lists it, so a listed job without a record has been removed.
+	record, err := s.createRecord(ctx, &jobpb.Record{
+		Plan: plan, RequestDigest: digest, OwnerName: previous.OwnerName, RetryOfId: id, PinOwnerId: cmp.Or(previous.PinOwnerId, id),
+	})
+	if err != nil {
+		return "", err
+	}
+	if record.State == jobpb.State_STATE_SUBMITTING {
+		if err := s.registerPinUser(ctx, record); err != nil {
+			return "", err
+		}
+		if err := s.objects.Metadata.OpenJob(ctx, plan.Id); err != nil {
+			return "", err
+		}
+	}
+	if record, err = s.startJob(ctx, record, plan); err != nil {
+		return "", err
+	}
+	return getSubmissionResult(record)
+}
+
+func (s *Service) planRetry(user *clusterpb.User, previous *jobpb.Record, request *api.RetryRequest) (plan *jobpb.Plan, err error) {
+	if previous.State != jobpb.State_STATE_FAILED && previous.State != jobpb.State_STATE_CANCELLED {
+		return nil, rpc.Errorf(rpc.Conflict, "job %s is %s; only a failed or cancelled job can be retried", previous.Plan.Id, stateNames[previous.State])
+	}
+	plan = proto.CloneOf(previous.Plan)
+	if plan.Id, err = computeJobID(user, request.Token); err != nil {
+		return nil, err
+	}
+	if plan.Limits, err = parseLimits(request.Limits, plan.Limits); err != nil {
+		return nil, err
+	}
+	if err := s.checkLimits(plan.Limits); err != nil {
+		return nil, err
+	}
+	return plan, s.checkPermission(user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionWrite)
+}
+
+// registerPinUser keeps the pin owner of retry from releasing its snapshot.
+func (s *Service) registerPinUser(ctx context.Context, retry *jobpb.Record) error {
+	errExpired := rpc.Errorf(rpc.Conflict, "the inputs of job %s are no longer pinned; submit a new job", retry.RetryOfId)
+	owner, err := GetRecord(ctx, s.objects.Metadata, retry.PinOwnerId)
+	if err == nil {
+		_, err = UpdateRecord(ctx, s.objects.Metadata, owner, func(owner *jobpb.Record) error {
+			switch {
+			case owner.PinsExpired:
+				return errExpired
+			case slices.Contains(owner.PinUserIds, retry.Plan.Id):
+			case len(owner.PinUserIds) >= maxRetryCount:
+				return rpc.Errorf(rpc.Conflict, "job %s has reached the limit of %d retries", owner.Plan.Id, maxRetryCount)
+			default:
+				owner.PinUserIds = append(owner.PinUserIds, retry.Plan.Id)
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		return errExpired
+	}
+	return err
+}

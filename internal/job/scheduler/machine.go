@@ -1,0 +1,489 @@
+package scheduler
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// sessionTimeout is how long a request may stay unanswered. Agents answer at least every 500 ms.
+	sessionTimeout = 2 * time.Second
+	// sessionIdleTimeout ends an unused session long before its agent forgets it.
+	sessionIdleTimeout = 5 * time.Second
+	// probeInterval separates the empty requests that test a node after its session failed.
+	probeInterval = 500 * time.Millisecond
+	// initialWindowPerSlot sizes a node's window until its agent reports one.
+	initialWindowPerSlot = 2
+	// A task that has not started after queueTimeout is also queued on an idle node.
+	queueTimeout = 200 * time.Millisecond
+	// A straggler has run for minStragglerAge and stragglerFactor times its expected duration.
+	minStragglerAge = 5 * time.Second
+	stragglerFactor = 4
+	// maxDiscardCount bounds the attempts of one task that end in a fault of the system.
+	maxDiscardCount = 8
+	// The delay before a task's next attempt doubles from minBackoff to maxBackoff.
+	minBackoff = 50 * time.Millisecond
+	maxBackoff = 3200 * time.Millisecond
+	// waitingLifetime is how long the status shows a reason for waiting after its last report.
+	waitingLifetime = 5 * time.Second
+	// maxCommitCount bounds the failure rows that the scheduler commits at once.
+	maxCommitCount = 4096
+)
+
+type taskState uint8
+
+const (
+	taskPending  taskState = iota // in the queues of its holders, and in unplaced if none is usable
+	taskAssigned                  // has one or two attempts
+	taskDelayed                   // in delayed
+	taskFailing                   // in failures, or its failure row is being committed
+	taskFinished                  // has a committed row
+)
+
+// taskSpec is what the machine knows of a task.
+type taskSpec struct {
+	// payload is the encoded jobpb.Task.
+	payload []byte
+	// holders are the nodes with a copy of the input.
+	holders []rpc.NodeID
+	size    int64
+	// failure is the result of a task that cannot run.
+	failure *jobpb.Failure
+}
+
+type task struct {
+	taskSpec
+	attempts     []*attempt
+	state        taskState
+	discardCount uint8
+	backoffCount uint8
+}
+
+type attempt struct {
+	id   uint64
+	task *task
+	node *node
+	// since is the time of assignment, and then the time of the start.
+	since     time.Duration
+	isStarted bool
+	// isSpeculative marks the second attempt of a straggler, which runs beside the first.
+	isSpeculative bool
+}
+
+// nodeInfo describes a node that may run the job's tasks.
+type nodeInfo struct {
+	id        rpc.NodeID
+	slotCount int
+	isLive    bool
+	// isNear reports whether the node is in the scheduler's site.
+	isNear bool
+}
+
+type node struct {
+	nodeInfo
+	queue    sizeQueue
+	attempts map[uint64]*attempt
+	// session is 0 if none is open.
+	session          uint64
+	outstandingCount int
+	lastContact      time.Duration
+	window           int
+	runningCount     int
+	// isSuspended is set from the failure of a session until the node answers a probe.
+	isSuspended bool
+	isContacted bool
+	// request collects what the next flush sends. The node is in dirty exactly if it is set.
+	request *jobpb.ExchangeRequest
+}
+
+func (n *node) isUsable() bool { return n.isLive && n.slotCount > 0 && !n.isSuspended }
+func (n *node) hasRoom() bool  { return n.isUsable() && len(n.attempts) < n.window }
+func (n *node) isIdle() bool   { return n.isUsable() && len(n.attempts) < n.slotCount }
+
+type delayedTask struct {
+	task    *task
+	readyAt time.Duration
+}
+
+// exchange is a request to send. If opensSession is set, the sender adds the plan.
+type exchange struct {
+	node         rpc.NodeID
+	request      *jobpb.ExchangeRequest
+	opensSession bool
+}
+
+// stageCounts counts the rows of a stage.
+type stageCounts struct{ succeeded, failed, remote int64 }
+
+func (c *stageCounts) add(outcome *jobpb.Outcome) {
+	if outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_FAILED {
+		c.failed++
+	} else {
+		c.succeeded++
+	}
+	if outcome.RemoteInput {
+		c.remote++
+	}
+}
+
+// machine makes every scheduling decision of one job. It does no I/O and reads no clock: its methods
+// are events, and flush returns the actions. Equal event sequences give equal actions.
+type machine struct {
+	now      time.Duration
+	nodes    []*node
+	nodeByID map[rpc.NodeID]*node
+	dirty    []*node
+	// cursor rotates the choice among equally suitable nodes.
+	cursor uint64
+
+	// Queues may hold tasks that are no longer pending, which are skipped.
+	unplaced fifo
+	delayed  []delayedTask
+	failures fifo
+
+	lastAttemptID, lastSession uint64
+	commitCount                int
+	cancellation               *jobpb.Failure
+
+	unfinishedCount int
+	counts          stageCounts
+	retryCount      int64
+	// The samples of the current stage give a task's expected duration.
+	sampleCount, sampleSize int64
+	sampleDuration          time.Duration
+
+	waiting      string
+	waitingSince time.Duration
+}
+
+func newMachine(seed uint64) *machine {
+	return &machine{nodeByID: map[rpc.NodeID]*node{}, cursor: seed}
+}
+
+func (m *machine) getNode(id rpc.NodeID) *node {
+	n := m.nodeByID[id]
+	if n == nil {
+		n = &node{nodeInfo: nodeInfo{id: id}}
+		m.nodes, m.nodeByID[id] = append(m.nodes, n), n
+	}
+	return n
+}
+
+// updateNodes applies changes of liveness and capacity.
+func (m *machine) updateNodes(infos []nodeInfo) {
+	for _, info := range infos {
+		n := m.getNode(info.id)
+		if n.nodeInfo == info {
+			continue
+		}
+		wasUsable := n.isUsable()
+		n.nodeInfo = info
+		n.window = max(n.window, initialWindowPerSlot*info.slotCount)
+		switch {
+		case !n.isLive && (wasUsable || len(n.attempts) > 0):
+			m.failSession(n)
+		case n.isUsable():
+			m.markDirty(n)
+		case wasUsable:
+			m.placeQueueElsewhere(n)
+		}
+	}
+}
+
+// beginStage starts a stage that already has the rows in counts.
+func (m *machine) beginStage(counts stageCounts) {
+	m.counts, m.sampleCount, m.sampleSize, m.sampleDuration = counts, 0, 0, 0
+}
+
+func (m *machine) addTask(spec taskSpec) {
+	m.unfinishedCount++
+	t := &task{taskSpec: spec}
+	switch {
+	case spec.failure != nil:
+		m.failTask(t, spec.failure)
+	case m.cancellation != nil:
+		m.failTask(t, m.cancellation)
+	default:
+		m.placeTask(t)
+	}
+}
+
+// failTask queues the commit of a failure row for a task without attempts.
+func (m *machine) failTask(t *task, failure *jobpb.Failure) {
+	t.state, t.failure = taskFailing, failure
+	m.failures.push(t)
+}
+
+// handleCommit records the row that the commit of t's failure found or wrote.
+func (m *machine) handleCommit(t *task, outcome *jobpb.Outcome) {
+	m.commitCount--
+	m.finishTask(t, outcome)
+}
+
+func (m *machine) finishTask(t *task, outcome *jobpb.Outcome) {
+	for len(t.attempts) > 0 {
+		m.revokeAttempt(t.attempts[0])
+	}
+	*t = task{state: taskFinished}
+	m.unfinishedCount--
+	m.counts.add(outcome)
+}
+
+func (m *machine) removeAttempt(a *attempt) {
+	delete(a.node.attempts, a.id)
+	a.task.attempts = slices.DeleteFunc(a.task.attempts, func(other *attempt) bool { return other == a })
+}
+
+func (m *machine) revokeAttempt(a *attempt) {
+	m.removeAttempt(a)
+	m.markDirty(a.node)
+	a.node.request.RevokedAttempts = append(a.node.request.RevokedAttempts, a.id)
+}
+
+func listAttempts(n *node) []*attempt {
+	attempts := make([]*attempt, 0, len(n.attempts))
+	for _, id := range slices.Sorted(maps.Keys(n.attempts)) {
+		attempts = append(attempts, n.attempts[id])
+	}
+	return attempts
+}
+
+// handleResponse applies the answer to a request of session. response is nil if the call failed.
+func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.ExchangeResponse) {
+	n := m.getNode(id)
+	if session != n.session {
+		return
+	}
+	if response == nil {
+		m.failSession(n)
+		return
+	}
+	n.outstandingCount--
+	n.lastContact, n.isSuspended = m.now, false
+	m.markDirty(n)
+	if response.Window == 0 {
+		return
+	}
+	n.window, n.runningCount = int(response.Window), int(response.RunningCount)
+	if response.Waiting != "" {
+		m.waiting, m.waitingSince = response.Waiting, m.now
+	}
+	for _, attemptID := range response.StartedAttempts {
+		if a := n.attempts[attemptID]; a != nil {
+			m.handleStart(a)
+		}
+	}
+	for _, outcome := range response.Outcomes {
+		if a := n.attempts[outcome.Attempt]; a != nil {
+			m.handleOutcome(a, outcome)
+		}
+	}
+}
+
+// handleStart revokes the other attempt of a task that was queued on two nodes.
+func (m *machine) handleStart(a *attempt) {
+	a.isStarted, a.since = true, m.now
+	for _, other := range a.task.attempts {
+		if other != a && !other.isSpeculative && !a.isSpeculative {
+			m.revokeAttempt(other)
+			return
+		}
+	}
+}
+
+func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
+	t := a.task
+	m.removeAttempt(a)
+	switch outcome.Kind {
+	case jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, jobpb.OutcomeKind_OUTCOME_KIND_FAILED:
+		m.sampleCount++
+		m.sampleSize += t.size
+		m.sampleDuration += time.Duration(outcome.DurationUs) * time.Microsecond
+		m.finishTask(t, outcome)
+		return
+	case jobpb.OutcomeKind_OUTCOME_KIND_REPLACED:
+		t.taskSpec = newTaskSpec(outcome.Replacement)
+	case jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE:
+		m.retryCount++
+		t.removeHolder(a.node)
+	default:
+		m.handleFault(a, outcome)
+		return
+	}
+	if len(t.attempts) == 0 {
+		m.placeTask(t)
+	}
+}
+
+// handleFault delays a task whose attempt was discarded or deferred, and moves it to another holder if one is usable.
+func (m *machine) handleFault(a *attempt, outcome *jobpb.Outcome) {
+	t := a.task
+	if outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_DEFERRED {
+		m.waiting, m.waitingSince = outcome.Message, m.now
+	} else {
+		m.retryCount++
+		t.discardCount = min(t.discardCount+1, maxDiscardCount)
+	}
+	if slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool { return id != a.node.id && m.getNode(id).isUsable() }) {
+		t.removeHolder(a.node)
+	}
+	switch {
+	case len(t.attempts) > 0:
+	case t.discardCount == maxDiscardCount:
+		m.failTask(t, job.NewFailure(api.Internal, "%d attempts ended in a fault of the system, the last with: %s", maxDiscardCount, outcome.Message))
+	default:
+		backoff := minBackoff << t.backoffCount
+		if backoff < maxBackoff {
+			t.backoffCount++
+		}
+		t.state = taskDelayed
+		m.delayed = append(m.delayed, delayedTask{t, m.now + backoff})
+	}
+}
+
+func (t *task) removeHolder(n *node) {
+	t.holders = slices.DeleteFunc(t.holders, func(id rpc.NodeID) bool { return id == n.id })
+}
+
+func (m *machine) closeSession(n *node) {
+	n.session, n.outstandingCount, n.runningCount, n.lastContact = 0, 0, 0, m.now
+	n.window = initialWindowPerSlot * n.slotCount
+	if n.request != nil {
+		n.request = &jobpb.ExchangeRequest{}
+	}
+}
+
+// failSession treats all attempts of n as lost. Any message of the session may have been lost,
+// and no message is ever resent within a session.
+func (m *machine) failSession(n *node) {
+	m.closeSession(n)
+	n.isSuspended = true
+	for _, a := range listAttempts(n) {
+		m.removeAttempt(a)
+		m.retryCount++
+		if len(a.task.attempts) == 0 {
+			m.placeTask(a.task)
+		}
+	}
+	m.placeQueueElsewhere(n)
+}
+
+// cancel gives failure to every task without a row, including those added later.
+func (m *machine) cancel(failure *jobpb.Failure) {
+	m.cancellation = failure
+	cancelTask := func(t *task) {
+		if t.state != taskFailing && t.state != taskFinished {
+			t.attempts = nil
+			m.failTask(t, failure)
+		}
+	}
+	for _, n := range m.nodes {
+		for _, a := range listAttempts(n) {
+			cancelTask(a.task)
+		}
+		n.queue.forEach(cancelTask)
+		n.attempts, n.queue = nil, sizeQueue{}
+		m.closeSession(n)
+	}
+	for _, t := range m.unplaced {
+		cancelTask(t)
+	}
+	for _, entry := range m.delayed {
+		cancelTask(entry.task)
+	}
+	m.unplaced, m.delayed = nil, nil
+}
+
+// tick applies timeouts and starts second attempts.
+func (m *machine) tick() {
+	for _, n := range m.nodes {
+		switch silence := m.now - n.lastContact; {
+		case n.outstandingCount > 0:
+			if silence > sessionTimeout {
+				m.failSession(n)
+			}
+		case n.isSuspended:
+			if n.isLive && silence >= probeInterval && m.cancellation == nil {
+				m.markDirty(n)
+			}
+		case n.session != 0 && len(n.attempts) == 0 && silence > sessionIdleTimeout:
+			m.closeSession(n)
+		}
+	}
+	m.delayed = slices.DeleteFunc(m.delayed, func(entry delayedTask) bool {
+		if entry.readyAt > m.now {
+			return false
+		}
+		m.placeTask(entry.task)
+		return true
+	})
+	m.addSecondAttempts()
+}
+
+// flush returns the requests to send, and the tasks whose failure rows to commit. Every
+// request and commit must be answered by handleResponse or handleCommit, unless its session times out.
+func (m *machine) flush() (exchanges []exchange, commits []*task) {
+	for index := 0; index < len(m.dirty); index++ {
+		m.fillWindow(m.dirty[index])
+	}
+	m.assignUnplaced()
+	for _, n := range m.dirty {
+		request := n.request
+		n.request = nil
+		isProbeDue := n.isSuspended && n.isLive && m.now-n.lastContact >= probeInterval
+		needsPoll := n.outstandingCount == 0 && (len(n.attempts) > 0 || isProbeDue)
+		if !needsPoll && len(request.Assignments)+len(request.RevokedAttempts) == 0 {
+			continue
+		}
+		opensSession := n.session == 0
+		if opensSession {
+			m.lastSession++
+			n.session, n.isContacted = m.lastSession, true
+		}
+		if n.outstandingCount == 0 {
+			n.lastContact = m.now
+		}
+		n.outstandingCount++
+		request.Session = n.session
+		exchanges = append(exchanges, exchange{n.id, request, opensSession})
+	}
+	m.dirty = m.dirty[:0]
+	for ; m.commitCount < maxCommitCount && len(m.failures) > 0; m.commitCount++ {
+		commits = append(commits, m.failures.pop())
+	}
+	return exchanges, commits
+}
+
+func (m *machine) markDirty(n *node) {
+	if n.request == nil {
+		n.request = &jobpb.ExchangeRequest{}
+		m.dirty = append(m.dirty, n)
+	}
+}
+
+func (m *machine) countRunning() (count int64) {
+	for _, n := range m.nodes {
+		count += int64(min(n.runningCount, len(n.attempts)))
+	}
+	return count
+}
+
+// describeWaiting returns why tasks make no progress, or "".
+func (m *machine) describeWaiting() string {
+	switch {
+	case m.unfinishedCount == 0:
+		return ""
+	case m.waiting != "" && m.now-m.waitingSince < waitingLifetime:
+		return m.waiting
+	case m.cancellation == nil && !slices.ContainsFunc(m.nodes, (*node).isUsable):
+		return fmt.Sprintf("none of the %d storage nodes is both live and able to run a task with these limits", len(m.nodes))
+	}
+	return ""
+}

@@ -1,0 +1,281 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// maxClockStep bounds the machine's time across a pause of this process, so that
+	// sessions whose answers are waiting in socket buffers do not time out.
+	maxClockStep = 500 * time.Millisecond
+	// transientRetryInterval separates attempts of a metadata request.
+	transientRetryInterval = 200 * time.Millisecond
+)
+
+var errSuperseded = errors.New("another scheduler has claimed the job")
+
+// runner connects one job's machine to the network. The machine and the fields after it belong
+// to the goroutine of runLoop; other goroutines reach them through post and query.
+type runner struct {
+	objects *object.Service
+	// initial is the record as this scheduler claims it. It is never modified.
+	initial *jobpb.Record
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+
+	// claimed and listed are closed when the claim has committed, and when the input count is known.
+	claimed, listed chan struct{}
+	// ended is closed when final has been committed.
+	ended chan struct{}
+	final *jobpb.Record
+
+	recordMutex sync.Mutex
+	record      *jobpb.Record
+
+	eventMutex sync.Mutex
+	events     []func()
+	wakeup     chan struct{}
+
+	machine   *machine
+	isClaimed bool
+	stage     uint32
+	// inputCounts are the counts of stage 0, once a later stage has begun.
+	inputCounts stageCounts
+	inputCount  int64
+	// waiters are closed when the count of unfinished tasks is at most their value.
+	waiters map[chan struct{}]int
+}
+
+func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record) *runner {
+	r := &runner{
+		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
+		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), wakeup: make(chan struct{}, 1),
+	}
+	r.ctx, r.stop = context.WithCancelCause(ctx)
+	r.machine.retryCount = claim.Progress.GetRetryCount()
+	if claim.CancelRequested {
+		r.cancelTasks()
+	}
+	return r
+}
+
+// post queues event for the loop. It never blocks.
+func (r *runner) post(event func()) {
+	r.eventMutex.Lock()
+	r.events = append(r.events, event)
+	r.eventMutex.Unlock()
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (r *runner) waitFor(signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-r.ctx.Done():
+		return context.Cause(r.ctx)
+	}
+}
+
+// query runs read on the loop and returns its result.
+func query[Value any](r *runner, read func() Value) (value Value, err error) {
+	result := make(chan Value, 1)
+	r.post(func() { result <- read() })
+	select {
+	case value = <-result:
+		return value, nil
+	case <-r.ctx.Done():
+		return value, context.Cause(r.ctx)
+	}
+}
+
+// waitForUnfinished waits until at most count of the tasks posted so far lack a row.
+func (r *runner) waitForUnfinished(count int) error {
+	waiter := make(chan struct{})
+	r.post(func() { r.waiters[waiter] = count })
+	return r.waitFor(waiter)
+}
+
+func (r *runner) runLoop() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	// Changes are applied once a tick, so that a burst of them costs one pass over the nodes.
+	changes := r.refreshNodes()
+	var events []func()
+	for previous := time.Now(); ; {
+		isTick := false
+		select {
+		case <-r.wakeup:
+		case <-ticker.C:
+			isTick = true
+		case <-r.ctx.Done():
+			return
+		}
+		now := time.Now()
+		r.machine.now += min(now.Sub(previous), maxClockStep)
+		previous = now
+		r.eventMutex.Lock()
+		events, r.events = r.events, events[:0]
+		r.eventMutex.Unlock()
+		for _, event := range events {
+			event()
+		}
+		clear(events)
+		if isTick {
+			if isClosed(changes) {
+				changes = r.refreshNodes()
+			}
+			r.machine.tick()
+		}
+		if r.isClaimed {
+			r.performActions()
+		}
+		for waiter, count := range r.waiters {
+			if r.machine.unfinishedCount <= count {
+				close(waiter)
+				delete(r.waiters, waiter)
+			}
+		}
+	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// refreshNodes passes the storage nodes to the machine, and returns the signal of their next change.
+func (r *runner) refreshNodes() <-chan struct{} {
+	member := r.objects.Member
+	changes := member.WatchChanges()
+	nodes := member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
+	infos := make([]nodeInfo, len(nodes))
+	for index, node := range nodes {
+		id := rpc.NodeID(node.Id)
+		infos[index] = nodeInfo{
+			id: id, slotCount: job.CountSlots(node, r.initial.Plan.Limits),
+			isLive: member.IsLive(id), isNear: node.Site == member.GetTransport().Self().Site,
+		}
+	}
+	r.machine.updateNodes(infos)
+	return changes
+}
+
+func (r *runner) performActions() {
+	exchanges, commits := r.machine.flush()
+	for _, exchange := range exchanges {
+		node, request := exchange.node, exchange.request
+		session := request.Session
+		request.JobId, request.Epoch = r.initial.Plan.Id, r.initial.Epoch
+		if exchange.opensSession {
+			request.Plan = r.initial.Plan
+		}
+		job.ExchangeMethod.Start(r.objects.Member.GetTransport(), node, request, func(response *jobpb.ExchangeResponse, err error) {
+			if err != nil {
+				response = nil
+			}
+			if rpc.GetCode(err) == rpc.Stale {
+				r.stop(errSuperseded)
+			}
+			r.post(func() { r.machine.handleResponse(node, session, response) })
+		})
+	}
+	for _, t := range commits {
+		payload, failure := t.payload, t.failure
+		go func() {
+			outcome, err := r.commitFailure(payload, failure)
+			if err != nil {
+				r.stop(err)
+				return
+			}
+			r.post(func() { r.machine.handleCommit(t, outcome) })
+		}()
+	}
+}
+
+func (r *runner) commitFailure(payload []byte, failure *jobpb.Failure) (*jobpb.Outcome, error) {
+	task := &jobpb.Task{}
+	if err := task.UnmarshalVT(payload); err != nil {
+		return nil, err
+	}
+	row, err := job.NewRow(r.initial.Plan, task, &jobpb.Result{Failure: failure})
+	if err != nil {
+		return nil, err
+	}
+	committed := row
+	if err := r.retryTransient(func() (err error) {
+		committed, err = job.CommitRow(r.ctx, r.objects.Metadata, row)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return job.NewCommittedOutcome(committed)
+}
+
+// retryTransient repeats an idempotent request until it has a definitive result or the runner stops.
+func (r *runner) retryTransient(request func() error) error {
+	for {
+		if err := request(); !rpc.IsTransient(err) {
+			return err
+		}
+		if job.Sleep(r.ctx, transientRetryInterval) != nil {
+			return context.Cause(r.ctx)
+		}
+	}
+}
+
+// observeRecord reacts to a version of the job's record that was read or written elsewhere.
+func (r *runner) observeRecord(record *jobpb.Record) {
+	switch {
+	case record.Epoch > r.initial.Epoch:
+		r.stop(errSuperseded)
+	case record.CancelRequested:
+		r.post(r.cancelTasks)
+	}
+}
+
+func (r *runner) cancelTasks() {
+	if r.machine.cancellation == nil {
+		r.machine.cancel(job.NewFailure(api.Cancelled, "the job was cancelled"))
+		r.endSessions()
+	}
+}
+
+// endSessions lets agents release the job at once. An agent that misses the message finds the end in the record.
+func (r *runner) endSessions() {
+	for _, n := range r.machine.nodes {
+		if n.isContacted {
+			n.isContacted = false
+			_ = job.EndMethod.Send(r.objects.Member.GetTransport(), n.id, &jobpb.EndRequest{JobId: r.initial.Plan.Id})
+		}
+	}
+}
+
+func (r *runner) getProgress() *jobpb.Progress {
+	counts := r.inputCounts
+	if r.stage == 0 {
+		counts = r.machine.counts
+	}
+	return &jobpb.Progress{
+		InputCount: r.inputCount, SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
+		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, Waiting: r.machine.describeWaiting(),
+	}
+}

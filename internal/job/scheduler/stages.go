@@ -1,0 +1,297 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// maxUnfinishedCount pauses the listing of inputs, which bounds a job's memory.
+	maxUnfinishedCount = 1 << 20
+	checkpointInterval = time.Second
+)
+
+// run claims the job and drives it to a final state. After an error a later claim continues from the rows.
+func (r *runner) run() error {
+	var group sync.WaitGroup
+	group.Go(r.runLoop)
+	group.Go(func() {
+		err := r.claimJob()
+		if err == nil {
+			err = r.writeCheckpoints()
+		}
+		r.stop(err)
+	})
+	err := r.runStages()
+	r.stop(err)
+	group.Wait()
+	return err
+}
+
+func (r *runner) claimJob() error {
+	r.record = proto.CloneOf(r.initial)
+	err := job.PutRecord(r.ctx, r.objects.Metadata, r.record)
+	if errors.Is(err, metadata.ErrJobRevision) {
+		return errSuperseded
+	}
+	if err == nil {
+		close(r.claimed)
+		r.post(func() { r.isClaimed = true })
+	}
+	return err
+}
+
+// updateRecord applies change to the record, unless another scheduler has claimed the job.
+func (r *runner) updateRecord(change func(*jobpb.Record)) (*jobpb.Record, error) {
+	r.recordMutex.Lock()
+	defer r.recordMutex.Unlock()
+	err := r.retryTransient(func() error {
+		updated, err := job.UpdateRecord(r.ctx, r.objects.Metadata, r.record, func(record *jobpb.Record) error {
+			if record.Epoch != r.initial.Epoch {
+				return errSuperseded
+			}
+			if !job.HasEnded(record) {
+				change(record)
+			}
+			return nil
+		})
+		if err == nil {
+			r.record = updated
+			r.observeRecord(updated)
+		}
+		return err
+	})
+	return r.record, err
+}
+
+// writeCheckpoints stores the counts that a successor cannot derive from the rows. It writes only when they change.
+func (r *runner) writeCheckpoints() error {
+	if err := r.waitFor(r.listed); err != nil {
+		return err
+	}
+	for job.Sleep(r.ctx, checkpointInterval) == nil {
+		progress, err := query(r, r.getProgress)
+		if err == nil {
+			_, err = r.updateRecord(func(record *jobpb.Record) {
+				record.Progress = &jobpb.Progress{InputCount: progress.InputCount, RetryCount: progress.RetryCount, Stage: progress.Stage}
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) runStages() error {
+	plan := r.initial.Plan
+	counts := make([]stageCounts, len(plan.Stages))
+	var upstreamFailure *jobpb.Failure
+	for stage := range uint32(len(plan.Stages)) {
+		finished, err := r.beginStage(stage)
+		if err != nil {
+			return err
+		}
+		if stage == 0 {
+			err = r.addInputTasks(finished)
+		} else {
+			r.addReduceTasks(stage, finished, counts[stage-1], upstreamFailure)
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.waitForUnfinished(0); err != nil {
+			return err
+		}
+		if counts[stage], err = query(r, func() stageCounts { return r.machine.counts }); err != nil {
+			return err
+		}
+		switch failedCount := counts[stage].failed; {
+		case failedCount == 0 || upstreamFailure != nil:
+		case stage > 0:
+			upstreamFailure = job.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)
+		case !plan.AllowPartial:
+			upstreamFailure = job.NewFailure(api.UpstreamFailed, "%d inputs failed; allow partial results to reduce over the others", failedCount)
+		}
+	}
+	return r.endJob()
+}
+
+// beginStage returns the keys of the rows that were committed under earlier schedulers.
+func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
+	finished := map[string]struct{}{}
+	var counts stageCounts
+	// The first scheduler of a job needs no scan. A row that commits after a successor's scan wins against the repeated task.
+	if r.initial.Epoch > 1 {
+		err := r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
+			for _, row := range rows {
+				outcome, err := job.NewCommittedOutcome(row)
+				if err != nil {
+					return err
+				}
+				finished[string(row.Task)] = struct{}{}
+				counts.add(outcome)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	r.post(func() {
+		if stage == 1 {
+			r.inputCounts = r.machine.counts
+		}
+		r.stage = stage
+		r.machine.beginStage(counts)
+	})
+	return finished, nil
+}
+
+// addInputTasks streams the inputs without a row to the machine, while the shards are being scanned.
+func (r *runner) addInputTasks(finished map[string]struct{}) error {
+	plan := r.initial.Plan
+	reusable, err := r.listReusableOutputs()
+	if err != nil {
+		return err
+	}
+	markListed := sync.OnceFunc(func() { close(r.listed) })
+	err = job.ScanInputs(r.ctx, r.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
+		specs := make([]taskSpec, 0, len(tasks))
+		for _, task := range tasks {
+			if len(finished)+len(reusable) > 0 {
+				rowKey := job.GetRowKey(plan, task)
+				if _, isFinished := finished[string(rowKey)]; isFinished {
+					continue
+				}
+				if encoded := reusable[string(rowKey)]; encoded != nil {
+					task.Reused = &jobpb.ReusedOutput{}
+					if err := task.Reused.UnmarshalVT(encoded); err != nil {
+						return err
+					}
+				}
+			}
+			specs = append(specs, newTaskSpec(task))
+		}
+		unfinishedCount, err := query(r, func() int {
+			r.inputCount += int64(len(tasks))
+			for _, spec := range specs {
+				r.machine.addTask(spec)
+			}
+			return r.machine.unfinishedCount
+		})
+		if err != nil || unfinishedCount <= maxUnfinishedCount {
+			return err
+		}
+		markListed() // The status shows a growing input count instead of waiting for tasks to finish.
+		return r.waitForUnfinished(maxUnfinishedCount)
+	})
+	if err == nil {
+		markListed()
+	}
+	return err
+}
+
+// listReusableOutputs returns, by row key, each intact output of the job that this one retries as an encoded jobpb.ReusedOutput.
+func (r *runner) listReusableOutputs() (map[string][]byte, error) {
+	if r.initial.RetryOfId == "" {
+		return nil, nil
+	}
+	reusable := map[string][]byte{}
+	err := r.objects.Metadata.ScanResults(r.ctx, r.initial.RetryOfId, 0, true, func(rows []*metadatapb.TaskResult) error {
+		for _, row := range rows {
+			if row.Output == nil {
+				continue
+			}
+			result, err := job.DecodeResult(row)
+			if err != nil {
+				return err
+			}
+			if reusable[string(row.Task)], err = (&jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result}).MarshalVT(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		return nil, nil
+	}
+	return reusable, err
+}
+
+func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upstream stageCounts, upstreamFailure *jobpb.Failure) {
+	r.post(func() {
+		plan := r.initial.Plan
+		for reducer := range plan.Stages[stage].ReducerCount {
+			task := &jobpb.Task{Stage: stage, Reducer: reducer, UpstreamCount: upstream.succeeded + upstream.failed}
+			if r.machine.cancellation == nil {
+				task.Failure = upstreamFailure
+			}
+			if _, isFinished := finished[string(job.GetRowKey(plan, task))]; !isFinished {
+				r.machine.addTask(newTaskSpec(task))
+			}
+		}
+	})
+}
+
+// endJob closes the job in every shard, checks the shards' row counts and commits the final state.
+func (r *runner) endJob() error {
+	if err := r.waitFor(r.claimed); err != nil {
+		return err
+	}
+	r.post(r.endSessions)
+	var counts map[uint32]metadata.PhaseCounts
+	if err := r.retryTransient(func() (err error) {
+		counts, err = r.objects.Metadata.CloseJob(r.ctx, r.initial.Plan.Id)
+		return err
+	}); err != nil {
+		return err
+	}
+	progress, err := query(r, r.getProgress)
+	if err != nil {
+		return err
+	}
+	final, err := r.updateRecord(func(record *jobpb.Record) {
+		markEnded(record, progress, counts)
+		record.EndedUnixMs = time.Now().UnixMilli()
+	})
+	if err == nil {
+		r.final = final
+		close(r.ended)
+	}
+	return err
+}
+
+// markEnded sets the final state from the row counts of a closed job.
+func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32]metadata.PhaseCounts) {
+	succeededCount := min(counts[0].Succeeded, progress.InputCount)
+	record.Progress = &jobpb.Progress{
+		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
+		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage,
+	}
+	hasFailure := false
+	for stage := range uint32(len(record.Plan.Stages)) {
+		if rowCount, expected := counts[stage].Succeeded+counts[stage].Failed, job.CountTasks(record, stage); rowCount != expected {
+			record.Error = fmt.Sprintf("internal error: stage %d has %d result rows for %d tasks", stage, rowCount, expected)
+		}
+		hasFailure = hasFailure || counts[stage].Failed > 0
+	}
+	switch {
+	case record.Error == "" && !hasFailure:
+		record.State, record.PinsExpired = jobpb.State_STATE_SUCCEEDED, true
+	case record.Error == "" && record.CancelRequested:
+		record.State = jobpb.State_STATE_CANCELLED
+	default:
+		record.State = jobpb.State_STATE_FAILED
+	}
+}

@@ -1,0 +1,266 @@
+package job
+
+import (
+	"path"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// Bounds of a job's specification.
+const (
+	maxPhaseCount     = 32
+	maxCommandSize    = 64 << 10
+	maxReducerCount   = 1024
+	maxSelectorCount  = 10_000
+	maxNamedKeyCount  = 2_000_000
+	maxBucketCount    = 1000
+	maxAssetCount     = 256
+	maxSidecarCount   = 16
+	maxTokenSize      = 256
+	maxKeySize        = 1024
+	maxFileNameSize   = 255
+	maxSuffixSize     = 128
+	maxOutputRootSize = 768
+)
+
+const globMetacharacters = `*?[{\`
+
+// location is a parsed s3:// URL.
+type location struct{ bucket, key string }
+
+func (l location) String() string { return "s3://" + l.bucket + "/" + l.key }
+
+// selector is a prefix or a glob. Its location's key is the literal prefix of all matches.
+type selector struct {
+	location
+	glob string
+	url  string
+}
+
+// parsedSpec is a valid specification whose buckets have not been resolved.
+type parsedSpec struct {
+	plan      *jobpb.Plan
+	selectors []selector
+	keys      []location
+	assets    []location
+	// output.bucket is empty for the default.
+	output location
+}
+
+func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
+	plan := &jobpb.Plan{Init: spec.Init, AllowPartial: spec.AllowPartial, OutputSuffix: spec.OutputSuffix}
+	parsed := &parsedSpec{plan: plan}
+	var err error
+	if plan.Stages, err = parsePhases(spec.Phases); err != nil {
+		return nil, err
+	}
+	if spec.Init != "" {
+		if err := validateCommand(spec.Init); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "init: %w", err)
+		}
+	}
+	if plan.Limits, err = parseLimits(spec.Limits, nil); err != nil {
+		return nil, err
+	}
+	for _, parse := range []func(*api.JobSpec) error{parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput} {
+		if err := parse(spec); err != nil {
+			return nil, err
+		}
+	}
+	return parsed, nil
+}
+
+func parsePhases(phases []api.Phase) ([]*jobpb.Stage, error) {
+	if len(phases) == 0 || len(phases) > maxPhaseCount {
+		return nil, rpc.Errorf(rpc.Invalid, "a job has 1 to %d map or reduce phases, not %d", maxPhaseCount, len(phases))
+	}
+	stages := []*jobpb.Stage{{}}
+	for index, phase := range phases {
+		if err := validateCommand(phase.Command); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "phase %d: %w", index, err)
+		}
+		switch {
+		case phase.Type != api.Map && phase.Type != api.Reduce:
+			return nil, rpc.Errorf(rpc.Invalid, "phase %d: type %q is neither map nor reduce", index, phase.Type)
+		case phase.Type == api.Map && phase.ReducerCount != 0:
+			return nil, rpc.Errorf(rpc.Invalid, "phase %d: a map phase has no reducer count", index)
+		case phase.ReducerCount < 0 || phase.ReducerCount > maxReducerCount:
+			return nil, rpc.Errorf(rpc.Invalid, "phase %d: reducer count %d is outside 1 to %d", index, phase.ReducerCount, maxReducerCount)
+		case phase.Type == api.Reduce:
+			stages = append(stages, &jobpb.Stage{FirstPhase: uint32(index), ReducerCount: uint32(max(1, phase.ReducerCount))})
+		}
+		stage := stages[len(stages)-1]
+		stage.Commands = append(stage.Commands, phase.Command)
+	}
+	return stages, nil
+}
+
+// listPhases is the inverse of parsePhases.
+func listPhases(stages []*jobpb.Stage) []api.Phase {
+	var phases []api.Phase
+	for _, stage := range stages {
+		for index, command := range stage.Commands {
+			phase := api.Phase{Type: api.Map, Command: command}
+			if index == 0 && stage.ReducerCount > 0 {
+				phase.Type, phase.ReducerCount = api.Reduce, int(stage.ReducerCount)
+			}
+			phases = append(phases, phase)
+		}
+	}
+	return phases
+}
+
+func validateCommand(command string) error {
+	switch {
+	case strings.TrimSpace(command) == "":
+		return rpc.Errorf(rpc.Invalid, "the command is empty")
+	case len(command) > maxCommandSize:
+		return rpc.Errorf(rpc.Invalid, "the command has %d bytes and the limit is %d; pass a long script as an asset", len(command), maxCommandSize)
+	}
+	return shell.Validate(command)
+}
+
+func parseLocation(url string) (location, error) {
+	remainder, hasScheme := strings.CutPrefix(url, "s3://")
+	bucket, key, _ := strings.Cut(remainder, "/")
+	switch {
+	case !hasScheme || bucket == "":
+		return location{}, rpc.Errorf(rpc.Invalid, "%.200q is not an s3://BUCKET/KEY URL", url)
+	case len(key) > maxKeySize:
+		return location{}, rpc.Errorf(rpc.Invalid, "%.200q has a key of %d bytes and the limit is %d", url, len(key), maxKeySize)
+	case !utf8.ValidString(url) || strings.ContainsRune(url, 0):
+		return location{}, rpc.Errorf(rpc.Invalid, "%.200q contains a NUL byte or invalid UTF-8", url)
+	}
+	return location{bucket, key}, nil
+}
+
+func parseObjectLocation(url string) (location, error) {
+	parsed, err := parseLocation(url)
+	if err == nil && parsed.key == "" {
+		err = rpc.Errorf(rpc.Invalid, "%q names a bucket, not an object", url)
+	}
+	return parsed, err
+}
+
+func (p *parsedSpec) parseInputs(spec *api.JobSpec) error {
+	for _, url := range spec.Inputs {
+		input, err := parseLocation(url)
+		if err != nil {
+			return err
+		}
+		isPrefix := input.key == "" || strings.HasSuffix(input.key, "/")
+		switch literalSize := strings.IndexAny(input.key, globMetacharacters); {
+		case literalSize >= 0 && strings.ContainsAny(input.key, `*?[{`):
+			glob := input.key
+			if isPrefix {
+				glob += "**/*"
+			}
+			if !doublestar.ValidatePattern(glob) {
+				return rpc.Errorf(rpc.Invalid, "input %q is a malformed glob; escape special characters with a backslash, or list the object literally", url)
+			}
+			p.selectors = append(p.selectors, selector{location{input.bucket, input.key[:literalSize]}, glob, url})
+		case isPrefix:
+			p.selectors = append(p.selectors, selector{location: input, url: url})
+		default:
+			p.keys = append(p.keys, input)
+		}
+	}
+	for _, url := range spec.LiteralInputs {
+		input, err := parseObjectLocation(url)
+		if err != nil {
+			return err
+		}
+		p.keys = append(p.keys, input)
+	}
+	switch {
+	case len(p.selectors)+len(p.keys) == 0:
+		return rpc.Errorf(rpc.Invalid, "the job has no inputs")
+	case len(p.selectors) > maxSelectorCount:
+		return rpc.Errorf(rpc.Invalid, "the job has %d prefixes and globs and the limit is %d", len(p.selectors), maxSelectorCount)
+	case len(p.keys) > maxNamedKeyCount:
+		return rpc.Errorf(rpc.Invalid, "the job names %d objects and the limit is %d", len(p.keys), maxNamedKeyCount)
+	}
+	return nil
+}
+
+func (p *parsedSpec) parseSidecars(spec *api.JobSpec) error {
+	if len(spec.Sidecars) > maxSidecarCount {
+		return rpc.Errorf(rpc.Invalid, "the job has %d sidecars and the limit is %d", len(spec.Sidecars), maxSidecarCount)
+	}
+	if len(spec.Sidecars) > 0 && len(p.plan.Stages[0].Commands) == 0 {
+		return rpc.Errorf(rpc.Invalid, "sidecars require a job whose first phase is a map")
+	}
+	seen := map[string]bool{}
+	for _, sidecar := range spec.Sidecars {
+		oldSuffix, newSuffix, isReplacement := strings.Cut(sidecar, "=")
+		if !isReplacement {
+			oldSuffix, newSuffix = "", sidecar
+		}
+		switch {
+		case oldSuffix == newSuffix:
+			return rpc.Errorf(rpc.Invalid, "sidecar %q names the input itself", sidecar)
+		case !isValidSuffix(oldSuffix) || !isValidSuffix(newSuffix):
+			return rpc.Errorf(rpc.Invalid, "sidecar %.200q: a suffix has at most %d bytes and no slash or NUL", sidecar, maxSuffixSize)
+		case seen[sidecar]:
+			return rpc.Errorf(rpc.Invalid, "sidecar %q is given twice", sidecar)
+		}
+		seen[sidecar] = true
+		p.plan.Sidecars = append(p.plan.Sidecars, &jobpb.SidecarRule{OldSuffix: oldSuffix, NewSuffix: newSuffix})
+	}
+	return nil
+}
+
+func isValidSuffix(suffix string) bool {
+	return len(suffix) <= maxSuffixSize && !strings.ContainsAny(suffix, "/\x00") && utf8.ValidString(suffix)
+}
+
+func (p *parsedSpec) parseAssets(spec *api.JobSpec) error {
+	if len(spec.Assets) > maxAssetCount {
+		return rpc.Errorf(rpc.Invalid, "the job has %d assets and the limit is %d", len(spec.Assets), maxAssetCount)
+	}
+	urlByName := map[string]string{}
+	for _, asset := range spec.Assets {
+		parsed, err := parseObjectLocation(asset.URL)
+		if err != nil {
+			return err
+		}
+		_, name := path.Split(parsed.key)
+		if name != GetFileName(parsed.key) {
+			return rpc.Errorf(rpc.Invalid, "the base name of asset %s is not a valid file name", asset.URL)
+		}
+		if other, exists := urlByName[name]; exists {
+			return rpc.Errorf(rpc.Invalid, "assets %s and %s have the same base name", other, asset.URL)
+		}
+		urlByName[name] = asset.URL
+		p.assets = append(p.assets, parsed)
+	}
+	return nil
+}
+
+func (p *parsedSpec) parseOutput(spec *api.JobSpec) (err error) {
+	if !isValidSuffix(spec.OutputSuffix) {
+		return rpc.Errorf(rpc.Invalid, "output suffix %.200q: a suffix has at most %d bytes and no slash or NUL", spec.OutputSuffix, maxSuffixSize)
+	}
+	if spec.Output == "" {
+		p.plan.OutputPrefix = "jobs/"
+		return nil
+	}
+	if p.output, err = parseLocation(spec.Output); err != nil {
+		return err
+	}
+	if len(p.output.key) > maxOutputRootSize {
+		return rpc.Errorf(rpc.Invalid, "the output prefix has %d bytes and the limit is %d", len(p.output.key), maxOutputRootSize)
+	}
+	p.plan.OutputPrefix = p.output.key
+	if p.output.key != "" && !strings.HasSuffix(p.output.key, "/") {
+		p.plan.OutputPrefix += "/"
+	}
+	return nil
+}
