@@ -1,0 +1,127 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const benchmarkInputCount = 256
+
+type benchmarkWorkload struct {
+	name, command string
+	isCompressed  bool
+}
+
+var benchmarkWorkloads = []benchmarkWorkload{
+	{name: "zcat_grep", command: "zcat | grep -c GATTACA", isCompressed: true},
+	{name: "grep_wc", command: "grep GATTACA | wc -l"},
+	{name: "awk", command: "awk '/GATTACA/ {n++} END {print n+0}' | cat"},
+	{name: "bash", command: "grep GATTACA | wc -l; :"},
+}
+
+// BenchmarkTasks runs inputs of 4 to 64 KB on GOMAXPROCS workers, in sandboxes and under xargs. Use -benchtime=20000x.
+func BenchmarkTasks(b *testing.B) {
+	for _, workload := range benchmarkWorkloads {
+		inputs, expected := make([][]byte, benchmarkInputCount), make([]string, benchmarkInputCount)
+		for index := range inputs {
+			inputs[index] = generateReads(uint64(index), (4<<10+index*(60<<10)/benchmarkInputCount)/61)
+			matchCount := 0
+			for line := range bytes.Lines(inputs[index]) {
+				if bytes.Contains(line, []byte("GATTACA")) {
+					matchCount++
+				}
+			}
+			expected[index] = formatLine(matchCount)
+			if workload.isCompressed {
+				inputs[index] = compress(inputs[index])
+			}
+		}
+		b.Run(workload.name+"/xargs", func(b *testing.B) { benchmarkXargs(b, workload.command, inputs) })
+		b.Run(workload.name+"/cgroups", func(b *testing.B) { benchmarkSandboxes(b, Config{}, workload.command, inputs, expected) })
+		b.Run(workload.name+"/watchdog", func(b *testing.B) {
+			benchmarkSandboxes(b, Config{DisableCgroups: true}, workload.command, inputs, expected)
+		})
+	}
+}
+
+func benchmarkXargs(b *testing.B, command string, inputs [][]byte) {
+	directory := b.TempDir()
+	for index, input := range inputs {
+		require.NoError(b, os.WriteFile(fmt.Sprint(directory, "/", index), input, 0o600))
+	}
+	var names strings.Builder
+	for index := range b.N {
+		fmt.Fprintln(&names, index%len(inputs))
+	}
+	xargs := exec.Command("xargs", "-n1", fmt.Sprint("-P", runtime.GOMAXPROCS(0)), "bash", "-c", `exec <"$0"; `+command+"; :")
+	xargs.Dir, xargs.Env, xargs.Stdin = directory, []string{"LC_ALL=C", "PATH=" + systemPathValue}, strings.NewReader(names.String())
+	before := getCPUTime(unix.RUSAGE_CHILDREN)
+	b.ResetTimer()
+	stdout, err := xargs.Output()
+	b.StopTimer()
+	require.NoError(b, err)
+	require.Equal(b, b.N, bytes.Count(stdout, []byte("\n")))
+	reportCPU(b, "task-cpu-µs/op", getCPUTime(unix.RUSAGE_CHILDREN)-before)
+}
+
+// benchmarkSandboxes times the sandboxes' creation too.
+func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]byte, expected []string) {
+	f := newFixture(b, config)
+	if !config.DisableCgroups && !f.manager.UsesCgroups() {
+		b.Skip("this user cannot create cgroups")
+	}
+	var nextIndex, runnerTicks, taskTicks atomic.Int64
+	var group sync.WaitGroup
+	before := getCPUTime(unix.RUSAGE_SELF)
+	b.ResetTimer()
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			s := f.newSandbox(Spec{})
+			var stdout bytes.Buffer
+			for index := int(nextIndex.Add(1)); index <= b.N; index = int(nextIndex.Add(1)) {
+				task := newTask(command, inputs[index%len(inputs)])
+				stdout.Reset()
+				task.Stdout = &stdout
+				if failure, err := s.RunTask(b.Context(), task); failure != nil || err != nil || stdout.String() != expected[index%len(inputs)] {
+					b.Errorf("input %d: stdout %q, failure %v, error %v", index, stdout.String(), failure, err)
+					return
+				}
+			}
+			stat, _ := s.runTask(Task{Command: "cut -d ' ' -f 14-17 /proc/1/stat"})
+			var ticks [4]int64
+			fmt.Sscan(stat, &ticks[0], &ticks[1], &ticks[2], &ticks[3])
+			runnerTicks.Add(ticks[0] + ticks[1])
+			taskTicks.Add(ticks[2] + ticks[3])
+		})
+	}
+	group.Wait()
+	b.StopTimer()
+	reportCPU(b, "node-cpu-µs/op", getCPUTime(unix.RUSAGE_SELF)-before)
+	reportCPU(b, "runner-cpu-µs/op", time.Duration(runnerTicks.Load())*clockTick)
+	reportCPU(b, "task-cpu-µs/op", time.Duration(taskTicks.Load())*clockTick)
+}
+
+func reportCPU(b *testing.B, unit string, total time.Duration) {
+	b.ReportMetric(float64(total.Microseconds())/float64(b.N), unit)
+}
+
+func BenchmarkNewSandbox(b *testing.B) {
+	f := newFixture(b, Config{})
+	for b.Loop() {
+		s := f.newSandbox(Spec{})
+		b.StopTimer()
+		s.Close()
+		b.StartTimer()
+	}
+}

@@ -1,0 +1,124 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+const (
+	// maxInlineBytes bounds the input and sidecars that a runner keeps in memory rather than on disk.
+	maxInlineBytes = 1 << 20
+
+	replacementCharacter = "\uFFFD"
+)
+
+// sidecarTime is the modification time of files on disk that have sidecars. It is the same for
+// all of them, so no index looks older than its data, whichever tasks link them at once.
+var sidecarTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func replaceNUL(text string) string { return strings.ReplaceAll(text, "\x00", replacementCharacter) }
+
+// normalizeNames returns the files under names that the kernel accepts. Over-long names lose their
+// start, and by the same byte count if they start alike, so extensions and NAME+SUFFIX pairs survive.
+func normalizeNames(original []File) ([]File, *api.TaskError) {
+	files := slices.Clone(original)
+	reservedIndex := slices.IndexFunc(files, func(file File) bool { return file.Name == "" || file.Name == "." || file.Name == ".." })
+	var longest string
+	for index := range files {
+		name := strings.ReplaceAll(replaceNUL(files[index].Name), "/", "_")
+		if reservedIndex >= 0 && strings.HasPrefix(name, original[reservedIndex].Name) {
+			name = "_" + name
+		}
+		if len(name) > len(longest) {
+			longest = name
+		}
+		files[index].Name = name
+	}
+	excess := longest[:max(0, len(longest)-unix.NAME_MAX)]
+	for index := range files {
+		name := files[index].Name
+		if len(name) > len(excess)+len("..") {
+			name = strings.TrimPrefix(name, excess)
+		}
+		name = name[max(0, len(name)-unix.NAME_MAX):]
+		if slices.ContainsFunc(files[:index], func(other File) bool { return other.Name == name }) {
+			return nil, &api.TaskError{Code: api.InputUnavailable, Message: fmt.Sprintf("two of the task's files have the base name %q", name)}
+		}
+		files[index].Name = name
+	}
+	return files, nil
+}
+
+// inlineFiles returns nil if the files belong on disk.
+func inlineFiles(files []File) []*sandboxpb.File {
+	inline := make([]*sandboxpb.File, len(files))
+	totalBytes := 0
+	for index, file := range files {
+		if totalBytes += len(file.Data); file.Path != "" || totalBytes > maxInlineBytes {
+			return nil
+		}
+		inline[index] = &sandboxpb.File{Name: []byte(file.Name), Data: file.Data}
+	}
+	return inline
+}
+
+func placeInputs(directory string, files []File) error {
+	for _, file := range files {
+		if err := placeFile(directory, file, 0o444); err != nil {
+			return err
+		}
+		if len(files) > 1 {
+			if err := os.Chtimes(filepath.Join(directory, file.Name), time.Time{}, sidecarTime); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// placeFile creates or links a file so that tasks have the permissions in mode.
+func placeFile(directory string, file File, mode os.FileMode) error {
+	path := filepath.Join(directory, file.Name)
+	if file.Path == "" {
+		if err := os.WriteFile(path, file.Data, mode); err != nil {
+			return err
+		}
+		return os.Chmod(path, mode)
+	}
+	if err := unix.Linkat(unix.AT_FDCWD, file.Path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err != nil {
+		return fmt.Errorf("link %s into the sandbox: %w", file.Path, err)
+	}
+	return grantAccess(path, mode)
+}
+
+// grantAccess extends a linked file's permissions to tasks, and to no other user of the machine.
+func grantAccess(path string, mode os.FileMode) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	uid, gid := getTaskHostIDs()
+	current := info.Mode().Perm()
+	if int(info.Sys().(*syscall.Stat_t).Uid) == uid {
+		if current&mode&0o700 == mode&0o700 {
+			return nil
+		}
+		return os.Chmod(path, current|mode&0o700)
+	}
+	if current&mode&0o007 == mode&0o007 {
+		return nil
+	}
+	// A fixed group mode would let an input link take the execute bit from a concurrent asset link.
+	return errors.Join(os.Chown(path, -1, gid), os.Chmod(path, current|0o050))
+}

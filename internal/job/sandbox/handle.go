@@ -1,0 +1,302 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+const (
+	// streamBufferBytes is the pipe capacity and the copy buffer of a streamed stdin or stdout.
+	streamBufferBytes   = 256 << 10
+	maxDiagnosticsBytes = 4 << 10
+)
+
+var errRunnerLost = errors.New("the sandbox's runner process ended")
+
+// runnerHandle is the node's side of one runner process.
+type runnerHandle struct {
+	requests  frameWriter
+	replies   frameReader
+	replyFile *os.File
+	// diagnostics is the runner's own stderr.
+	diagnostics *os.File
+	// process is a pidfd. An os.File lets kill race with stop.
+	process *os.File
+	// cgroup is nil without cgroups.
+	cgroup       *cgroup
+	oomKillCount int64
+	stopKill     func() bool
+
+	command       string
+	isInitialized bool
+}
+
+func (s *Sandbox) startRunner(ctx context.Context) error {
+	if err := removeContents(filepath.Join(s.directory, scratchDirectory)); err != nil {
+		return err
+	}
+	s.runner = &runnerHandle{requests: frameWriter{socket: -1}}
+	err := s.runner.launch(&s.manager.launcher, s.directory)
+	if err == nil {
+		s.runner.stopKill = context.AfterFunc(s.closing, s.runner.kill)
+		stopKill := context.AfterFunc(ctx, s.runner.kill)
+		if err = s.setUpRunner(); !stopKill() {
+			err = ctx.Err()
+		}
+	}
+	if err != nil {
+		diagnostics := s.runner.stop()
+		s.runner = nil
+		return fmt.Errorf("start sandbox: %w%s", err, strings.TrimSuffix(": "+diagnostics, ": "))
+	}
+	return nil
+}
+
+func (s *Sandbox) setUpRunner() (err error) {
+	config, limits := &s.manager.config, s.spec.Limits
+	var descriptors []int
+	if tree := s.manager.cgroups; tree != nil {
+		if s.runner.cgroup, err = tree.createCgroup(s.manager.allocateName(), limits); err != nil {
+			return err
+		}
+		descriptors = s.runner.cgroup.descriptors
+	}
+	setup := &sandboxpb.Setup{
+		JobId:              s.spec.JobID,
+		CpuLimit:           limits.CPU,
+		MemoryLimitBytes:   limits.MemoryBytes,
+		DiskLimitBytes:     limits.DiskBytes,
+		TimeoutNanoseconds: int64(limits.Timeout),
+		ReserveBytes:       config.ReserveBytes,
+		Assets:             s.assetNames,
+		HasInit:            s.spec.Init != "",
+		ToolDirectories:    toAbsolutePaths(config.ToolDirectories),
+		PrivatePaths:       toAbsolutePaths(append([]string{config.Directory}, config.PrivatePaths...)),
+	}
+	if err := s.runner.requests.send(setup, descriptors...); err != nil {
+		return fmt.Errorf("%w: %w", errRunnerLost, err)
+	}
+	_, err = s.runner.receiveResult(io.Discard)
+	return err
+}
+
+func toAbsolutePaths(paths []string) (absolutePaths [][]byte) {
+	for _, path := range paths {
+		if absolute, err := filepath.Abs(path); err == nil {
+			path = absolute
+		}
+		absolutePaths = append(absolutePaths, []byte(path))
+	}
+	return absolutePaths
+}
+
+func (h *runnerHandle) launch(launcher *launcher, directory string) error {
+	// The runner's descriptors 0, 1 and 2 are the other ends of these.
+	var local, remote [3]int
+	for index := range local {
+		pair, err := newSocketPair(unix.SOCK_STREAM)
+		if err != nil {
+			closeAll(local[:index]...)
+			closeAll(remote[:index]...)
+			return err
+		}
+		local[index], remote[index] = pair[0], pair[1]
+	}
+	h.requests.socket, h.replyFile, h.diagnostics = local[0], newPolledFile(local[1]), newPolledFile(local[2])
+	err := launcher.requestRunner(directory, remote[:])
+	closeAll(remote[:]...)
+	if err != nil {
+		return err
+	}
+	connection, err := h.replyFile.SyscallConn()
+	if err != nil {
+		return err
+	}
+	h.replies.receive = func(data, control []byte) (count, controlCount int, err error) {
+		pollErr := connection.Read(func(socket uintptr) bool {
+			count, controlCount, err = receiveMessage(int(socket), data, control)
+			return !errors.Is(err, unix.EAGAIN)
+		})
+		return count, controlCount, errors.Join(pollErr, err)
+	}
+	// The launcher sends the first reply. The runner is silent until it has a request.
+	_, descriptors, err := h.receiveReply()
+	if err != nil {
+		return err
+	}
+	if len(descriptors) == 0 {
+		return errors.New("the runner's pidfd was not received: too many open files")
+	}
+	h.process = newPolledFile(descriptors[0])
+	return nil
+}
+
+// newPolledFile returns a file whose reads and writes block a goroutine, not a thread.
+func newPolledFile(descriptor int) *os.File {
+	_ = unix.SetNonblock(descriptor, true)
+	return os.NewFile(uintptr(descriptor), "sandbox")
+}
+
+func (h *runnerHandle) receiveReply() (*sandboxpb.Reply, []int, error) {
+	reply := &sandboxpb.Reply{}
+	descriptors, err := h.replies.read(reply)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", errRunnerLost, err)
+	}
+	if len(reply.Error) > 0 {
+		return nil, nil, errors.New(string(reply.Error))
+	}
+	return reply, descriptors, nil
+}
+
+// run returns the task's failure, which is valid until the next call.
+func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, stdin io.Reader, stdout io.Writer) (*sandboxpb.Failure, error) {
+	if stdin == nil {
+		return h.exchange(request, stdout)
+	}
+	pipe, err := newPipe()
+	if err != nil {
+		return nil, err
+	}
+	// Opening /dev/stdin checks the pipe's mode, and tasks may have another user ID than the node.
+	_ = unix.Fchmod(pipe[0], 0o444)
+	_, _ = unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, streamBufferBytes)
+	writer := newPolledFile(pipe[1])
+	readErrors := make(chan error, 1)
+	go func() {
+		readErr, _ := copyStream(writer, stdin)
+		if readErr != nil {
+			h.kill()
+		}
+		writer.Close()
+		readErrors <- readErr
+	}()
+	failure, err := h.exchange(request, stdout, pipe[0])
+	writer.Close()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case readErr := <-readErrors:
+		if readErr != nil {
+			return nil, fmt.Errorf("read task input: %w", readErr)
+		}
+	}
+	return failure, err
+}
+
+// exchange sends a request, closes its descriptors and waits for the result.
+func (h *runnerHandle) exchange(request *sandboxpb.Request, stdout io.Writer, descriptors ...int) (*sandboxpb.Failure, error) {
+	err := h.requests.send(request, descriptors...)
+	closeAll(descriptors...)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errRunnerLost, err)
+	}
+	return h.receiveResult(stdout)
+}
+
+func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, error) {
+	for {
+		reply, descriptors, err := h.receiveReply()
+		if err != nil {
+			return nil, err
+		}
+		if err := writeOutput(stdout, reply.Stdout, descriptors); err != nil {
+			return nil, fmt.Errorf("write task output: %w", err)
+		}
+		if len(descriptors) > 0 {
+			continue
+		}
+		if reply.Failure.GetCode() == string(api.MemoryLimitExceeded) {
+			h.hasNewOOMKills()
+		}
+		return reply.Failure, nil
+	}
+}
+
+// writeOutput writes data, then everything from the pipe in descriptors, if there is one.
+func writeOutput(stdout io.Writer, data []byte, descriptors []int) error {
+	var pipe *os.File
+	if len(descriptors) > 0 {
+		pipe = newPolledFile(descriptors[0])
+		defer pipe.Close()
+	}
+	if len(data) > 0 {
+		if _, err := stdout.Write(data); err != nil {
+			return err
+		}
+	}
+	if pipe == nil {
+		return nil
+	}
+	return errors.Join(copyStream(stdout, pipe))
+}
+
+var streamBuffers = sync.Pool{New: func() any { return new([streamBufferBytes]byte) }}
+
+// copyStream is io.Copy with the two kinds of error kept apart: a task may close its stdin early.
+func copyStream(writer io.Writer, reader io.Reader) (readErr, writeErr error) {
+	buffer := streamBuffers.Get().(*[streamBufferBytes]byte)
+	defer streamBuffers.Put(buffer)
+	for readErr == nil && writeErr == nil {
+		var count int
+		if count, readErr = reader.Read(buffer[:]); count > 0 {
+			_, writeErr = writer.Write(buffer[:count])
+		}
+	}
+	if readErr == io.EOF { //nolint:errorlint // A wrapped io.EOF reports a truncated input.
+		readErr = nil
+	}
+	return readErr, writeErr
+}
+
+// hasNewOOMKills reports whether the memory limit has killed a process since the last call.
+func (h *runnerHandle) hasNewOOMKills() bool {
+	if h.cgroup == nil {
+		return false
+	}
+	previous := h.oomKillCount
+	h.oomKillCount, _ = readOOMKillCount(h.cgroup.descriptors[0])
+	return h.oomKillCount > previous
+}
+
+// kill ends every process of the sandbox. It may be called from any goroutine.
+func (h *runnerHandle) kill() {
+	if connection, err := h.process.SyscallConn(); err == nil {
+		_ = connection.Control(func(pidfd uintptr) { _ = unix.PidfdSendSignal(int(pidfd), unix.SIGKILL, nil, 0) })
+	}
+}
+
+// stop kills the sandbox's processes, waits for them and returns what the runner wrote to stderr.
+func (h *runnerHandle) stop() (diagnostics string) {
+	if h.stopKill != nil {
+		h.stopKill()
+	}
+	closeAll(h.requests.socket)
+	if connection, err := h.process.SyscallConn(); err == nil {
+		h.kill()
+		// PID 1's pidfd becomes readable only when its namespace is empty.
+		_ = connection.Read(func(pidfd uintptr) bool {
+			count, _ := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, 0)
+			return count > 0
+		})
+		text, _ := io.ReadAll(io.LimitReader(h.diagnostics, maxDiagnosticsBytes))
+		diagnostics = string(text)
+	}
+	// Close accepts a nil file.
+	_ = errors.Join(h.process.Close(), h.replyFile.Close(), h.diagnostics.Close())
+	if h.cgroup != nil {
+		h.cgroup.remove()
+	}
+	return diagnostics
+}

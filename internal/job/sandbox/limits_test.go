@@ -1,0 +1,116 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+func TestMemoryLimit(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{MemoryBytes: 64 << 20}, Init: "echo kept >file"})
+		for _, command := range []string{
+			"tail /dev/zero | cat; true",
+			"(tail /dev/zero | cat) || true",
+			"sh -c 'tail /dev/zero &'",
+			"head -c 100M /dev/zero >/dev/shm/file; sleep 100",
+			"for i in {1..40}; do head -c 3M /dev/zero | tail | sleep 100 & done",
+		} {
+			s.requireFailure(command, api.MemoryLimitExceeded, "memory limit of 64 MiB")
+			s.requireOutput("cat file", "kept\n")
+		}
+	})
+}
+
+func TestInputAndOutputDoNotCountAsMemoryOrDisk(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		const size = 64 << 20
+		s := f.newSandbox(Spec{Limits: Limits{MemoryBytes: 16 << 20, DiskBytes: 1 << 20}})
+		stdout, failure := s.runTask(Task{Command: "cat; sleep 0.1", Input: &File{Name: "large", Path: f.writeBlob(make([]byte, size))}})
+		require.Nil(f, failure)
+		require.Equal(f, size, len(stdout))
+	})
+}
+
+func TestSortSpillsToDisk(t *testing.T) {
+	reads := generateReads(1, 800_000)
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{MemoryBytes: 32 << 20}})
+		s.requireTaskOutput(Task{Command: "sort | wc -l", Input: &File{Name: "reads", Path: f.writeBlob(reads)}}, "800000\n")
+		s.requireTaskOutput(Task{Command: "sort | uniq -c | sort -n | wc -l", Stdin: bytes.NewReader(reads)}, "800000\n")
+	})
+}
+
+func TestDiskLimit(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{DiskBytes: 4 << 20}})
+		for _, command := range []string{
+			"cat /dev/zero >file || true",
+			"head -c 3M /dev/zero | tee a >/tmp/b",
+			"exec 3>file; rm file; head -c 5M /dev/zero >&3; sleep 100",
+			"mkdir hidden; exec 3>hidden/file; chmod 0 hidden; head -c 5M /dev/zero >&3; sleep 100",
+			"seq 2000 | xargs touch",
+		} {
+			s.requireFailure(command, api.DiskLimitExceeded, "disk limit of 4.0 MiB")
+			s.requireOutput("head -c 3M /dev/zero >a; ln a b; truncate -s 100M sparse; sleep 0.05", "")
+		}
+	})
+}
+
+func TestScratchLeavesTheReserve(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{ReserveBytes: math.MaxInt64}).newSandbox(Spec{})
+	s.requireFailure("head -c 2M /dev/zero >file; sleep 100", api.DiskLimitExceeded, "must keep")
+	s.requireOutput("echo small >file; sleep 0.05", "")
+}
+
+func TestTimeLimit(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{Timeout: 200 * time.Millisecond}})
+		for _, command := range []string{"sleep 1000", "setsid -f sleep 1000", "trap '' TERM; while :; do :; done", "kill -STOP $$"} {
+			s.requireFailure(command, api.Timeout, "time limit of 200ms")
+		}
+	})
+}
+
+func TestThreadLimit(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{CPU: 4, MemoryBytes: 4 << 30}})
+		s.requirePrograms("perl")
+		s.requireFailure("perl -e 'for (1..1100) { fork or last } sleep 100'", api.NonZeroExit, "1024 processes")
+		s.requireOutput("echo alive", "alive\n")
+	})
+}
+
+// TestCPULimit checks an upper bound on CPU time, which a slow machine can only help to meet.
+func TestCPULimit(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{CPU: 0.1}})
+		stdout, failure := s.runTask(newTask("TIMEFORMAT='%R %U %S'; { time timeout 2 sh -c 'while :; do :; done' || :; } 2>&1", nil))
+		require.Nil(f, failure)
+		var elapsed, user, system float64
+		_, err := fmt.Sscan(stdout, &elapsed, &user, &system)
+		require.NoError(f, err)
+		require.Less(f, user+system, 0.1*elapsed+0.4)
+	})
+}
+
+func TestTasksHaveTheLowestPriority(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{})
+		s.requirePrograms("ionice", "chrt")
+		s.requireOutput("ionice", "idle\n")
+		if f.manager.UsesCgroups() {
+			s.requireOutput("grep -qc "+cgroupTreePrefix+" /proc/self/cgroup && echo member", "member\n")
+			return
+		}
+		s.requireOutput("chrt -p $$ | grep -o SCHED_IDLE", "SCHED_IDLE\n")
+		s.requireFailure("chrt --other 0 true", api.NonZeroExit, "chrt")
+	})
+}

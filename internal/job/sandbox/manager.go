@@ -1,0 +1,198 @@
+// Package sandbox runs users' commands in warm, isolated namespaces under resource limits.
+//
+// Three kinds of process run this binary:
+//
+//	node      owns Manager and Sandbox, the directories and the cgroups
+//	launcher  one for each Manager; small, so that cloning it into new namespaces is cheap
+//	runner    one for each Sandbox; PID 1 of its namespaces; starts, limits and reaps tasks
+//
+// The launcher exits when the node's socket closes, the runners die with the launcher, and the
+// kernel kills a PID namespace with its PID 1, so nothing outlives the node.
+//
+// A task costs no namespace, mount or cgroup operation: those take kernel-global locks. Instead
+// the runner checks after each task that nothing is left, and cleans up only if something is.
+//
+// A Manager is safe for concurrent use. A Sandbox runs one task at a time.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// The default Config.ReserveBytes is this fraction of the file system, up to maxDefaultReserveBytes.
+	defaultReserveDivisor  = 20
+	maxDefaultReserveBytes = 4 << 30
+)
+
+// Config configures a Manager.
+type Config struct {
+	// Directory is the manager's own. It is on the file system of every File.Path.
+	Directory      string
+	DisableCgroups bool
+	// ToolDirectories are mounted read-only, and their bin directories lead PATH.
+	ToolDirectories []string
+	// PrivatePaths, such as the node's data and keys, are hidden
+	// even if they lie in a system or tool directory.
+	PrivatePaths []string
+	// ReserveBytes is the free space below which tasks that use scratch space are killed. Zero selects a default.
+	ReserveBytes int64
+	Logger       *slog.Logger
+}
+
+// Manager creates a node's sandboxes. They all die with the node's process.
+type Manager struct {
+	config Config
+	// lock holds an exclusive flock on config.Directory.
+	lock *os.File
+	// cgroups is nil if the runners enforce all limits themselves.
+	cgroups      *cgroupTree
+	launcher     launcher
+	runnerNumber atomic.Uint64
+
+	mutex sync.Mutex
+	// sandboxes is nil after Close.
+	sandboxes map[*Sandbox]struct{}
+}
+
+// NewManager removes what a killed node has left, and builds a trial sandbox.
+// If that fails, the error says what to enable.
+func NewManager(config Config) (*Manager, error) {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	m := &Manager{config: config, sandboxes: map[*Sandbox]struct{}{}}
+	if err := m.prepareDirectory(); err != nil {
+		m.Close()
+		return nil, fmt.Errorf("prepare sandbox directory %s: %w", config.Directory, err)
+	}
+	if !config.DisableCgroups {
+		var err error
+		if m.cgroups, err = newCgroupTree(); err != nil {
+			config.Logger.Info("cgroups are unavailable, so a watchdog enforces task limits", "cause", err)
+		}
+	}
+	if err := m.runTrialTask(); err != nil {
+		m.Close()
+		return nil, fmt.Errorf("cannot build a task sandbox: %w; it needs Linux 5.14 or later, bash, and user namespaces "+
+			"(sysctl user.max_user_namespaces above 0, kernel.unprivileged_userns_clone=1, "+
+			"kernel.apparmor_restrict_unprivileged_userns=0; in a container, no seccomp profile and an unmasked /proc)", err)
+	}
+	return m, nil
+}
+
+func (m *Manager) prepareDirectory() (err error) {
+	config := &m.config
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return err
+	}
+	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
+		return err
+	}
+	if m.lock, err = lockDirectory(config.Directory, unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another process uses it: %w", err)
+	}
+	if err := removeContents(config.Directory); err != nil {
+		return err
+	}
+	if config.ReserveBytes == 0 {
+		var stat unix.Statfs_t
+		if err := unix.Statfs(config.Directory, &stat); err != nil {
+			return err
+		}
+		config.ReserveBytes = min(int64(stat.Blocks)*stat.Bsize/defaultReserveDivisor, maxDefaultReserveBytes)
+	}
+	return nil
+}
+
+// lockDirectory takes an exclusive flock, which ends with the file or the process.
+func lockDirectory(path string, flags int) (*os.File, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|flags); err != nil {
+		directory.Close()
+		return nil, err
+	}
+	return directory, nil
+}
+
+func (m *Manager) runTrialTask() error {
+	ctx := context.Background()
+	sandbox, err := m.NewSandbox(ctx, Spec{Limits: Limits{CPU: 1, MemoryBytes: 256 << 20, DiskBytes: 1 << 20, Timeout: time.Hour}})
+	if err != nil {
+		return err
+	}
+	defer sandbox.Close()
+	failure, err := sandbox.RunTask(ctx, Task{Command: "true", Input: &File{Name: "input"}, Stdout: io.Discard})
+	if failure != nil {
+		return fmt.Errorf("trial task: %s: %s", failure.Message, failure.Stderr)
+	}
+	return err
+}
+
+// UsesCgroups reports whether cgroups enforce the CPU and memory limits.
+func (m *Manager) UsesCgroups() bool { return m.cgroups != nil }
+
+// NewSandbox creates the namespaces for one job's tasks. A File.Path among
+// the assets is linked at once, and may be removed after the call.
+func (m *Manager) NewSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
+	if limits := spec.Limits; !(limits.CPU > 0) || limits.MemoryBytes <= 0 || limits.DiskBytes <= 0 || limits.Timeout <= 0 {
+		return nil, fmt.Errorf("task limits must be positive: %+v", limits)
+	}
+	s := &Sandbox{manager: m, spec: spec}
+	s.closing, s.cancel = context.WithCancel(context.Background())
+	m.mutex.Lock()
+	if m.sandboxes == nil {
+		m.mutex.Unlock()
+		return nil, errClosed
+	}
+	m.sandboxes[s] = struct{}{}
+	s.mutex.Lock()
+	m.mutex.Unlock()
+
+	err := s.create(ctx)
+	s.mutex.Unlock()
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+var errClosed = errors.New("sandbox is closed")
+
+// Close closes every sandbox.
+func (m *Manager) Close() {
+	m.mutex.Lock()
+	sandboxes := m.sandboxes
+	m.sandboxes = nil
+	m.mutex.Unlock()
+	if sandboxes == nil {
+		return
+	}
+	var group sync.WaitGroup
+	for sandbox := range sandboxes {
+		group.Go(sandbox.Close)
+	}
+	group.Wait()
+	m.launcher.stop()
+	if m.cgroups != nil {
+		m.cgroups.remove()
+	}
+	if m.lock != nil {
+		m.lock.Close()
+	}
+}

@@ -1,0 +1,200 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+const (
+	// maxWrapperBytes bounds the scripts that are examined as wrappers.
+	maxWrapperBytes = 8 << 10
+	// maxCachedCommands bounds the plans that a runner keeps. Consecutive map phases alternate between commands.
+	maxCachedCommands = 16
+)
+
+// planner turns a command and a task's variables into execve calls.
+type planner struct {
+	searchPath  string
+	bashPath    string
+	jobID       string
+	environment []*byte
+	plans       map[string]*plan
+	current     *plan
+}
+
+// plan is what does not change between the tasks of one command.
+type plan struct {
+	command *shell.Command
+	// executables is filled by program name as tasks need them. A nil one needs bash.
+	executables map[string]*executable
+}
+
+type executable struct {
+	path string
+	// If wrapper is set, path is a script that executes target.
+	wrapper *shell.Wrapper
+	target  string
+}
+
+// stage is one process to start.
+type stage struct {
+	// name is the program as the user wrote it, or empty for bash.
+	name    string
+	program program
+	streams [3]shell.Stream
+}
+
+func (p *planner) configure(setup *sandboxpb.Setup) error {
+	for _, directory := range setup.ToolDirectories {
+		p.searchPath += string(directory) + "/bin:"
+	}
+	p.searchPath += overridePath + ":" + systemPathValue
+	if p.bashPath = findProgram(systemPathValue, "bash"); p.bashPath == "" {
+		return errors.New("bash is not installed")
+	}
+	p.jobID = replaceNUL(setup.JobId)
+	p.plans = map[string]*plan{}
+	p.environment = appendStrings(nil,
+		"PATH="+p.searchPath, "HOME="+workPath, "PWD="+workPath, "TMPDIR="+temporaryPath, "LC_ALL=C", "USER=task",
+		// nproc, sort and OpenMP programs size their thread pools by this.
+		fmt.Sprint("OMP_NUM_THREADS=", int(min(math.Ceil(setup.CpuLimit), float64(runtime.NumCPU())))),
+		shell.JobIDVariable+"="+p.jobID)
+	return nil
+}
+
+// appendStrings appends C strings. The texts contain no NUL.
+func appendStrings(vector []*byte, texts ...string) []*byte {
+	for _, text := range texts {
+		terminated := make([]byte, len(text)+1)
+		copy(terminated, text)
+		vector = append(vector, &terminated[0])
+	}
+	return vector
+}
+
+func (p *planner) setCommand(text string) error {
+	if p.current = p.plans[text]; p.current != nil {
+		return nil
+	}
+	command, err := shell.Parse(text)
+	if err != nil {
+		return err
+	}
+	if len(p.plans) == maxCachedCommands {
+		clear(p.plans)
+	}
+	p.current = &plan{command: command, executables: map[string]*executable{}}
+	p.plans[text] = p.current
+	return nil
+}
+
+// planStages returns the stages of a simple pipeline, or else bash as the only stage.
+func (p *planner) planStages(variables shell.Variables, isInit bool) []stage {
+	variables.JobID = p.jobID
+	environment := slices.Clip(p.environment)
+	if variables.InputFile != "" {
+		environment = appendStrings(environment, shell.InputFileVariable+"="+variables.InputFile)
+	}
+	if variables.Input != "" {
+		environment = appendStrings(environment, shell.InputVariable+"="+variables.Input)
+	}
+	// Init changes the working directory's files, so what is found before it must not be cached.
+	if !isInit {
+		if stages := p.planDirectStages(variables, slices.Clip(environment)); stages != nil {
+			return stages
+		}
+	}
+	return []stage{{
+		program: program{path: p.bashPath, arguments: p.current.command.BashArguments(), environment: append(environment, nil)},
+		streams: [3]shell.Stream{shell.StageStdin, shell.StageStdout, shell.StageStderr},
+	}}
+}
+
+func (p *planner) planDirectStages(variables shell.Variables, environment []*byte) (stages []stage) {
+	for _, expanded := range p.current.command.ExpandPipeline(variables) {
+		name := expanded.Arguments[0]
+		found, isCached := p.current.executables[name]
+		if !isCached {
+			found = p.findExecutable(name)
+			p.current.executables[name] = found
+		}
+		if found == nil {
+			return nil
+		}
+		call := program{path: found.path, arguments: expanded.Arguments}
+		if found.wrapper != nil {
+			if arguments := found.wrapper.Unwrap(expanded.Arguments); arguments != nil {
+				call = program{path: found.target, arguments: arguments}
+			}
+		}
+		// These two are what bash adds.
+		call.environment = appendStrings(applyAssignments(environment, expanded.Assignments), "SHLVL=1", "_="+found.path)
+		call.environment = append(call.environment, nil)
+		stages = append(stages, stage{name: name, program: call, streams: expanded.Streams})
+	}
+	return stages
+}
+
+func applyAssignments(environment []*byte, assignments []string) []*byte {
+	for _, assignment := range assignments {
+		prefix := assignment[:strings.IndexByte(assignment, '=')+1]
+		environment = slices.DeleteFunc(slices.Clone(environment), func(entry *byte) bool {
+			return strings.HasPrefix(unix.BytePtrToString(entry), prefix)
+		})
+		environment = appendStrings(environment, assignment)
+	}
+	return environment
+}
+
+// findExecutable returns nil unless execve accepts the program as it is. The read-only
+// root and the reset of the working directory keep the answer true for every task.
+func (p *planner) findExecutable(name string) *executable {
+	path := name
+	if !strings.Contains(name, "/") {
+		path = findProgram(p.searchPath, name)
+	}
+	header := readHeader(path)
+	if strings.HasPrefix(header, elfMagic) {
+		return &executable{path: path}
+	}
+	interpreter, isScript := strings.CutPrefix(header, "#!")
+	interpreter, _, _ = strings.Cut(strings.TrimLeft(interpreter, " "), "\n")
+	interpreter, _, _ = strings.Cut(interpreter, " ")
+	if !isScript || !strings.HasPrefix(readHeader(interpreter), elfMagic) {
+		return nil
+	}
+	found := &executable{path: path}
+	if wrapper := shell.ParseWrapper(header); wrapper != nil && len(header) < maxWrapperBytes && !strings.Contains(wrapper.Prefix[0], "/") {
+		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(target), elfMagic) {
+			found.wrapper, found.target = wrapper, target
+		}
+	}
+	return found
+}
+
+const elfMagic = "\x7fELF"
+
+// readHeader returns the start of an executable file, or "".
+func readHeader(path string) string {
+	if !isExecutable(path) {
+		return ""
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	header, _ := io.ReadAll(io.LimitReader(file, maxWrapperBytes))
+	return string(header)
+}

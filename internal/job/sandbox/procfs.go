@@ -1,0 +1,117 @@
+package sandbox
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// clockTick is the unit of CPU time in /proc/PID/stat (USER_HZ).
+const clockTick = 10 * time.Millisecond
+
+// Indexes of the fields that follow the command name in /proc/PID/stat.
+const (
+	statFirstTimeField = 11
+	statLastTimeField  = 14
+	statThreadsField   = 17
+	statResidentField  = 21
+)
+
+// processUsage sums the resources of a task's live processes.
+type processUsage struct {
+	directories []string
+	threadCount int64
+	cpuTime     time.Duration
+	// residentBytes includes cached file pages, and counts shared pages once for each process.
+	residentBytes int64
+	// Files that are open but have no name: on the scratch file system, and in memory.
+	unlinkedDiskBytes, unlinkedMemoryBytes int64
+}
+
+// measureProcesses reads /proc. A process that ends meanwhile counts as zero.
+func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
+	names, err := listPath("/proc")
+	if err != nil {
+		return usage, err
+	}
+	type fileID struct{ device, inode uint64 }
+	unlinked := map[fileID]bool{}
+	for _, name := range names {
+		if name[0] < '0' || name[0] > '9' || name == "1" {
+			continue
+		}
+		directory := "/proc/" + name
+		usage.addStat(directory)
+		descriptors, _ := listPath(directory + "/fd")
+		for _, descriptor := range descriptors {
+			var stat unix.Stat_t
+			if unix.Stat(directory+"/fd/"+descriptor, &stat) != nil || stat.Nlink > 0 || unlinked[fileID{stat.Dev, stat.Ino}] {
+				continue
+			}
+			unlinked[fileID{stat.Dev, stat.Ino}] = true
+			var fileSystem unix.Statfs_t
+			if stat.Dev != scratchDevice && unix.Statfs(directory+"/fd/"+descriptor, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC {
+				usage.unlinkedMemoryBytes += stat.Blocks * statBlockBytes
+			} else {
+				usage.unlinkedDiskBytes += stat.Blocks * statBlockBytes
+			}
+		}
+	}
+	return usage, nil
+}
+
+func (u *processUsage) addStat(directory string) {
+	var buffer procBuffer
+	stat := buffer.read(directory + "/stat")
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= statResidentField {
+		return
+	}
+	getField := func(index int) int64 {
+		value, _ := strconv.ParseInt(string(fields[index]), 10, 64)
+		return value
+	}
+	for index := statFirstTimeField; index <= statLastTimeField; index++ {
+		u.cpuTime += time.Duration(getField(index)) * clockTick
+	}
+	u.threadCount += getField(statThreadsField)
+	u.residentBytes += getField(statResidentField) * pageBytes
+	u.directories = append(u.directories, directory)
+}
+
+// exceedsMemory refines a cheap overestimate in two steps, each only if the last was above the limit.
+// sharedBytes is the size of the task's named shared memory.
+func (u *processUsage) exceedsMemory(limitBytes, sharedBytes int64) bool {
+	sharedBytes += u.unlinkedMemoryBytes
+	if u.residentBytes+sharedBytes <= limitBytes || u.sumKilobytes("/status", "\nRssAnon:", "\nRssShmem:")+sharedBytes <= limitBytes {
+		return false
+	}
+	// Mapped shared memory may be the same pages as sharedBytes.
+	return u.sumKilobytes("/smaps_rollup", "\nPss_Anon:")+max(sharedBytes, u.sumKilobytes("/smaps_rollup", "\nPss_Shmem:")) > limitBytes
+}
+
+func (u *processUsage) sumKilobytes(file string, labels ...string) (totalBytes int64) {
+	var buffer procBuffer
+	for _, directory := range u.directories {
+		text := buffer.read(directory + file)
+		for _, label := range labels {
+			totalBytes += parseField(text, label) << 10
+		}
+	}
+	return totalBytes
+}
+
+type procBuffer [2 << 10]byte
+
+// read returns the start of a file, or nothing on an error.
+func (b *procBuffer) read(path string) []byte {
+	descriptor, err := openForReading(path)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	count, _ := unix.Read(descriptor, b[:])
+	return b[:max(count, 0)]
+}

@@ -1,0 +1,226 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+// Paths inside a sandbox.
+const (
+	workPath         = "/work"
+	temporaryPath    = "/tmp"
+	sharedMemoryPath = "/dev/shm"
+	// inputPath leads, by way of the link inputSelectorName, to the
+	// read-only directory memoryInputName or diskInputName in inputRootPath.
+	inputPath         = "/input"
+	inputRootPath     = "/mobula/input"
+	inputSelectorName = "current"
+	memoryInputName   = "memory"
+	diskInputName     = "disk"
+	// overridePath holds the programs that take precedence over the system's.
+	overridePath = "/mobula/bin"
+	// runnerPath has mode 0 on a read-only mount, so only the runner's capabilities can traverse it.
+	runnerPath      = "/mobula/runner"
+	scratchPath     = runnerPath + "/scratch"
+	assetsPath      = runnerPath + "/assets"
+	writableInput   = runnerPath + "/input"
+	systemPathValue = "/usr/local/bin:/usr/bin:/bin:/usr/local/sbin:/usr/sbin:/sbin"
+
+	hostname = "mobula"
+
+	readOnlyAttributes = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	writableAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+)
+
+// systemPatterns match the host's programs, and the configuration without which they do not start.
+var systemPatterns = []string{
+	"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64",
+	"/etc/alternatives", "/etc/ld.so.cache", "/etc/os-release",
+	"/etc/R", "/etc/fonts", "/etc/java*", "/etc/perl", "/etc/python3*", "/etc/matplotlibrc",
+}
+
+var generatedFiles = map[string]string{
+	"/etc/passwd":        fmt.Sprintf("task:x:%d:%[1]d::%s:/bin/bash\nnobody:x:65534:65534::/:/bin/false\n", taskID, workPath),
+	"/etc/group":         fmt.Sprintf("task:x:%d:\nnogroup:x:65534:\n", taskID),
+	"/etc/hosts":         "127.0.0.1 localhost " + hostname + "\n",
+	"/etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
+}
+
+// rootBuilder assembles a root file system. After its first error it does nothing.
+type rootBuilder struct {
+	// prefix is the new root's path.
+	prefix string
+	err    error
+}
+
+func (b *rootBuilder) apply(target string, operation func(path string) error) {
+	if b.err != nil {
+		return
+	}
+	path := b.prefix + target
+	if b.err = os.MkdirAll(filepath.Dir(path), 0o755); b.err == nil {
+		b.err = operation(path)
+	}
+	if b.err != nil {
+		b.err = fmt.Errorf("create %s in the sandbox: %w", target, b.err)
+	}
+}
+
+func (b *rootBuilder) addDirectory(target string) {
+	b.apply(target, func(path string) error { return os.MkdirAll(path, 0o755) })
+}
+
+func (b *rootBuilder) addLink(destination, target string) {
+	b.apply(target, func(path string) error { return os.Symlink(destination, path) })
+}
+
+func (b *rootBuilder) addMount(kind, target, options string) {
+	b.addDirectory(target)
+	b.apply(target, func(path string) error { return unix.Mount(kind, path, kind, unix.MS_NOSUID|unix.MS_NODEV, options) })
+}
+
+func (b *rootBuilder) addBind(source, target string, attributes uint64) {
+	b.apply(target, func(path string) error {
+		info, err := os.Stat(source)
+		if err != nil {
+			return err
+		}
+		if info.IsDir() {
+			err = os.MkdirAll(path, 0o755)
+		} else {
+			err = unix.Mknod(path, unix.S_IFREG|0o444, 0)
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return bindMount(source, path, attributes)
+	})
+}
+
+func bindMount(source, target string, attributes uint64) error {
+	if err := unix.Mount(source, target, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+		return fmt.Errorf("bind %s to %s: %w", source, target, err)
+	}
+	return unix.MountSetattr(unix.AT_FDCWD, target, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: attributes})
+}
+
+// enterRoot replaces the mount namespace's root. The working directory is Sandbox.directory.
+func enterRoot(setup *sandboxpb.Setup) error {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make mounts private: %w", err)
+	}
+	b := &rootBuilder{prefix: rootDirectory}
+	b.addMount("tmpfs", "/", "mode=755")
+	b.addSystem()
+	b.addDevices(setup.MemoryLimitBytes)
+	b.addMount("proc", "/proc", "")
+	b.addTaskDirectories()
+	for _, directory := range setup.ToolDirectories {
+		b.addBind(string(directory), string(directory), readOnlyAttributes)
+	}
+	for _, path := range setup.PrivatePaths {
+		b.hidePath(string(path))
+	}
+	b.apply(runnerPath, func(path string) error { return os.Chmod(path, 0) })
+	b.apply("/", func(path string) error {
+		if err := unix.Chdir(path); err != nil {
+			return err
+		}
+		if err := unix.PivotRoot(".", "."); err != nil {
+			return err
+		}
+		return errors.Join(
+			unix.Unmount(".", unix.MNT_DETACH),
+			unix.Chdir("/"),
+			unix.MountSetattr(unix.AT_FDCWD, "/", 0, &unix.MountAttr{Attr_set: readOnlyAttributes}),
+			unix.Sethostname([]byte(hostname)))
+	})
+	return b.err
+}
+
+func (b *rootBuilder) addSystem() {
+	for _, pattern := range systemPatterns {
+		paths, _ := filepath.Glob(pattern)
+		for _, path := range paths {
+			if destination, err := os.Readlink(path); err == nil {
+				b.addLink(destination, path)
+			} else {
+				b.addBind(path, path, readOnlyAttributes)
+			}
+		}
+	}
+	for target, content := range generatedFiles {
+		b.apply(target, func(path string) error { return os.WriteFile(path, []byte(content), 0o644) })
+	}
+	// Some builds of mawk print integers above 2^31 wrongly.
+	if gawk := findProgram(systemPathValue, "gawk"); gawk != "" {
+		b.addLink(gawk, overridePath+"/awk")
+	}
+}
+
+func (b *rootBuilder) addDevices(memoryLimitBytes int64) {
+	for _, device := range []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"} {
+		b.addBind(device, device, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
+	}
+	b.addLink("/proc/self/fd", "/dev/fd")
+	for descriptor, name := range []string{"stdin", "stdout", "stderr"} {
+		b.addLink(fmt.Sprint("/proc/self/fd/", descriptor), "/dev/"+name)
+	}
+	// The size is a backstop above the memory limit, which counts these files.
+	b.addMount("tmpfs", sharedMemoryPath, fmt.Sprint("mode=755,size=", getBackstop(memoryLimitBytes)))
+}
+
+func (b *rootBuilder) addTaskDirectories() {
+	b.addBind(scratchDirectory, scratchPath, writableAttributes)
+	b.addBind(assetsDirectory, assetsPath, readOnlyAttributes)
+	b.addDirectory(workPath)
+	b.addDirectory(scratchPath + temporaryPath)
+	b.addBind(b.prefix+scratchPath+temporaryPath, temporaryPath, writableAttributes)
+	b.addLink(temporaryPath, "/var/tmp")
+
+	b.addMount("tmpfs", writableInput, "mode=755")
+	b.addDirectory(writableInput + "/" + memoryInputName)
+	b.addBind(inputDirectory, writableInput+"/"+diskInputName, readOnlyAttributes)
+	b.addLink(memoryInputName, writableInput+"/"+inputSelectorName)
+	b.addBind(b.prefix+writableInput, inputRootPath, readOnlyAttributes)
+	b.addLink(inputRootPath+"/"+inputSelectorName, inputPath)
+}
+
+// hidePath covers a host path that a system or tool directory has exposed.
+func (b *rootBuilder) hidePath(target string) {
+	if resolved, err := filepath.EvalSymlinks(target); err == nil {
+		target = resolved
+	}
+	host, err := os.Stat(target)
+	exposed, exposedErr := os.Stat(b.prefix + target)
+	switch {
+	case err != nil || exposedErr != nil || !os.SameFile(host, exposed):
+	case host.IsDir():
+		b.apply(target, func(path string) error { return unix.Mount("tmpfs", path, "tmpfs", unix.MS_RDONLY, "mode=0") })
+	default:
+		b.addBind(os.DevNull, target, readOnlyAttributes)
+	}
+}
+
+// findProgram searches a PATH value as bash does, and returns "" if there is no such program.
+func findProgram(searchPath, name string) string {
+	for directory := range strings.SplitSeq(searchPath, ":") {
+		if path := directory + "/" + name; isExecutable(path) {
+			return path
+		}
+	}
+	return ""
+}
+
+func isExecutable(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && unix.Access(path, unix.X_OK) == nil
+}

@@ -1,0 +1,242 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+// File is a read-only file of a task: Data, or the node's file at Path if that is set.
+//
+// A file at Path is hard-linked, never copied, so it shares its inode with the task's view. It may
+// gain the permissions that tasks need, and a new modification time. Its bytes never change.
+type File struct {
+	// Name is a base name.
+	Name string
+	Data []byte
+	Path string
+}
+
+// Limits apply to each task. All are positive.
+type Limits struct {
+	CPU         float64
+	MemoryBytes int64
+	DiskBytes   int64
+	Timeout     time.Duration
+}
+
+// Spec is what all tasks of one sandbox share.
+type Spec struct {
+	JobID  string
+	Limits Limits
+	// Assets are in each task's working directory, read-only and executable.
+	Assets []File
+	// Init runs before the first task. Each task sees the files that it leaves in the working directory.
+	Init string
+}
+
+// Task is one run of a command.
+type Task struct {
+	Command string
+	// Input is standard input and $MOBULA_INPUT_FILE. If it is nil, Stdin is piped to the task.
+	Input *File
+	// Stdin is not read after RunTask returns, unless RunTask's context has ended.
+	Stdin    io.Reader
+	Sidecars []File
+	// InputURL is $MOBULA_INPUT.
+	InputURL string
+	// Stdout receives the output as it is produced.
+	Stdout io.Writer
+}
+
+// Sandbox runs the tasks of one job, one at a time.
+type Sandbox struct {
+	manager *Manager
+	// closing ends when Close is called.
+	closing context.Context
+	cancel  context.CancelFunc
+
+	// mutex is held for the whole of each call.
+	mutex      sync.Mutex
+	spec       Spec
+	directory  string
+	assetNames [][]byte
+	// runner is nil after the memory limit killed it. The next task starts another.
+	runner *runnerHandle
+	// permanentFailure fails every task: Init failed, or the assets' names clash.
+	permanentFailure *api.TaskError
+}
+
+// The subdirectories of Sandbox.directory.
+const (
+	assetsDirectory  = "assets"
+	inputDirectory   = "input"
+	rootDirectory    = "root"
+	scratchDirectory = "scratch"
+)
+
+func (s *Sandbox) create(ctx context.Context) error {
+	s.directory = filepath.Join(s.manager.config.Directory, s.manager.allocateName())
+	for _, name := range []string{"", assetsDirectory, inputDirectory, rootDirectory, scratchDirectory} {
+		path := filepath.Join(s.directory, name)
+		if err := errors.Join(os.Mkdir(path, 0o755), os.Chmod(path, 0o755)); err != nil {
+			return err
+		}
+	}
+	uid, gid := getTaskHostIDs()
+	if err := os.Chown(filepath.Join(s.directory, scratchDirectory), uid, gid); err != nil {
+		return err
+	}
+	assets, failure := normalizeNames(s.spec.Assets)
+	s.spec.Assets, s.permanentFailure = nil, failure
+	for _, asset := range assets {
+		if err := placeFile(filepath.Join(s.directory, assetsDirectory), asset, 0o555); err != nil {
+			return err
+		}
+		s.assetNames = append(s.assetNames, []byte(asset.Name))
+	}
+	return s.startRunner(ctx)
+}
+
+func (m *Manager) allocateName() string {
+	return "sandbox-" + strconv.FormatUint(m.runnerNumber.Add(1), 10)
+}
+
+// RunTask returns when all of the task's processes have ended. failure is the user's failure, including
+// one of Init. err is the system's (ctx, Stdin, Stdout, a broken sandbox): the caller discards the attempt and closes the sandbox.
+func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskError, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closing.Err() != nil {
+		return nil, errClosed
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if err := s.initialize(ctx); err != nil {
+		return nil, err
+	}
+	if s.permanentFailure != nil {
+		failure := *s.permanentFailure
+		return &failure, nil
+	}
+
+	request := &sandboxpb.Request{InputUrl: []byte(replaceNUL(task.InputURL))}
+	if task.Input != nil {
+		files, failure := normalizeNames(append([]File{*task.Input}, task.Sidecars...))
+		if failure != nil {
+			return failure, nil
+		}
+		request.InputName = []byte(files[0].Name)
+		if request.Files = inlineFiles(files); request.Files == nil {
+			directory := filepath.Join(s.directory, inputDirectory)
+			defer func() { err = errors.Join(err, removeContents(directory)) }()
+			if err := placeInputs(directory, files); err != nil {
+				return nil, err
+			}
+		}
+		task.Stdin = nil
+	}
+	return s.execute(ctx, request, task)
+}
+
+// initialize ensures that there is a runner in which Init has run.
+func (s *Sandbox) initialize(ctx context.Context) (err error) {
+	if s.permanentFailure != nil {
+		return nil
+	}
+	if s.runner == nil {
+		if err := s.startRunner(ctx); err != nil {
+			return err
+		}
+	}
+	if s.spec.Init == "" || s.runner.isInitialized {
+		return nil
+	}
+	s.runner.isInitialized = true
+	s.permanentFailure, err = s.execute(ctx, &sandboxpb.Request{IsInit: true}, Task{Command: s.spec.Init})
+	if s.permanentFailure != nil {
+		s.permanentFailure.Message = "init command: " + s.permanentFailure.Message
+	}
+	return err
+}
+
+func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task Task) (*api.TaskError, error) {
+	runner := s.runner
+	if task.Command != runner.command || task.Command == "" {
+		if err := shell.Validate(task.Command); err != nil {
+			return &api.TaskError{Code: api.NonZeroExit, ExitCode: 2, Message: err.Error()}, nil
+		}
+		request.Command, runner.command = []byte(task.Command), task.Command
+	}
+	if task.Stdout == nil {
+		task.Stdout = io.Discard
+	}
+	stopKill := context.AfterFunc(ctx, runner.kill)
+	result, err := runner.run(ctx, request, task.Stdin, task.Stdout)
+	if !stopKill() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		return s.handleError(err)
+	}
+	if result == nil {
+		return nil, nil
+	}
+	return &api.TaskError{
+		Code:     api.TaskErrorCode(result.Code),
+		ExitCode: int(result.ExitCode),
+		Message:  strings.ToValidUTF8(string(result.Message), replacementCharacter),
+		Stderr:   strings.ToValidUTF8(string(result.Stderr), "?"),
+	}, nil
+}
+
+// handleError stops the runner. The runner shares its tasks' cgroup, so their memory use can be what killed it.
+func (s *Sandbox) handleError(cause error) (*api.TaskError, error) {
+	runner := s.runner
+	s.runner = nil
+	isRunnerLost := errors.Is(cause, errRunnerLost)
+	isOutOfMemory := isRunnerLost && runner.hasNewOOMKills()
+	diagnostics := runner.stop()
+	switch {
+	case s.closing.Err() != nil:
+		return nil, errClosed
+	case isOutOfMemory:
+		failure := newMemoryFailure(s.spec.Limits.MemoryBytes)
+		return &api.TaskError{Code: api.MemoryLimitExceeded, Message: string(failure.Message)}, nil
+	case isRunnerLost && diagnostics != "":
+		return nil, fmt.Errorf("%w: %s", cause, diagnostics)
+	}
+	return nil, cause
+}
+
+// Close kills a running task and removes the sandbox's files. It may be called more than once, and during RunTask.
+func (s *Sandbox) Close() {
+	s.cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.runner != nil {
+		s.runner.stop()
+		s.runner = nil
+	}
+	if s.directory != "" {
+		if err := errors.Join(removeContents(s.directory), os.Remove(s.directory)); err != nil {
+			s.manager.config.Logger.Warn("cannot remove sandbox directory", "directory", s.directory, "error", err)
+		}
+		s.directory = ""
+	}
+	s.manager.mutex.Lock()
+	delete(s.manager.sandboxes, s)
+	s.manager.mutex.Unlock()
+}

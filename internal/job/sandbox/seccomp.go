@@ -1,0 +1,94 @@
+package sandbox
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// Offsets in struct seccomp_data. An argument's low half comes first.
+const (
+	seccompNumberOffset       = 0
+	seccompArchitectureOffset = 4
+	seccompArgumentsOffset    = 16
+
+	x32SyscallBit = 0x40000000
+)
+
+// The preallocating ioctls: FS_IOC_RESVSP, FS_IOC_RESVSP64 and FS_IOC_ZERO_RANGE.
+var preallocationIoctls = []uint32{0x40305828, 0x4030582a, 0x40305839}
+
+// unavailableSyscalls fail with ENOSYS. They reach state that no namespace isolates or that would outlive
+// a task, or large parts of the kernel that no analysis needs. clone3 hides its flags from the filter.
+var unavailableSyscalls = []uint32{
+	unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL, unix.SYS_MQ_OPEN,
+	unix.SYS_BPF, unix.SYS_PERF_EVENT_OPEN, unix.SYS_USERFAULTFD, unix.SYS_IO_URING_SETUP, unix.SYS_FANOTIFY_INIT,
+	unix.SYS_OPEN_BY_HANDLE_AT, unix.SYS_SETNS, unix.SYS_CLONE3, unix.SYS_SYSLOG, unix.SYS_QUOTACTL, unix.SYS_QUOTACTL_FD,
+	unix.SYS_PTRACE, unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PIDFD_GETFD, unix.SYS_MEMFD_SECRET,
+}
+
+// buildSeccompFilter returns a filter that the runner and its tasks share. Mounting
+// is left to the capability check, which tasks fail because they cannot create a user namespace.
+func buildSeccompFilter() []bpf.Instruction {
+	architecture := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
+	program := []bpf.Instruction{
+		bpf.LoadAbsolute{Off: seccompArchitectureOffset, Size: 4},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: architecture, SkipTrue: 1},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS},
+		bpf.LoadAbsolute{Off: seccompNumberOffset, Size: 4},
+	}
+	allow := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
+	fail := func(errno unix.Errno) bpf.Instruction {
+		return bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}
+	}
+	returnIf := func(test bpf.JumpTest, result bpf.Instruction, values ...uint32) (block []bpf.Instruction) {
+		for _, value := range values {
+			block = append(block, bpf.JumpIf{Cond: test, Val: value, SkipFalse: 1}, result)
+		}
+		return block
+	}
+	checkArgument := func(number, argumentIndex uint32, tests []bpf.Instruction, otherwise bpf.Instruction) []bpf.Instruction {
+		return slices.Concat([]bpf.Instruction{
+			bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(tests) + 2)},
+			bpf.LoadAbsolute{Off: seccompArgumentsOffset + 8*argumentIndex, Size: 4},
+		}, tests, []bpf.Instruction{otherwise})
+	}
+	denyUserNamespace := returnIf(bpf.JumpBitsSet, fail(unix.EPERM), unix.CLONE_NEWUSER)
+
+	return slices.Concat(program,
+		returnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
+		checkArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
+		checkArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
+		// A process may change the resource limits of any other of its user, the runner included.
+		checkArgument(unix.SYS_PRLIMIT64, 0, returnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
+		checkArgument(unix.SYS_IOPRIO_SET, 2, returnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),
+		// Other families, such as AF_VSOCK, are not confined by a network namespace.
+		checkArgument(unix.SYS_SOCKET, 0,
+			returnIf(bpf.JumpEqual, allow, unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK), fail(unix.EAFNOSUPPORT)),
+		// Preallocation could fill the disk between two checks of the watchdog. The C library falls back to writing.
+		checkArgument(unix.SYS_IOCTL, 1, returnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), preallocationIoctls...), allow),
+		returnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), unix.SYS_FALLOCATE),
+		// Flushing the node's whole file system would stall its writes, and scratch need not be durable.
+		returnIf(bpf.JumpEqual, fail(0), unix.SYS_SYNC, unix.SYS_SYNCFS),
+		returnIf(bpf.JumpEqual, fail(unix.ENOSYS), unavailableSyscalls...),
+		[]bpf.Instruction{allow})
+}
+
+// installSeccompFilter applies to the calling thread and its descendants.
+func installSeccompFilter() error {
+	instructions, err := bpf.Assemble(buildSeccompFilter())
+	if err != nil {
+		return err
+	}
+	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
+	// Without SPEC_ALLOW, kernels before 5.16 turn on slow speculation mitigations for every task.
+	_, _, errno := unix.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return fmt.Errorf("install seccomp filter: %w", errno)
+	}
+	return nil
+}

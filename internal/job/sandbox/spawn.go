@@ -1,0 +1,70 @@
+package sandbox
+
+import (
+	"fmt"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// spawnRequest describes one child. The child runs in the runner's memory until its execve,
+// so the request must stay reachable and unchanged until the child is reaped.
+type spawnRequest struct {
+	path        *byte
+	arguments   **byte
+	environment **byte
+	// descriptors become 0, 1 and 2. All are above 2.
+	descriptors [3]int
+	// errno is set by a child that could not execute the program.
+	errno uintptr
+	// pidfd is set with CLONE_PIDFD.
+	pidfd int32
+}
+
+// cloneAndExecute calls clone. The child, which touches no stack, calls dup3 three times and
+// execve. The result is the child's PID or a negated errno.
+//
+// Unlike syscall.ForkExec it does not wait for the execve, and has no signal handlers to reset: see resetSignals.
+func cloneAndExecute(flags uintptr, request *spawnRequest) int
+
+// program is an execve call.
+type program struct {
+	path      string
+	arguments []string
+	// environment ends in nil.
+	environment []*byte
+}
+
+// process is a child of the runner.
+type process struct {
+	// request is allocated on the heap, which does not move.
+	request *spawnRequest
+	pid     int
+	// status is as bash reports it, and negative until the process is reaped.
+	status int
+}
+
+func spawnProcess(program program, descriptors [3]int, needsPidfd bool) (process, error) {
+	path, err := syscall.BytePtrFromString(program.path)
+	if err != nil {
+		return process{}, err
+	}
+	arguments, err := syscall.SlicePtrFromStrings(program.arguments)
+	if err != nil {
+		return process{}, err
+	}
+	request := &spawnRequest{
+		path: path, arguments: unsafe.SliceData(arguments), environment: unsafe.SliceData(program.environment),
+		descriptors: descriptors, pidfd: -1,
+	}
+	flags := uintptr(unix.CLONE_VM | unix.SIGCHLD)
+	if needsPidfd {
+		flags |= unix.CLONE_PIDFD
+	}
+	pid := cloneAndExecute(flags, request)
+	if pid < 0 {
+		return process{}, fmt.Errorf("start %s: %w", program.path, unix.Errno(-pid))
+	}
+	return process{request: request, pid: pid, status: -1}, nil
+}

@@ -1,0 +1,50 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+#define SYS_clone 56
+#define SYS_execve 59
+#define SYS_exit 60
+#define SYS_dup3 292
+
+// func cloneAndExecute(flags uintptr, request *spawnRequest) int
+TEXT ·cloneAndExecute(SB), NOSPLIT|NOFRAME, $0-24
+	MOVQ flags+0(FP), DI
+	MOVQ request+8(FP), BX
+	XORL SI, SI
+	LEAQ spawnRequest_pidfd(BX), DX
+	XORL R10, R10
+	XORL R8, R8
+	MOVL $SYS_clone, AX
+	SYSCALL
+	TESTQ AX, AX
+	JZ    child
+	MOVQ  AX, ret+16(FP)
+	RET
+
+child:
+	// SI counts the descriptors. The parent goes on using the stack.
+	XORL DX, DX
+
+duplicate:
+	MOVQ  spawnRequest_descriptors(BX)(SI*8), DI
+	MOVL  $SYS_dup3, AX
+	SYSCALL
+	TESTQ AX, AX
+	JS    failed
+	INCQ  SI
+	CMPQ  SI, $3
+	JNE   duplicate
+
+	MOVQ spawnRequest_path(BX), DI
+	MOVQ spawnRequest_arguments(BX), SI
+	MOVQ spawnRequest_environment(BX), DX
+	MOVL $SYS_execve, AX
+	SYSCALL
+
+failed:
+	NEGQ AX
+	MOVQ AX, spawnRequest_errno(BX)
+	MOVL $126, DI
+	MOVL $SYS_exit, AX
+	SYSCALL
+	JMP  failed

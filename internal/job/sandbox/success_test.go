@@ -1,0 +1,170 @@
+package sandbox
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+// forceBash adds a statement, which makes the command too complex for direct execution.
+func forceBash(command string) string { return ":; " + command }
+
+func TestStagesAreJudgedSeparately(t *testing.T) {
+	t.Parallel()
+	reads := generateReads(1, 20_000)
+	whole := compress(reads)
+	truncated := whole[:len(whole)/2]
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for _, test := range []struct {
+		command  string
+		input    []byte
+		stdout   string
+		exitCode int
+		message  string
+	}{
+		{command: "zcat | wc -l", input: whole, stdout: "20000\n"},
+		{command: "zcat | wc -l", input: truncated, exitCode: 1, message: "zcat (stage 1 of 2)"},
+		{command: "zcat | head -1", input: whole, stdout: string(reads[:61])},
+		{command: "zcat | grep -q A", input: whole},
+		{command: "zcat | grep -c X", input: whole, stdout: "0\n"},
+		{command: "zcat | grep X", input: truncated, exitCode: 1, message: "zcat (stage 1 of 2)"},
+		{command: "grep X | /usr/bin/egrep Y | fgrep Z | wc -l", input: reads, stdout: "0\n"},
+		{command: "zgrep -c X", input: whole, stdout: "0\n"},
+		{command: "grep -E '('", exitCode: 2, message: "grep exited with status 2"},
+		{command: "cat | missing | cat", exitCode: 127, message: "missing (stage 2 of 3)"},
+		{command: "sh -c 'exit 3' | sh -c 'exit 4'", exitCode: 3, message: "sh (stage 1 of 2)"},
+		{command: "cat | sh -c 'kill -PIPE $$'", exitCode: 141, message: "sh (stage 2 of 2)"},
+		{command: "sh -c 'kill -SEGV $$' | cat", exitCode: 139, message: "segmentation fault"},
+		{command: "env grep X", exitCode: 1, message: "env"},
+
+		{command: "grep X; grep Y\necho done", stdout: "done\n"},
+		{command: "true && yes | head -1 && echo no", exitCode: 141},
+		{command: "true && true && yes | head -1; echo done", stdout: "y\ndone\n"},
+		{command: "grep X && echo found", exitCode: 1},
+		{command: "grep X && echo found; echo done", stdout: "done\n"},
+		{command: "false || grep X", exitCode: 1},
+		{command: "(grep X); echo done", exitCode: 1},
+		{command: "for i in 1; do grep X; done", exitCode: 1},
+		{command: "x=$(grep X); echo done", exitCode: 1},
+		{command: "false; echo done", exitCode: 1, message: "false"},
+		{command: "! grep X", stdout: ""},
+		{command: "! true | true", exitCode: 1},
+		{command: "grep -q X; echo $?", stdout: "1\n"},
+		{command: "yes | grep -m1 y | grep X; echo ${PIPESTATUS[@]}", stdout: "141 0 1\n"},
+		{command: "set +e; false | true; echo $?; sh -c 'exit 5'; echo $?", stdout: "1\n5\n"},
+		{command: "set +e; false | grep X", exitCode: 1, message: "false (stage 1 of 2)"},
+		{command: "set +o pipefail; false | true; { false; } | true"},
+		{command: "set -u; G='grep -c'; cat | $G X; \"${H:-grep}\" X", stdout: "0\n"},
+		{command: "{ false; echo no; } | grep no", exitCode: 1, message: "stage 1 of 2"},
+		{command: "f() { false; echo no; }; f | cat", exitCode: 1, message: "f (stage 1 of 2)"},
+		{command: "f() { false; echo no; }; f; echo no", exitCode: 1},
+		{command: "while :; do echo y; done | head -1 | grep X; false; echo no", exitCode: 1, message: "false"},
+		{command: "(yes) | head -1 | (cat) # comment", stdout: "y\n"},
+		{command: "grep $(echo X); time grep X | cat"},
+		{command: "cat <<EOF | grep X\na\nEOF\ngrep -c b <<EOF\nb\nEOF\necho $LINENO", stdout: "1\n7\n"},
+		{command: "trap 'echo trapped' ERR; grep X; false | cat", stdout: "trapped\n", exitCode: 1},
+		{command: "false & grep X |& cat"},
+		{command: "exit 7", exitCode: 7},
+		{command: "cat |", exitCode: 2, message: "syntax error"},
+	} {
+		for _, command := range []string{test.command, forceBash(test.command)} {
+			stdout, failure := s.runTask(newTask(command, test.input))
+			if test.exitCode == 0 {
+				require.Nil(t, failure, command)
+			} else {
+				require.NotNil(t, failure, command)
+				require.Equal(t, api.NonZeroExit, failure.Code, command)
+				require.Equal(t, test.exitCode, failure.ExitCode, "%s: %+v", command, failure)
+				require.Contains(t, failure.Message, test.message, command)
+				require.NotContains(t, stdout, "no", command)
+			}
+			if test.exitCode == 0 || test.stdout != "" {
+				require.Equal(t, test.stdout, stdout, command)
+			}
+		}
+	}
+}
+
+// The stages of the differential test. Each reads all of its input or is
+// first in its pipeline, so that no outcome depends on a race with SIGPIPE.
+var (
+	differentialSources = []string{
+		"cat", "zcat", "zcat -f", "gunzip -c", "zcat --version", "head -c 300", `cat "$MOBULA_INPUT_FILE" -`, "wc -c $MOBULA_INPUT_FILE",
+		`wc -l < "${MOBULA_INPUT_FILE}"`, "wc -l <$MOBULA_INPUT_FILE", "cat </dev/null", "ls /proc/self/fd", "ls -A . /tmp /input/",
+		"printenv PWD SHLVL _ LC_ALL MOBULA_INPUT", "LC_ALL=POSIX TZ='A B' printenv LC_ALL TZ", "sh -c 'env | sort; umask; ulimit -n'",
+		"grep -E '^Sig(Ign|Blk)|^Cap' /proc/self/status", "ls missing 2>&1", "ls . missing 2>&1 >/dev/null", "ls missing &>/dev/null",
+		"/usr/bin/printf '<%s>' WORD WORD WORD", "./script WORD", "./no-interpreter WORD", "./bad-interpreter",
+	}
+	differentialFilters = []string{
+		"grep -c ACGTA", "grep NONE", `egrep "A{4}|\$\\"`, "fgrep -v GG", "wc -l", "sort", "LC_ALL=C sort -r 2>/dev/null", "tr A-Z a-z",
+		`awk '{n += length($0)} END {print n}'`, `awk -v name="$MOBULA_JOB_ID" "END {print name, NR, \"\$\"}"`,
+		"cat >&2", "cat >/dev/null", "sh -c 'cat; exit 1'", "sh -c 'cat; echo warning >&2; exit 3'", `sed s/A/\\n/`,
+	}
+	differentialWordParts = []string{
+		"a", "''", `""`, `\ `, `\\`, `\$`, `'$x \'`, `"a b"`, `"\a\$\"\\"`, "\"\\`\"", "$MOBULA_INPUT", "${MOBULA_JOB_ID}", `"$MOBULA_INPUT"`,
+		`"${MOBULA_INPUT_FILE}.bai"`, "=", "%", "é", "!", "]", "}", `'*'`, `\*`, "*", "{a,b}", "~", `$'\t'`, `"$"`, "a#", "'\n'", "\\\n",
+	}
+	differentialNames = []string{"plain.gz", "two words", "*", "$(touch x)", "-n", "a'b\"c", "\xff\n", `back\slash`, "{a,b}", "[s]cript"}
+)
+
+func generateCommand(random *rand.Rand) string {
+	pick := func(choices []string) string { return choices[random.IntN(len(choices))] }
+	command := pick(differentialSources)
+	if random.IntN(3) == 0 {
+		command = "/usr/bin/printf '<%s>' WORD WORD"
+	}
+	for strings.Contains(command, "WORD") {
+		command = strings.Replace(command, "WORD", pick(differentialWordParts)+pick(differentialWordParts), 1)
+	}
+	for range random.IntN(3) {
+		command += " | " + pick(differentialFilters)
+	}
+	return command
+}
+
+func TestDirectExecutionMatchesBash(t *testing.T) {
+	t.Parallel()
+	const seed, caseCount = 20270108, 300
+	random := rand.New(rand.NewPCG(seed, 0))
+	reads := generateReads(seed, 200)
+	inputs := [][]byte{nil, reads, compress(reads), compress(reads)[:1000]}
+	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{
+		{Name: "script", Data: []byte("#!/bin/sh\necho \"$0\" $# \"$@\"\n")},
+		{Name: "no-interpreter", Data: []byte("echo $# \"$@\"\n")},
+		{Name: "bad-interpreter", Data: []byte("#!/missing\n")},
+	}})
+	directCount := 0
+	for range caseCount {
+		name := differentialNames[random.IntN(len(differentialNames))]
+		task := Task{Command: generateCommand(random), Input: &File{Name: name, Data: inputs[random.IntN(len(inputs))]}, InputURL: "s3://runs/" + name}
+		description := fmt.Sprintf("command %q, name %q", task.Command, name)
+		command, err := shell.Parse(task.Command)
+		require.NoError(t, err, description)
+		if command.ExpandPipeline(shell.Variables{InputFile: name, Input: name, JobID: "job"}) != nil {
+			directCount++
+		}
+		stdout, failure := s.runTask(task)
+		task.Command = forceBash(task.Command)
+		expectedStdout, expectedFailure := s.runTask(task)
+		require.Equal(t, expectedStdout, stdout, description)
+		if failure != nil && expectedFailure != nil {
+			// Stages write to stderr concurrently.
+			require.ElementsMatch(t, []byte(expectedFailure.Stderr), []byte(failure.Stderr), description)
+			failure.Stderr = expectedFailure.Stderr
+		}
+		require.Equal(t, expectedFailure, failure, description)
+	}
+	require.Greater(t, directCount, caseCount/2)
+}
+
+func TestSimplePipelineRunsWithoutShell(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requireOutput("cat | grep PPid /proc/self/status", "PPid:\t1\n")
+}

@@ -1,0 +1,202 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+func TestInputIsSeekableAndReadOnly(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{})
+	small, large := generateReads(1, 100), generateReads(2, 30_000)
+	blob := f.writeBlob(large)
+	for _, input := range []File{{Data: small}, {Data: large}, {Path: blob}, {Data: small}} {
+		input.Name = "reads.txt"
+		data := input.Data
+		if input.Path != "" {
+			data = large
+		}
+		run := func(command, expected string) { s.requireTaskOutput(Task{Command: command, Input: &input}, expected) }
+		run(`cat - "$MOBULA_INPUT_FILE" /dev/stdin`, strings.Repeat(string(data), 3))
+		run(`dd bs=61 skip=7 count=1 status=none`, string(data[7*61:8*61]))
+		run(`stat -c '%n %F %s' "$MOBULA_INPUT_FILE"`, "/input/reads.txt regular file "+formatLine(len(data)))
+		run(`for f in "$MOBULA_INPUT_FILE" /proc/self/fd/0; do
+			if chmod 666 $f || echo x >>$f || truncate -s0 $f || touch $f || ln -L $f link; then echo changed $f; fi
+		done; if rm -f "$MOBULA_INPUT_FILE" || touch /input/new; then echo changed; fi; ls /input/`, "reads.txt\n")
+	}
+	info, err := os.Stat(blob)
+	require.NoError(t, err)
+	stat := info.Sys().(*syscall.Stat_t)
+	require.EqualValues(t, 1, stat.Nlink)
+	require.Zero(t, info.Mode()&0o007)
+	s.requireTaskOutput(Task{Command: `stat -c %i "$MOBULA_INPUT_FILE"`, Input: &File{Name: "a", Path: blob}}, formatLine(stat.Ino))
+
+	_, err = s.RunTask(t.Context(), Task{Command: "cat", Input: &File{Name: "a", Path: blob + ".missing"}})
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestKeysAreData(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	long := strings.Repeat("n", 1000) + ".bam"
+	for name, expected := range map[string]string{
+		"$(echo x); `ls` *": "$(echo x); `ls` *", "\xff\n'\"": "\xff\n'\"", "-rf": "-rf",
+		"": "_", "..": "_..", "a\x00b": "a\uFFFDb", "../x": ".._x", long: long[len(long)-251:],
+	} {
+		task := Task{
+			Command:  `printf '%s|' "$MOBULA_INPUT_FILE" "$MOBULA_INPUT" $MOBULA_JOB_ID; cat - "$MOBULA_INPUT_FILE.bai"`,
+			Input:    &File{Name: name, Data: []byte("data ")},
+			Sidecars: []File{{Name: name + ".bai", Data: []byte("index")}},
+			InputURL: "s3://runs/" + name,
+		}
+		s.requireTaskOutput(task, "/input/"+expected+"|"+replaceNUL(task.InputURL)+"|job-1|data index")
+	}
+	_, failure := s.runTask(Task{Command: "cat", Input: &File{Name: "a"}, Sidecars: []File{{Name: "a"}}})
+	require.Contains(t, failure.Message, `base name "a"`)
+}
+
+func TestSidecarIsNeverOlderThanInput(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{})
+	oldIndex := f.writeBlob([]byte("index"))
+	require.NoError(t, os.Chtimes(oldIndex, sidecarTime, sidecarTime.AddDate(-1, 0, 0)))
+	for _, input := range []File{{Data: []byte("data")}, {Path: f.writeBlob([]byte("data"))}} {
+		for _, index := range []File{{Data: []byte("index")}, {Path: oldIndex}} {
+			input.Name, index.Name = "a.bam", "a.bam.bai"
+			s.requireTaskOutput(Task{Command: `f=$MOBULA_INPUT_FILE; [ ! $f.bai -ot $f ]; cat $f $f.bai`, Input: &input, Sidecars: []File{index}}, "dataindex")
+		}
+	}
+}
+
+func TestTaskEndsWithItsLastProcess(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{})
+		stdout, failure := s.runTask(newTask("head -c 50000000 /dev/zero > >(gzip -1 | { sleep 0.3; zcat; })", nil))
+		require.Nil(f, failure)
+		require.Equal(f, 50_000_000, len(stdout))
+		s.requireOutput("sh -c '(sleep 0.1; echo late) &'", "late\n")
+		s.requireOutput("setsid -f sh -c 'sleep 0.1; touch late' >/dev/null 2>&1", "")
+		s.requireOutput("ls -A; set -- /proc/[0-9]*; echo $#", "2\n")
+	})
+}
+
+func TestLocaleAndLargeIntegers(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requireTaskOutput(newTask("sort", []byte("b\nB\na\n_\nA\n")), "A\nB\n_\na\nb\n")
+	s.requirePrograms("gawk")
+	s.requireTaskOutput(newTask(`awk '{n += $1} END {print n; printf "%d\n", n}'`, []byte("3000000000\n1\n")), "3000000001\n3000000001\n")
+}
+
+func TestStderrKeepsItsEnd(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	failure := s.requireFailure("seq 300000 >&2; echo last >/dev/stderr; exit 2", api.NonZeroExit, "status 2")
+	require.Len(t, failure.Stderr, stderrTailBytes)
+	require.True(t, strings.HasSuffix(failure.Stderr, "299999\n300000\nlast\n"))
+	require.Empty(t, s.requireFailure("false", api.NonZeroExit, "").Stderr)
+}
+
+func TestOutputOfEverySizeIsWhole(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	reads := generateReads(3, 20_000)
+	for _, size := range []int{0, 1, maxInlineOutputBytes - 1, maxInlineOutputBytes, maxInlineOutputBytes + 1, initialFrameBytes, maxInlineBytes, len(reads)} {
+		s.requireTaskOutput(newTask("cat", reads[:size]), string(reads[:size]))
+		s.requireTaskOutput(Task{Command: "cat /dev/stdin", Stdin: bytes.NewReader(reads[:size])}, string(reads[:size]))
+	}
+	s.requireTaskOutput(Task{Command: "head -c 5", Stdin: bytes.NewReader(reads)}, string(reads[:5]))
+	s.requireTaskOutput(Task{Command: `echo "${MOBULA_INPUT_FILE-unset}"; cat`}, "unset\n")
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func TestSystemErrorsAreNotFailures(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	injected := errors.New("injected")
+	requireError := func(ctx context.Context, s testSandbox, task Task, expected error) {
+		failure, err := s.RunTask(ctx, task)
+		require.ErrorIs(t, err, expected)
+		require.Nil(t, failure)
+	}
+	stdin := io.MultiReader(bytes.NewReader(generateReads(1, 10)), iotest.ErrReader(injected))
+	requireError(t.Context(), f.newSandbox(Spec{}), Task{Command: "wc -l", Stdin: stdin}, injected)
+	requireError(t.Context(), f.newSandbox(Spec{}), Task{Command: "yes", Stdout: writerFunc(func([]byte) (int, error) { return 0, injected })}, injected)
+
+	// These tasks end only if their first line is streamed.
+	const command = "echo started; sleep 1000"
+	ctx, cancel := context.WithCancel(t.Context())
+	requireError(ctx, f.newSandbox(Spec{}), Task{Command: command, Stdout: writerFunc(func(data []byte) (int, error) {
+		cancel()
+		return len(data), nil
+	})}, context.Canceled)
+	s := f.newSandbox(Spec{})
+	requireError(t.Context(), s, Task{Command: command, Stdout: writerFunc(func(data []byte) (int, error) {
+		go s.Close()
+		return len(data), nil
+	})}, errClosed)
+}
+
+func TestAssetsAreReadOnlyAndExecutable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	script := []byte("#!/bin/sh\necho ran\n")
+	for _, init := range []string{"", "./linked"} {
+		s := f.newSandbox(Spec{Init: init, Assets: []File{{Name: "written", Data: script}, {Name: "linked", Path: f.writeBlob(script)}}})
+		for range 2 {
+			s.requireOutput("ls -A; ./written; ./linked; touch new", "linked\nwritten\nran\nran\n")
+			s.requireOutput(`for f in linked written; do if chmod 777 $f || echo >>$f || rm -f $f || mv $f x; then echo changed; fi; done`, "")
+		}
+	}
+}
+
+func TestInitFilesAreRestoredForEachTask(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{
+		Assets: []File{{Name: "reference.gz", Data: compress([]byte("ACGT\n"))}},
+		Init:   "mkdir index; zcat reference.gz >index/reference; echo once >>count; touch /tmp/dropped; echo ignored",
+	})
+	for _, command := range []string{"true", "touch new", "echo N >>index/reference", "rm -r index count", "touch index/new; chmod 0 index .", "mv index other"} {
+		s.requireOutput(command, "")
+		s.requireOutput("find . /tmp -type f | sort; cat index/reference count", "./count\n./index/reference\n./reference.gz\nACGT\nonce\n")
+	}
+	s = f.newSandbox(Spec{Init: "echo broken >&2; exit 9"})
+	for range 2 {
+		failure := s.requireFailure("true", api.NonZeroExit, "init command")
+		require.Equal(t, 9, failure.ExitCode)
+		require.Equal(t, "broken\n", failure.Stderr)
+	}
+}
+
+func TestToolDirectoriesLeadPath(t *testing.T) {
+	t.Parallel()
+	tools, err := os.MkdirTemp("/tmp", "mobula-tools")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(tools) })
+	require.NoError(t, errors.Join(
+		os.Chmod(tools, 0o755), os.Mkdir(tools+"/bin", 0o755), os.Mkdir(tools+"/keys", 0o755),
+		os.WriteFile(tools+"/bin/wc", []byte("#!/bin/sh\necho tool\n"), 0o755),
+		os.WriteFile(tools+"/keys/node.key", []byte("secret"), 0o644), os.WriteFile(tools+"/node.toml", []byte("secret"), 0o644)))
+	s := newFixture(t, Config{ToolDirectories: []string{tools}, PrivatePaths: []string{tools + "/keys", tools + "/node.toml"}}).newSandbox(Spec{})
+	s.requireOutput("wc", "tool\n")
+	s.requireOutput("touch /tmp/file; ! touch "+filepath.Join(tools, "new"), "")
+	s.requireOutput("cat "+tools+"/keys/node.key "+tools+"/node.toml || wc", "tool\n")
+}

@@ -1,0 +1,139 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+const (
+	// The interval between checks is a tenth of the task's age, within these bounds. It is
+	// stretched to checkCostFactor times a check's CPU time if the task has very many files or processes.
+	minCheckInterval = 25 * time.Millisecond
+	maxCheckInterval = 100 * time.Millisecond
+	checkCostFactor  = 10
+
+	// cpuBurst is the CPU time that a task may use beyond its rate before it is stopped, without cgroups.
+	cpuBurst = 50 * time.Millisecond
+	// minorScratchBytes is the scratch space that a task may use even on a nearly full disk.
+	minorScratchBytes = 1 << 20
+)
+
+// watchdog enforces one task's limits on time, disk and threads, and without cgroups those on memory and CPU.
+type watchdog struct {
+	runner           *runner
+	start, nextCheck time.Time
+
+	// cpuDebt is the CPU time used beyond the limit's rate, as of lastCheck.
+	cpuDebt   time.Duration
+	cpuTime   time.Duration
+	lastCheck time.Time
+	isStopped bool
+}
+
+func newWatchdog(r *runner) watchdog {
+	now := time.Now()
+	w := watchdog{runner: r, start: now, lastCheck: now, nextCheck: now.Add(min(minCheckInterval, time.Duration(r.setup.TimeoutNanoseconds)))}
+	if r.oomFile < 0 {
+		w.cpuTime = getCPUTime(unix.RUSAGE_CHILDREN)
+	}
+	return w
+}
+
+func getCPUTime(who int) time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(who, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// check returns the limit that the task has exceeded, if any, and sets nextCheck.
+func (w *watchdog) check() (failure *sandboxpb.Failure, err error) {
+	costBefore := getCPUTime(unix.RUSAGE_THREAD)
+	err = runPrivileged(func() (err error) {
+		failure, err = w.findExceededLimit()
+		return err
+	})
+	age := time.Since(w.start)
+	interval := max(min(max(age/10, minCheckInterval), maxCheckInterval), checkCostFactor*(getCPUTime(unix.RUSAGE_THREAD)-costBefore))
+	if remaining := time.Duration(w.runner.setup.TimeoutNanoseconds) - age; remaining > 0 {
+		interval = min(interval, remaining)
+	}
+	w.nextCheck = time.Now().Add(interval)
+	return failure, err
+}
+
+func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
+	setup, workspace := w.runner.setup, &w.runner.workspace
+	if timeout := time.Duration(setup.TimeoutNanoseconds); time.Since(w.start) >= timeout {
+		return newFailure(api.Timeout, "task exceeded its time limit of %v", timeout), nil
+	}
+	if isOutOfMemory, err := w.runner.hasNewOOMKills(); isOutOfMemory || err != nil {
+		return newMemoryFailure(setup.MemoryLimitBytes), err
+	}
+	usage, err := measureProcesses(workspace.device)
+	if err != nil {
+		return nil, err
+	}
+	if usage.threadCount > threadLimit {
+		failure := newFailure(api.NonZeroExit, "task exceeded its limit of %d processes and threads", threadLimit)
+		failure.ExitCode = shell.SignalStatusBase + int32(unix.SIGKILL)
+		return failure, nil
+	}
+	if w.runner.oomFile < 0 {
+		if usage.exceedsMemory(setup.MemoryLimitBytes, workspace.measureSharedMemory()) {
+			return newMemoryFailure(setup.MemoryLimitBytes), nil
+		}
+		w.throttleCPU(usage.cpuTime + getCPUTime(unix.RUSAGE_CHILDREN))
+	}
+
+	scratchBytes, isTooDeep := workspace.measureScratch()
+	scratchBytes += usage.unlinkedDiskBytes
+	switch {
+	case isTooDeep:
+		return newFailure(api.DiskLimitExceeded, "task exceeded its limit of %d nested directories", maxDirectoryDepth), nil
+	case scratchBytes > setup.DiskLimitBytes:
+		return newDiskFailure(setup.DiskLimitBytes), nil
+	case scratchBytes > minorScratchBytes && workspace.getFreeBytes() < setup.ReserveBytes:
+		return newFailure(api.DiskLimitExceeded, "task used %s of scratch space, and its node must keep %s of its disk free",
+			formatBytes(scratchBytes), formatBytes(setup.ReserveBytes)), nil
+	}
+	return nil, nil
+}
+
+// throttleCPU stops the task's processes while they are ahead of the CPU limit's rate.
+func (w *watchdog) throttleCPU(cpuTime time.Duration) {
+	now := time.Now()
+	allowance := time.Duration(float64(now.Sub(w.lastCheck)) * min(w.runner.setup.CpuLimit, hardThreadLimit))
+	w.cpuDebt = max(w.cpuDebt+cpuTime-w.cpuTime-allowance, -cpuBurst)
+	w.cpuTime, w.lastCheck = cpuTime, now
+	if w.cpuDebt > cpuBurst {
+		signalAll(unix.SIGSTOP)
+		w.isStopped = true
+	} else if w.isStopped {
+		signalAll(unix.SIGCONT)
+		w.isStopped = false
+	}
+}
+
+func newFailure(code api.TaskErrorCode, format string, arguments ...any) *sandboxpb.Failure {
+	return &sandboxpb.Failure{Code: string(code), Message: fmt.Appendf(nil, format, arguments...)}
+}
+
+func newMemoryFailure(limitBytes int64) *sandboxpb.Failure {
+	return newFailure(api.MemoryLimitExceeded, "task exceeded its memory limit of %s", formatBytes(limitBytes))
+}
+
+func newDiskFailure(limitBytes int64) *sandboxpb.Failure {
+	return newFailure(api.DiskLimitExceeded, "task exceeded its disk limit of %s", formatBytes(limitBytes))
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(count)) }
+
+var pageBytes = int64(os.Getpagesize())

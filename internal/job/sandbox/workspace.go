@@ -1,0 +1,223 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+// The layers of the working directory. Init writes to initLayer. Tasks
+// write to taskLayer, which is an overlay's upper layer if there was an Init.
+const (
+	initLayer        = scratchPath + "/init"
+	taskLayer        = scratchPath + "/task"
+	overlayDirectory = scratchPath + "/overlay"
+
+	directoryMode = 0o755
+
+	// The IPC control commands that count a namespace's objects.
+	shmInfoCommand = 14
+	semInfoCommand = 19
+	msgInfoCommand = 12
+)
+
+// workspace is everything that a task can write to: the working directory, /tmp, /dev/shm and System V IPC.
+type workspace struct {
+	// assets are mount points in the working directory.
+	assets []string
+	// work is the layer that receives the current command's writes.
+	work, temporary, sharedMemory writableDirectory
+	// device is the scratch file system's.
+	device    uint64
+	isOverlay bool
+	// initNames are the entries of initLayer.
+	initNames []string
+}
+
+type writableDirectory struct {
+	descriptor int
+	// kept are entries that belong to the sandbox.
+	kept []string
+}
+
+func (w *workspace) open(setup *sandboxpb.Setup) (err error) {
+	for _, asset := range setup.Assets {
+		w.assets = append(w.assets, string(asset))
+	}
+	layer := taskLayer
+	if setup.HasInit {
+		layer = initLayer
+	}
+	if err := os.Mkdir(layer, directoryMode); err != nil {
+		return err
+	}
+	for _, asset := range w.assets {
+		if err := unix.Mknod(layer+"/"+asset, unix.S_IFREG|0o444, 0); err != nil {
+			return err
+		}
+	}
+	if err := bindMount(layer, workPath, writableAttributes); err != nil {
+		return err
+	}
+	w.work.kept = w.assets
+	if err := errors.Join(w.enter(layer), w.temporary.open(temporaryPath), w.sharedMemory.open(sharedMemoryPath)); err != nil {
+		return err
+	}
+	// The mount point of a tool directory may lie in /tmp.
+	if w.temporary.kept, err = listDirectory(w.temporary.descriptor); err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	err = unix.Fstat(w.work.descriptor, &stat)
+	w.device = stat.Dev
+	return err
+}
+
+func (d *writableDirectory) open(path string) (err error) {
+	d.descriptor, err = openDirectory(unix.AT_FDCWD, path)
+	return err
+}
+
+// enter completes a newly mounted working directory. Tasks inherit it from the runner.
+func (w *workspace) enter(layer string) error {
+	for _, asset := range w.assets {
+		if err := bindMount(assetsPath+"/"+asset, workPath+"/"+asset, readOnlyAttributes); err != nil {
+			return err
+		}
+	}
+	return errors.Join(unix.Chdir(workPath), w.work.open(layer))
+}
+
+// mountOverlay replaces the working directory with a fresh copy-on-write view of Init's files.
+func (w *workspace) mountOverlay() error {
+	closeAll(w.work.descriptor)
+	if err := errors.Join(unix.Chdir("/"), unix.Unmount(workPath, unix.MNT_DETACH)); err != nil {
+		return err
+	}
+	for _, directory := range []string{taskLayer, overlayDirectory} {
+		if err := errors.Join(os.MkdirAll(directory, directoryMode), removeContents(directory), os.Chmod(directory, directoryMode)); err != nil {
+			return err
+		}
+	}
+	// Without volatile, each unmount would sync the node's whole file system.
+	const options = "lowerdir=" + initLayer + ",upperdir=" + taskLayer + ",workdir=" + overlayDirectory + ",userxattr,volatile"
+	if err := unix.Mount("overlay", workPath, "overlay", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		return fmt.Errorf("mount an overlay of the init command's files: %w", err)
+	}
+	w.isOverlay, w.work.kept = true, nil
+	return w.enter(taskLayer)
+}
+
+// reset restores the state in which a task starts, and returns the scratch space that the last one had in use.
+// After Init, what it left in the working directory becomes part of that state.
+func (w *workspace) reset(isAfterInit bool) (usedBytes int64, err error) {
+	if !isAfterInit && w.work.isClean() && w.temporary.isClean() && w.sharedMemory.isClean() && !hasIPCObjects() {
+		return 0, nil
+	}
+	err = runPrivileged(func() error {
+		usedBytes, _ = w.measureScratch()
+		if hasIPCObjects() {
+			if err := unix.Unshare(unix.CLONE_NEWIPC); err != nil {
+				return err
+			}
+		}
+		return errors.Join(w.resetWork(isAfterInit), w.temporary.clean(), w.sharedMemory.clean())
+	})
+	return usedBytes, err
+}
+
+func (w *workspace) resetWork(isAfterInit bool) (err error) {
+	if isAfterInit {
+		if w.initNames, err = listDirectory(w.work.descriptor); err != nil {
+			return err
+		}
+		return w.mountOverlay()
+	}
+	if !w.isOverlay {
+		return w.work.clean()
+	}
+	changed, err := listDirectory(w.work.descriptor)
+	if err != nil {
+		return err
+	}
+	// A layer must not be changed under its overlay, and only a new overlay undoes a change to Init's files.
+	if slices.ContainsFunc(changed, func(name string) bool { return slices.Contains(w.initNames, name) }) {
+		return w.mountOverlay()
+	}
+	merged := writableDirectory{kept: w.initNames}
+	if err := merged.open(workPath); err != nil {
+		return err
+	}
+	defer unix.Close(merged.descriptor)
+	return merged.clean()
+}
+
+func (d *writableDirectory) isClean() bool {
+	var stat unix.Stat_t
+	if unix.Fstat(d.descriptor, &stat) != nil || stat.Mode != unix.S_IFDIR|directoryMode {
+		return false
+	}
+	names, err := listExcept(d.descriptor, d.kept)
+	return err == nil && len(names) == 0
+}
+
+func (d *writableDirectory) clean() error {
+	if err := unix.Fchmod(d.descriptor, directoryMode); err != nil {
+		return err
+	}
+	return removeExcept(d.descriptor, d.kept)
+}
+
+func (d *writableDirectory) measure() (usedBytes int64, isTooDeep bool) {
+	var walk treeWalk
+	names, _ := listExcept(d.descriptor, d.kept)
+	err := walk.visit(d.descriptor, names, 0)
+	return walk.usedBytes, err != nil
+}
+
+func (w *workspace) measureScratch() (usedBytes int64, isTooDeep bool) {
+	for _, directory := range []*writableDirectory{&w.work, &w.temporary} {
+		directoryBytes, isDirectoryTooDeep := directory.measure()
+		usedBytes, isTooDeep = usedBytes+directoryBytes, isTooDeep || isDirectoryTooDeep
+	}
+	return usedBytes, isTooDeep
+}
+
+// measureSharedMemory returns the size of /dev/shm's files and of the System V segments.
+func (w *workspace) measureSharedMemory() int64 {
+	fileBytes, _ := w.sharedMemory.measure()
+	return fileBytes + int64(getSegmentInfo().residentPages)*pageBytes
+}
+
+func (w *workspace) getFreeBytes() int64 {
+	var stat unix.Statfs_t
+	_ = unix.Fstatfs(w.temporary.descriptor, &stat)
+	return int64(stat.Bavail) * stat.Bsize
+}
+
+// segmentInfo is struct shm_info.
+type segmentInfo struct {
+	count         int32
+	_             uint64
+	residentPages uint64
+	_             [3]uint64
+}
+
+func getSegmentInfo() (info segmentInfo) {
+	_, _, _ = unix.RawSyscall(unix.SYS_SHMCTL, 0, shmInfoCommand, uintptr(unsafe.Pointer(&info)))
+	return info
+}
+
+func hasIPCObjects() bool {
+	// The counts are seminfo.semusz and msginfo.msgpool.
+	var semaphores, queues [10]int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SEMCTL, 0, 0, semInfoCommand, uintptr(unsafe.Pointer(&semaphores)), 0, 0)
+	_, _, _ = unix.RawSyscall(unix.SYS_MSGCTL, 0, msgInfoCommand, uintptr(unsafe.Pointer(&queues)))
+	return getSegmentInfo().count > 0 || semaphores[7] > 0 || queues[0] > 0
+}
