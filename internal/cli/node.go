@@ -31,6 +31,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", node.DefaultHTTPListenAddress, "HOST:PORT of a gateway's S3 and JSON APIs")
 	flags.StringVar(&config.HTTPCertificateFile, "http-cert", "", "PEM certificate chain; a gateway then serves HTTPS")
 	flags.StringVar(&config.HTTPKeyFile, "http-key", "", "PEM key of --http-cert")
+	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, under which BUCKET.NAME addresses a bucket (may repeat)")
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")

@@ -38,6 +38,8 @@ type Config struct {
 	// HTTPListenAddress is a gateway's endpoint. It serves TLS if the two files are set.
 	HTTPListenAddress                string
 	HTTPCertificateFile, HTTPKeyFile string
+	// HTTPDomains lists the DNS names of the endpoint, for virtual-hosted requests.
+	HTTPDomains []string
 	// PprofListenAddress, if set, serves net/http/pprof without authentication.
 	PprofListenAddress string
 

@@ -65,6 +65,7 @@ func (n *Node) startGateway() error {
 	n.Jobs = job.NewService(n.Objects, n.logger)
 	authenticator := auth.NewAuthenticator(n.Objects)
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, n.logger), s3.NewHandler(authenticator, n.Objects, n.logger)
+	s3Handler.SetDomains(n.config.HTTPDomains)
 	// http.ServeMux would redirect the paths of keys that contain "//" or "..".
 	n.serveHTTP("HTTP", listener, drainTimeout, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		switch path := request.URL.Path; {

@@ -10,12 +10,21 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 )
 
+// SetDomains declares the endpoint's DNS names, so that exactly BUCKET.DOMAIN is a virtual-hosted request.
+// Without any, the addressing style is inferred. Call it before the first request.
+func (h *Handler) SetDomains(domains []string) {
+	h.domains = nil
+	for _, domain := range domains {
+		h.domains = append(h.domains, normalizeHostName(domain))
+	}
+}
+
 // resolveAddress sets the bucket name and the key from the host and the path.
 func (e *exchange) resolveAddress() error {
 	path := strings.TrimPrefix(e.request.URL.Path, "/")
 	firstSegment, remainder, _ := strings.Cut(path, "/")
-	host := e.getHostName()
-	bucket, certain := matchDomain(host, e.Domains)
+	host := normalizeHostName(e.request.Host)
+	bucket, certain := matchDomain(host, e.domains)
 	if !certain {
 		var err error
 		if bucket, err = e.inferHostBucket(host, firstSegment); err != nil {
@@ -33,14 +42,15 @@ func (e *exchange) resolveAddress() error {
 	return nil
 }
 
-func (e *exchange) getHostName() string {
-	return strings.ToLower(strings.TrimSuffix((&url.URL{Host: e.request.Host}).Hostname(), "."))
+// normalizeHostName removes the port and a final dot, and converts to lower case.
+func normalizeHostName(host string) string {
+	return strings.ToLower(strings.TrimSuffix((&url.URL{Host: host}).Hostname(), "."))
 }
 
 // matchDomain returns the bucket that host names, or "" for path style. It is not certain of
 // a dotted name in an unknown domain, unless domains is configured.
 func matchDomain(host string, domains []string) (bucket string, certain bool) {
-	if !strings.Contains(host, ".") || slices.Contains(domains, host) {
+	if !strings.Contains(host, ".") || host == "s3.localhost" || slices.Contains(domains, host) {
 		return "", true
 	}
 	if last := host[len(host)-1]; '0' <= last && last <= '9' {
@@ -55,9 +65,6 @@ func matchDomain(host string, domains []string) (bucket string, certain bool) {
 		// The first match is the longest domain.
 		domain := host[index+1:]
 		if domain == "localhost" || domain == "s3.localhost" || domain == "127.0.0.1" || slices.Contains(domains, domain) {
-			if host == "s3.localhost" {
-				return "", true
-			}
 			return host[:index], true
 		}
 	}
@@ -84,7 +91,7 @@ func (e *exchange) inferHostBucket(host, firstSegment string) (string, error) {
 	}
 	if other := clusterMap.GetBucket(firstSegment); other != nil && e.isAllowed(clusterMap, other, "", accessRead) {
 		return "", newBadRequest("InvalidRequest", "the address is ambiguous: host %q names bucket %q and the path names bucket %q; "+
-			"use the gateway's IP address, or configure the gateway's domains", host, bucket, firstSegment)
+			"use the gateway's IP address, or start the gateway with --http-domain", host, bucket, firstSegment)
 	}
 	return bucket, nil
 }
@@ -106,10 +113,10 @@ func (e *exchange) isListBuckets() bool {
 
 // checkShadowedEndpoint rejects a bucket name that would make inferHostBucket misread this endpoint's path-style requests.
 func (e *exchange) checkShadowedEndpoint() error {
-	host := e.getHostName()
-	if _, certain := matchDomain(host, e.Domains); !certain && e.request.URL.Path != "/" && strings.HasPrefix(host, e.bucketName+".") {
+	host := normalizeHostName(e.request.Host)
+	if _, certain := matchDomain(host, e.domains); !certain && e.request.URL.Path != "/" && strings.HasPrefix(host, e.bucketName+".") {
 		return newBadRequest("InvalidBucketName", "bucket name %q is the start of the endpoint %q, so its addresses would be ambiguous; "+
-			"choose another name, or configure the gateway's domains", e.bucketName, host)
+			"choose another name, or start the gateway with --http-domain", e.bucketName, host)
 	}
 	return nil
 }

@@ -38,10 +38,7 @@ const (
 
 // Handler is the S3 endpoint of one gateway.
 type Handler struct {
-	// Domains lists the gateway's own DNS names, in lower case. BUCKET.DOMAIN is a virtual-hosted
-	// request. If it is empty, the addressing style is inferred. Set it before the first request.
-	Domains []string
-
+	domains        []string
 	authenticator  *auth.Authenticator
 	objects        *object.Service
 	logger         *slog.Logger
