@@ -68,19 +68,25 @@ func (t *tracker) recordReport(peer rpc.NodeID, delta *clusterpb.LivenessDelta, 
 // advanceTick expires heartbeats and reports. nodes are the registered nodes.
 func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
 	t.tick++
-	isWarm, down := t.tick >= warmUpTicks, liveness{downSince: now}
+	down := liveness{downSince: now}
 	for id, tick := range t.heartbeatTicks {
 		if t.tick-tick > livenessTimeoutTicks {
 			t.direct.set(id, down)
 			delete(t.heartbeatTicks, id)
 		}
 	}
+	for id := range t.merged.entries {
+		t.mergeNode(id, now)
+	}
+	if t.tick < warmUpTicks {
+		return
+	}
 	for _, node := range nodes {
 		id := rpc.NodeID(node.Id)
-		if isWarm && node.Site == t.site && t.direct.entries[id] == nil {
+		if node.Site == t.site && t.direct.entries[id] == nil {
 			t.direct.set(id, down)
 		}
-		if t.mergeNode(id, now); isWarm && t.merged.entries[id] == nil {
+		if t.merged.entries[id] == nil {
 			t.merged.set(id, down)
 		}
 	}

@@ -1,0 +1,168 @@
+package cluster_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+func startCluster(t *testing.T) (context.Context, *clustertest.Cluster) {
+	t.Parallel()
+	c := clustertest.New(t, clustertest.Options{StorageNodesPerSite: 2, GatewaysPerSite: 1, RoundTrip: 4 * time.Millisecond})
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
+	t.Cleanup(cancel)
+	return ctx, c
+}
+
+func waitEverywhere(ctx context.Context, t *testing.T, c *clustertest.Cluster, condition func(*cluster.Member) bool) {
+	t.Helper()
+	for _, node := range c.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
+		require.True(t, node.Member.WaitUntil(ctx, func() bool { return condition(node.Member) }), "the condition does not hold on %s", node.Name)
+	}
+}
+
+func TestChangesReachEveryMemberAndSecretsOnlyGateways(t *testing.T) {
+	ctx, c := startCluster(t)
+	gateway := c.GetNode("east-gateway-1").Member
+	user, key, err := gateway.CreateUser(ctx, "alice", false)
+	require.NoError(t, err)
+	require.Equal(t, key.Secret, gateway.GetMap().GetAccessKey(key.Id).GetSecret())
+	bucket, err := gateway.CreateBucket(ctx, "runs", user.Id)
+	require.NoError(t, err)
+	require.NoError(t, gateway.SetCopiesPerSite(ctx, bucket.Id, 2))
+	_, err = c.GetNode("west-gateway-1").Member.CreateBucket(ctx, "runs", user.Id)
+	require.Equal(t, rpc.Conflict, rpc.GetCode(err))
+
+	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool { return member.GetMap().GetBucket("runs").GetCopiesPerSite() == 2 })
+	for _, node := range c.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
+		clusterMap, err := node.Member.RefreshMap(ctx)
+		require.NoError(t, err)
+		for _, id := range []string{key.Id, c.Config.Administrator.AccessKey} {
+			require.Equal(t, node.HasRole(clusterpb.Role_ROLE_GATEWAY), clusterMap.GetAccessKey(id) != nil, node.Name)
+		}
+	}
+}
+
+func TestConcurrentRefreshesAreLinearizable(t *testing.T) {
+	ctx, c := startCluster(t)
+	var confirmedCount atomic.Int64
+	var readers sync.WaitGroup
+	const bucketCount = 40
+	reader := c.GetNode("west-storage-1").Member
+	for range 8 {
+		readers.Go(func() {
+			for expected := 0; expected < bucketCount; {
+				expected = int(confirmedCount.Load())
+				clusterMap, err := reader.RefreshMap(ctx)
+				if !assert.NoError(t, err) || !assert.GreaterOrEqual(t, len(clusterMap.ListBuckets()), expected) {
+					return
+				}
+			}
+		})
+	}
+	for index := range bucketCount {
+		if index == bucketCount/2 {
+			c.RestartNode("east-metadata-1")
+		}
+		_, err := c.GetNode("east-gateway-1").Member.CreateBucket(ctx, fmt.Sprint("bucket-", index), cluster.AdministratorID)
+		assert.NoError(t, err)
+		confirmedCount.Add(1)
+	}
+	readers.Wait()
+}
+
+func TestMutationsNeedBothSites(t *testing.T) {
+	ctx, c := startCluster(t)
+	gateway := c.GetNode("east-gateway-1").Member
+	c.Network.Partition([2]string{"east", "west"}, [2]string{"west", "witness"})
+	require.True(t, gateway.WaitUntil(ctx, func() bool { return !gateway.IsSiteReachable("west") }))
+	_, err := gateway.RefreshMap(ctx)
+	require.NoError(t, err)
+	_, err = gateway.ChooseNodes(cluster.PlacementRequest{CopiesPerSite: 1})
+	require.Equal(t, rpc.SiteUnreachable, rpc.GetCode(err))
+
+	shortCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var minority sync.WaitGroup
+	minority.Go(func() {
+		_, err := c.GetNode("west-gateway-1").Member.RefreshMap(shortCtx)
+		assert.True(t, rpc.IsTransient(err), "error: %v", err)
+	})
+	_, err = gateway.CreateBucket(shortCtx, "runs", cluster.AdministratorID)
+	require.True(t, rpc.IsTransient(err), "error: %v", err)
+	minority.Wait()
+
+	require.NoError(t, gateway.SetDataSites(ctx, []string{"east"}))
+	_, err = gateway.CreateBucket(ctx, "after-removal", cluster.AdministratorID)
+	require.NoError(t, err)
+	ids, err := gateway.ChooseNodes(cluster.PlacementRequest{CopiesPerSite: 1})
+	require.NoError(t, err)
+	require.ElementsMatch(t, []rpc.NodeID{c.GetNode("east-storage-1").ID, c.GetNode("east-storage-2").ID}, ids)
+}
+
+func TestLivenessWorksWithoutMajority(t *testing.T) {
+	ctx, c := startCluster(t)
+	version := c.GetNode("east-gateway-1").Member.GetMap().GetVersion()
+	// East has no control replica left, so its nodes report to west.
+	for _, name := range []string{"east-metadata-1", "east-metadata-2", "witness-metadata-1"} {
+		c.KillNode(name)
+	}
+	victim := c.GetNode("east-storage-1")
+	c.KillNode(victim.Name)
+	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool {
+		return !member.IsLive(victim.ID) && member.GetDownDuration(victim.ID) > 0 && member.IsLive(c.GetNode("east-storage-2").ID)
+	})
+	restarted := c.RestartNodeWithDisk(victim.Name, vfs.NewCrashableMem()).Member
+	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool {
+		return member.IsLive(victim.ID) && member.GetNodeStatus(victim.ID).Incarnation == restarted.GetIncarnation()
+	})
+	require.Equal(t, version, restarted.GetMap().GetVersion())
+}
+
+func TestFullRestartKeepsTheMapAndWritesNothing(t *testing.T) {
+	ctx, c := startCluster(t)
+	_, err := c.GetNode("east-gateway-1").Member.CreateBucket(ctx, "runs", cluster.AdministratorID)
+	require.NoError(t, err)
+	before, err := c.GetNode("east-gateway-1").Member.RefreshMap(ctx)
+	require.NoError(t, err)
+	nodes := c.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED)
+	for _, node := range nodes {
+		c.KillNode(node.Name)
+	}
+	for _, node := range nodes {
+		c.RestartNode(node.Name)
+	}
+	c.WaitReady()
+	after, err := c.GetNode("west-gateway-1").Member.RefreshMap(ctx)
+	require.NoError(t, err)
+	require.NotNil(t, after.GetBucket("runs"))
+	require.Equal(t, before.GetVersion(), after.GetVersion())
+}
+
+func TestJoinStatusLeaveAndRemoval(t *testing.T) {
+	ctx, c := startCluster(t)
+	gateway := c.GetNode("east-gateway-1").Member
+	joined := c.AddNode("west-storage-3", "west", clusterpb.Role_ROLE_STORAGE)
+	c.WaitReady()
+	joined.Member.AddStatusSource(func(status *clusterpb.NodeStatus) { status.CopyCount = 7 })
+	require.Eventually(t, func() bool { return gateway.GetNodeStatus(joined.ID).GetCopyCount() == 7 }, clustertest.Timeout, 10*time.Millisecond)
+
+	// The node keeps sending heartbeats, so only its announcement can mark it not live.
+	joined.Member.Leave()
+	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool { return !member.IsLive(joined.ID) })
+
+	require.NoError(t, gateway.SetNodeState(ctx, joined.ID, clusterpb.NodeState_NODE_STATE_REMOVED))
+	require.ErrorContains(t, joined.Member.WaitRefused(ctx), "has been removed")
+}
