@@ -105,12 +105,16 @@ func appendWindow(window, ring []int32, start uint64, count int) []int32 {
 }
 
 // appendWindowPartners appends the partners of node that this writer uses for small blobs.
-func (p *placement) appendWindowPartners(window []int32, sets *copysets, node int32) []int32 {
-	count := windowPartnerCount
-	if len(sets.nodes) <= 2*windowSize {
-		count = math.MaxInt
+// They change each time the window has passed node, so that all partners are used in turn.
+func (p *placement) appendWindowPartners(window []int32, sets *copysets, node int32, windowStart uint64) []int32 {
+	ring := sets.sites[p.getFirstSite()].nodes
+	if len(ring) <= windowSize {
+		return append(window, sets.partners[node]...)
 	}
-	return appendWindow(window, sets.partners[node], computePairScore(p.writer.Id, sets.nodes[node].Id), count)
+	ringSize, position := uint64(len(ring)), uint64(node-ring[0])
+	passCount := (windowStart + ringSize - 1 - position%ringSize) / ringSize
+	start := computePairScore(p.writer.Id, sets.nodes[node].Id)>>1 + passCount*windowPartnerCount
+	return appendWindow(window, sets.partners[node], start, windowPartnerCount)
 }
 
 // chooser holds the state of one placement decision.
@@ -120,6 +124,8 @@ type chooser struct {
 	targets []target
 	random  uint64
 	added   []rpc.NodeID
+	// hasAnchor is set while the candidates are a node's partners.
+	hasAnchor bool
 }
 
 // chooseNodes is a pure function of its arguments. windowStart positions the window, and seed drives the weighted choices.
@@ -149,9 +155,11 @@ func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint
 			continue
 		}
 		var preferred []int32
-		switch anchor := anchors[(site+1)%len(sites)]; {
+		anchor := anchors[(site+1)%len(sites)]
+		c.hasAnchor = anchor >= 0
+		switch {
 		case anchor >= 0 && isWindowed:
-			preferred = p.appendWindowPartners(buffer[:0], c.sets, anchor)
+			preferred = p.appendWindowPartners(buffer[:0], c.sets, anchor, windowStart)
 		case anchor >= 0:
 			preferred = c.sets.partners[anchor]
 		case isWindowed:
@@ -161,7 +169,7 @@ func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint
 		}
 		index := c.drawNode(preferred, nil)
 		if index < 0 || isSuspect(c.targets[index].id) {
-			index = c.drawFallback(preferred, anchors[(site+1)%len(sites)], sites[site].nodes, isSuspect)
+			index = c.drawFallback(preferred, anchor, sites[site].nodes, isSuspect)
 		}
 		if index < 0 {
 			return nil, c.explainFailure(sites[site])
@@ -211,8 +219,13 @@ func (c *chooser) drawNode(candidates []int32, isSkipped func(rpc.NodeID) bool) 
 		if !c.hasSpace(node) || !c.isAvailable(node) || (isSkipped != nil && isSkipped(node.id)) {
 			continue
 		}
-		totalWeight += node.weight
-		if uniform := float64(c.generateRandom()>>11) / (1 << 53); uniform*totalWeight < node.weight {
+		weight := node.weight
+		if c.hasAnchor {
+			// A node with more partners is a candidate more often.
+			weight /= float64(max(1, len(c.sets.partners[index])))
+		}
+		totalWeight += weight
+		if uniform := float64(c.generateRandom()>>11) / (1 << 53); uniform*totalWeight < weight {
 			drawn = index
 		}
 	}
@@ -233,12 +246,12 @@ func (c *chooser) explainFailure(site copysetSite) error {
 	return rpc.Errorf(rpc.SiteUnreachable, "site %q is unreachable: no storage node can take the copy (%d of %d are live)", site.name, liveCount, len(site.nodes))
 }
 
-// listWindowTargets returns count nodes of the writer's site from position start, and their window partners.
-func (p *placement) listWindowTargets(start uint64, count int) []int32 {
+// listWindowTargets returns count nodes of the writer's site from windowStart, and their window partners.
+func (p *placement) listWindowTargets(windowStart uint64, count int) []int32 {
 	sets := p.getCopysets()
-	targets := appendWindow(nil, sets.sites[p.getFirstSite()].nodes, start, count)
+	targets := appendWindow(nil, sets.sites[p.getFirstSite()].nodes, windowStart, count)
 	for _, node := range slices.Clone(targets) {
-		targets = p.appendWindowPartners(targets, sets, node)
+		targets = p.appendWindowPartners(targets, sets, node, windowStart)
 	}
 	return targets
 }
@@ -251,7 +264,7 @@ func (m *Member) ChooseNodes(request PlacementRequest) ([]rpc.NodeID, error) {
 	if isWindowedRequest(request) {
 		count := m.placementCount.Add(1)
 		windowStart = count / placementsPerWindowStep
-		if count%placementsPerWindowStep == 0 && len(p.getCopysets().nodes) > 2*windowSize {
+		if count%placementsPerWindowStep == 0 && len(p.getCopysets().nodes) > windowSize+windowLookahead {
 			m.connectTargets(p, p.listWindowTargets(windowStart+windowSize+windowLookahead-1, 1))
 		}
 	}

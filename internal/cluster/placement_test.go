@@ -99,7 +99,8 @@ func TestOneGatewaySpreadsOverAllNodesThroughABoundedWindow(t *testing.T) {
 		t.Logf("size %d: east min %d max %d; west min %d p10 %d p90 %d max %d; mean 320", size, east[0], east[599], west[0], west[60], west[540], west[599])
 		require.Greater(t, east[0], 240)
 		require.Less(t, east[599], 400)
-		require.Less(t, west[599], 4*320)
+		require.Greater(t, west[0], 160)
+		require.Less(t, west[599], 560)
 	}
 }
 

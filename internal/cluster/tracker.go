@@ -83,11 +83,16 @@ func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
 	}
 	for _, node := range nodes {
 		id := rpc.NodeID(node.Id)
-		if node.Site == t.site && t.direct.entries[id] == nil {
-			t.direct.set(id, down)
-		}
 		if t.merged.entries[id] == nil {
 			t.merged.set(id, down)
+		}
+		if node.Site == t.site && t.direct.entries[id] == nil {
+			// A peer may know for how long the node has been down.
+			if merged := t.merged.entries[id]; merged.live {
+				t.direct.set(id, down)
+			} else {
+				t.direct.set(id, merged.liveness)
+			}
 		}
 	}
 }
