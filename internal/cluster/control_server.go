@@ -79,8 +79,9 @@ func (s *ControlServer) startReplica(ctx context.Context, host *consensus.Host) 
 	s.group, err = host.StartGroup(consensus.GroupConfig{
 		ID:            ControlGroup,
 		InitialVoters: s.member.GetMap().GetInitialVoters(ControlGroup),
-		GetReplicas:   func() []rpc.NodeID { return s.member.GetMap().GetReplicas(ControlGroup) },
-		StateMachine:  s.machine,
+		// The member's map may be older than the replica's own, and must not undo a membership change.
+		GetReplicas:  func() []rpc.NodeID { return s.machine.getMap().GetReplicas(ControlGroup) },
+		StateMachine: s.machine,
 	})
 	if err != nil {
 		return fmt.Errorf("start the control group: %w", err)

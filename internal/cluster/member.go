@@ -130,6 +130,17 @@ func (m *Member) GetMap() *Map { return m.view.Load().clusterMap }
 // GetDataSites returns the cached map's data sites, as consensus.Config needs them.
 func (m *Member) GetDataSites() []string { return m.GetMap().GetDataSites() }
 
+// GetAssignedReplicas returns a group's replicas as consensus.GroupConfig needs them: nil until this run
+// has read a fresh map, so that the static configuration or a lagging replica cannot undo a membership change.
+func (m *Member) GetAssignedReplicas(group consensus.GroupID) []rpc.NodeID {
+	select {
+	case <-m.registered:
+		return m.GetMap().GetReplicas(group)
+	default:
+		return nil
+	}
+}
+
 // WatchChanges returns a channel that is closed at the next change of the map or of any node's liveness or incarnation.
 func (m *Member) WatchChanges() <-chan struct{} { return m.changed.watch() }
 

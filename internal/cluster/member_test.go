@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -165,4 +166,48 @@ func TestJoinStatusLeaveAndRemoval(t *testing.T) {
 
 	require.NoError(t, gateway.SetNodeState(ctx, joined.ID, clusterpb.NodeState_NODE_STATE_REMOVED))
 	require.ErrorContains(t, joined.Member.WaitRefused(ctx), "has been removed")
+}
+
+func TestControlReplicaMovesToANewNode(t *testing.T) {
+	ctx, c := startCluster(t)
+	gateway := c.GetNode("east-gateway-1").Member
+	added := c.AddNode("east-metadata-3", "east", clusterpb.Role_ROLE_METADATA)
+	c.WaitReady()
+	c.KillNode("east-metadata-1")
+	replicas := slices.Clone(gateway.GetMap().GetReplicas(cluster.ControlGroup))
+	replicas[slices.Index(replicas, rpc.ComputeNodeID("east-metadata-1"))] = added.ID
+	require.NoError(t, gateway.SetReplicas(ctx, cluster.ControlGroup, replicas))
+
+	// From here on, only the new replica can acknowledge for east and hear its heartbeats.
+	c.KillNode("east-metadata-2")
+	_, err := gateway.CreateBucket(ctx, "runs", cluster.AdministratorID)
+	require.NoError(t, err)
+	c.RestartNode("east-storage-1")
+	c.WaitReady()
+	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool { return member.GetMap().GetBucket("runs") != nil })
+}
+
+// BenchmarkJoinAndDetection starts 1,200 storage members in one process. It reports the time until all of them
+// see each other as live, and the time until all of them see a killed storage node or control replica as not live.
+func BenchmarkJoinAndDetection(b *testing.B) {
+	start := time.Now()
+	c := clustertest.New(b, clustertest.Options{StorageNodesPerSite: 600, GatewaysPerSite: 1, RoundTrip: 20 * time.Millisecond})
+	joinDuration := time.Since(start)
+	slowest := map[string]time.Duration{}
+	for b.Loop() {
+		for _, name := range []string{"west-storage-1", "west-metadata-1"} {
+			time.Sleep(5 * time.Second)
+			start, id := time.Now(), rpc.ComputeNodeID(name)
+			c.KillNode(name)
+			for _, node := range c.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
+				node.Member.WaitUntil(b.Context(), func() bool { return !node.Member.IsLive(id) })
+			}
+			slowest[name] = max(slowest[name], time.Since(start))
+			c.RestartNode(name)
+		}
+	}
+	b.ReportMetric(joinDuration.Seconds(), "join-s")
+	for name, duration := range slowest {
+		b.ReportMetric(duration.Seconds(), name+"-detection-s")
+	}
 }

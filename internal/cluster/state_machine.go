@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,8 +32,9 @@ type stateMachine struct {
 	working *Map
 	pending []*clusterpb.Row
 
+	// mutex guards the stores to published, and the fields after it.
 	mutex     sync.Mutex
-	published *Map
+	published atomic.Pointer[Map]
 	// rows holds the published rows by database key.
 	rows map[string]*clusterpb.Row
 	// changes holds every row written after version changesBase, in order.
@@ -43,7 +45,9 @@ type stateMachine struct {
 }
 
 func newStateMachine(onPublish func()) *stateMachine {
-	return &stateMachine{working: &Map{}, published: &Map{}, rows: map[string]*clusterpb.Row{}, onPublish: onPublish}
+	s := &stateMachine{working: &Map{}, rows: map[string]*clusterpb.Row{}, onPublish: onPublish}
+	s.published.Store(s.working)
+	return s
 }
 
 // getValue returns a copy of the value of key, and whether the key exists.
@@ -101,7 +105,8 @@ func (s *stateMachine) Load(reader pebble.Reader) error {
 	}
 	s.working, s.pending = new(Map).applyRows(version, rows), nil
 	s.mutex.Lock()
-	s.published, s.rows, s.changes, s.changesBase = s.working, rowsByKey, nil, version
+	s.published.Store(s.working)
+	s.rows, s.changes, s.changesBase = rowsByKey, nil, version
 	s.mutex.Unlock()
 	s.onPublish()
 	return nil
@@ -189,8 +194,7 @@ func recordOutcome(batch *pebble.Batch, version uint64, commandID, outcome []byt
 // Publish implements consensus.StateMachine.
 func (s *stateMachine) Publish(uint64) {
 	s.mutex.Lock()
-	changed := s.published != s.working
-	s.published = s.working
+	changed := s.published.Swap(s.working) != s.working
 	for _, row := range s.pending {
 		if key := string(encodeRowKey(row)); row.Deleted {
 			delete(s.rows, key)
@@ -208,17 +212,15 @@ func (s *stateMachine) Publish(uint64) {
 	}
 }
 
-func (s *stateMachine) getVersion() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.published.version
-}
+func (s *stateMachine) getMap() *Map { return s.published.Load() }
+
+func (s *stateMachine) getVersion() uint64 { return s.getMap().version }
 
 // buildDelta returns the rows that advance a member from cursor to the published map.
 func (s *stateMachine) buildDelta(cursor *clusterpb.MapCursor) *clusterpb.MapDelta {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delta := &clusterpb.MapDelta{Version: s.published.version}
+	delta := &clusterpb.MapDelta{Version: s.getVersion()}
 	include := func(row *clusterpb.Row) {
 		if cursor.GetWithCredentials() || !isCredential(row) {
 			delta.Rows = append(delta.Rows, row)

@@ -112,7 +112,7 @@ func TestResendReturnsFirstOutcome(t *testing.T) {
 
 	require.Equal(t, bucket.Id, r.expect(rpc.OK, accepted).GetBucket().Id)
 	r.expect(rpc.Conflict, rejected)
-	require.Nil(t, r.published.GetBucket("runs"))
+	require.Nil(t, r.getMap().GetBucket("runs"))
 	require.Greater(t, r.expect(rpc.OK, buildCreateBucket("runs")).GetBucket().Id, bucket.Id)
 }
 
@@ -123,7 +123,7 @@ func TestResendIsNeverExecutedAfterItsOutcomeExpires(t *testing.T) {
 	creationVersion := r.getVersion()
 	r.applyCommands(buildBeginDeletion(id), buildFinishDeletion(id, 1))
 	for r.getVersion() < creationVersion+retainedOutcomeCount-1 {
-		commands := make([]*clusterpb.Command, min(1000, creationVersion+retainedOutcomeCount-1-r.getVersion()))
+		commands := make([]*clusterpb.Command, min(100, creationVersion+retainedOutcomeCount-1-r.getVersion()))
 		for index := range commands {
 			commands[index] = &clusterpb.Command{}
 		}
@@ -132,7 +132,7 @@ func TestResendIsNeverExecutedAfterItsOutcomeExpires(t *testing.T) {
 	r.expect(rpc.OK, creation)
 	r.expect(rpc.OK, &clusterpb.Command{})
 	r.expect(rpc.NotReady, creation)
-	require.Nil(t, r.published.GetBucket("runs"))
+	require.Nil(t, r.getMap().GetBucket("runs"))
 }
 
 func TestBucketDeletionIsFencedByGeneration(t *testing.T) {
@@ -145,7 +145,7 @@ func TestBucketDeletionIsFencedByGeneration(t *testing.T) {
 	r.expect(rpc.Conflict, buildFinishDeletion(id, 1))
 	r.expect(rpc.OK, buildCancelDeletion(id, 1))
 	r.expect(rpc.OK, buildFinishDeletion(id, 2))
-	require.Nil(t, r.published.GetBucketByID(id))
+	require.Nil(t, r.getMap().GetBucketByID(id))
 	r.expect(rpc.Absent, buildBeginDeletion(id))
 	r.expect(rpc.Absent, buildBeginDeletion(IntermediateBucketID))
 }
@@ -165,7 +165,7 @@ func TestRegistrationRules(t *testing.T) {
 	r.expect(rpc.OK, buildSetState(name, clusterpb.NodeState_NODE_STATE_DRAINING))
 	require.Equal(t, clusterpb.NodeState_NODE_STATE_DRAINING, r.expect(rpc.OK, buildRegistration(name, "east", storage)).GetNode().State)
 	r.expect(rpc.OK, buildSetState(name, clusterpb.NodeState_NODE_STATE_REMOVED))
-	require.Empty(t, r.published.ListNodes(storage))
+	require.Empty(t, r.getMap().ListNodes(storage))
 	r.expect(rpc.Conflict, buildRegistration(name, "east", storage))
 	r.expect(rpc.Conflict, buildSetState(name, clusterpb.NodeState_NODE_STATE_ACTIVE))
 	r.expect(rpc.Conflict, buildSetState("metadata-0", clusterpb.NodeState_NODE_STATE_REMOVED))
@@ -183,7 +183,7 @@ func TestReplicaAndSiteChanges(t *testing.T) {
 	buildSetSites := func(sites ...string) *clusterpb.Command {
 		return &clusterpb.Command{Operation: &clusterpb.Command_SetDataSites{SetDataSites: &clusterpb.Settings{DataSites: sites}}}
 	}
-	initialVoters := r.published.GetInitialVoters(1)
+	initialVoters := r.getMap().GetInitialVoters(1)
 	r.expect(rpc.Invalid, buildSetReplicas("metadata-0", "metadata-2", "absent"))
 	r.expect(rpc.Invalid, buildSetReplicas("metadata-0", "metadata-2", "metadata-2"))
 	r.expect(rpc.Invalid, buildSetReplicas("metadata-0", "metadata-1", "metadata-4"))
@@ -191,9 +191,9 @@ func TestReplicaAndSiteChanges(t *testing.T) {
 	r.expect(rpc.Invalid, buildSetSites("east", "witness"))
 	r.expect(rpc.OK, buildSetSites("east"))
 	r.expect(rpc.OK, buildSetReplicas("metadata-0", "metadata-1", "metadata-4"))
-	require.Len(t, r.published.GetReplicas(1), 3)
-	require.Equal(t, initialVoters, r.published.GetInitialVoters(1))
-	require.Equal(t, []string{"east"}, r.published.GetDataSites())
+	require.Len(t, r.getMap().GetReplicas(1), 3)
+	require.Equal(t, initialVoters, r.getMap().GetInitialVoters(1))
+	require.Equal(t, []string{"east"}, r.getMap().GetDataSites())
 }
 
 func TestUsersAndPermissions(t *testing.T) {
@@ -203,7 +203,7 @@ func TestUsersAndPermissions(t *testing.T) {
 	creation := buildCreateBucket("runs")
 	creation.GetCreateBucket().OwnerId = alice.Id
 	bucket := r.expect(rpc.OK, creation).GetBucket()
-	m := r.published
+	m := r.getMap()
 	require.True(t, m.IsAllowed(alice, bucket, "", PermissionWrite))
 	require.True(t, m.IsAllowed(m.GetUser(AdministratorID), bucket, "", PermissionWrite))
 	require.False(t, m.IsAllowed(bob, bucket, "", PermissionRead))
@@ -214,7 +214,7 @@ func TestUsersAndPermissions(t *testing.T) {
 	r.expect(rpc.Conflict, buildDeleteUser(alice.Id))
 	r.expect(rpc.Conflict, buildDeleteUser(AdministratorID))
 	r.expect(rpc.OK, buildDeleteUser(bob.Id))
-	require.Nil(t, r.published.GetAccessKey(m.ListAccessKeys(bob.Id)[0].Id))
+	require.Nil(t, r.getMap().GetAccessKey(m.ListAccessKeys(bob.Id)[0].Id))
 
 	buildRevocation := func() *clusterpb.Command {
 		return &clusterpb.Command{Operation: &clusterpb.Command_RevokeAccessKey{RevokeAccessKey: r.config.Administrator.AccessKey}}
@@ -224,7 +224,7 @@ func TestUsersAndPermissions(t *testing.T) {
 	r.expect(rpc.OK, buildRevocation())
 	// A second initialization must not restore the revoked key.
 	r.expect(rpc.OK, &clusterpb.Command{InitialRows: r.config.buildInitialRows()})
-	require.Nil(t, r.published.GetAccessKey(r.config.Administrator.AccessKey))
+	require.Nil(t, r.getMap().GetAccessKey(r.config.Administrator.AccessKey))
 }
 
 // formatMap returns a map's rows as sorted text.
@@ -260,7 +260,7 @@ func TestDeltasReproduceTheMap(t *testing.T) {
 	versions := map[uint64][]string{}
 	for step := range 30_000 {
 		name := fmt.Sprint("name-", random.IntN(8))
-		bucket, users := r.published.GetBucket(name), r.published.ListUsers()
+		bucket, users := r.getMap().GetBucket(name), r.getMap().ListUsers()
 		r.applyCommands([]*clusterpb.Command{
 			buildCreateBucket(name), buildBeginDeletion(bucket.GetId()), buildFinishDeletion(bucket.GetId(), bucket.GetGeneration()),
 			buildCancelDeletion(bucket.GetId(), bucket.GetGeneration()), buildCreateUser(name),
@@ -275,7 +275,7 @@ func TestDeltasReproduceTheMap(t *testing.T) {
 			}
 			// Responses arrive late and out of order.
 			f.delayed = append(f.delayed, r.buildDelta(&clusterpb.MapCursor{Version: f.clusterMap.version, WithCredentials: f.withCredentials}))
-			versions[r.getVersion()] = formatMap(r.published, true)
+			versions[r.getVersion()] = formatMap(r.getMap(), true)
 			for len(f.delayed) > 0 && random.IntN(3) > 0 {
 				index, previousVersion := random.IntN(len(f.delayed)), f.clusterMap.version
 				f.clusterMap, f.delayed = f.clusterMap.applyDelta(f.delayed[index]), slices.Delete(f.delayed, index, index+1)
@@ -289,11 +289,11 @@ func TestDeltasReproduceTheMap(t *testing.T) {
 	require.Greater(t, r.changesBase, uint64(retainedChangeCount), "the change log was never truncated")
 	for _, f := range followers {
 		final := f.clusterMap.applyDelta(r.buildDelta(&clusterpb.MapCursor{Version: f.clusterMap.version, WithCredentials: f.withCredentials}))
-		require.Equal(t, formatMap(r.published, f.withCredentials), formatMap(final, f.withCredentials))
+		require.Equal(t, formatMap(r.getMap(), f.withCredentials), formatMap(final, f.withCredentials))
 		require.Equal(t, f.withCredentials, len(final.accessKeys)+len(final.users) > 0)
 	}
 	require.True(t, r.buildDelta(&clusterpb.MapCursor{Version: r.changesBase - 1}).Full)
-	expected := formatMap(r.published, true)
+	expected := formatMap(r.getMap(), true)
 	r.reload()
-	require.Equal(t, expected, formatMap(r.published, true))
+	require.Equal(t, expected, formatMap(r.getMap(), true))
 }
