@@ -1,0 +1,122 @@
+package blob
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// A transfer may always have minWindowChunks in flight, and up to maxWindowChunks while
+	// its client has less than sharedWindowBytes in flight in the same direction.
+	minWindowChunks   = 2
+	maxWindowChunks   = 32
+	sharedWindowBytes = 64 << 20
+)
+
+// Client reaches the stores of all nodes. Every write is idempotent, and durable when it returns.
+type Client struct {
+	transport       *rpc.Transport
+	renewalInterval time.Duration
+	// progressTimeout bounds the wait for one chunk on a node that still answers pings.
+	progressTimeout time.Duration
+	damageHandler   atomic.Pointer[func(*blobpb.Blob, *blobpb.Copy)]
+
+	writeWindowBytes, readWindowBytes atomic.Int64
+}
+
+// NewClient returns a client that calls other nodes through transport.
+func NewClient(transport *rpc.Transport) *Client {
+	return &Client{transport: transport, renewalInterval: defaultRenewalInterval, progressTimeout: 8 * time.Second}
+}
+
+// SetDamageHandler registers a function that each reader calls once for each copy that it finds absent or corrupt.
+// The blob may have been deleted legitimately. handler must not block or modify its arguments.
+func (c *Client) SetDamageHandler(handler func(blob *blobpb.Blob, damaged *blobpb.Copy)) {
+	c.damageHandler.Store(&handler)
+}
+
+// StartPut stores a small copy without blocking. data may be reused on return.
+// done runs exactly once and must not block.
+func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, checksum uint64, done func(error)) {
+	putMethod.Start(c.transport, node, &blobpb.PutRequest{Id: id, Data: data, Checksum: checksum}, func(_ *rpc.Empty, err error) { done(err) })
+}
+
+// Range is a range of one copy. Length is at most MaxSmallSize.
+type Range struct {
+	ID             *blobpb.WriteID
+	Offset, Length int64
+}
+
+// RangeResult is the verified data of a Range, or its error.
+type RangeResult struct {
+	Data []byte
+	Err  error
+}
+
+// ReadRanges reads many ranges, of at most MaxRangesBytes in all, from one node in one call.
+func (c *Client) ReadRanges(ctx context.Context, node rpc.NodeID, ranges []Range) ([]RangeResult, error) {
+	request := &blobpb.RangesRequest{Ranges: make([]*blobpb.Range, len(ranges))}
+	for i, r := range ranges {
+		request.Ranges[i] = &blobpb.Range{Id: r.ID, Offset: r.Offset, Length: r.Length}
+	}
+	response, err := rangesMethod.Call(ctx, c.transport, node, request)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]RangeResult, len(response.Results))
+	for i, result := range response.Results {
+		results[i] = RangeResult{result.Data, decodeResultError(result)}
+	}
+	return results, nil
+}
+
+// Compose creates copy id as the concatenation of copies on the same node, in time proportional to their
+// count and not their size. The sources stay independent. checksum must match the combined checksum.
+func (c *Client) Compose(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, sources []*blobpb.WriteID, checksum uint64) error {
+	_, err := composeMethod.Call(ctx, c.transport, node, &blobpb.ComposeRequest{Id: id, Sources: sources, Checksum: checksum})
+	return err
+}
+
+// Replicate makes node fetch source from its copies, verify it and store it as copy id. It may take minutes.
+func (c *Client) Replicate(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, source *blobpb.Blob) error {
+	_, err := replicateMethod.Call(ctx, c.transport, node, &blobpb.ReplicateRequest{Id: id, Source: source})
+	return err
+}
+
+// CheckCopies returns nil, Absent or Corrupt for each ID, and fails as a whole if
+// the node cannot tell for some ID. With verify, the node reads every block.
+func (c *Client) CheckCopies(ctx context.Context, node rpc.NodeID, ids []*blobpb.WriteID, verify bool) ([]error, error) {
+	response, err := checkMethod.Call(ctx, c.transport, node, &blobpb.CheckRequest{Ids: ids, Verify: verify})
+	if err != nil {
+		return nil, err
+	}
+	results := make([]error, len(response.Results))
+	for i, result := range response.Results {
+		if results[i] = decodeResultError(result); results[i] != nil && !isDamage(results[i]) {
+			return nil, results[i]
+		}
+	}
+	return results, nil
+}
+
+// DeleteCopies deletes copies. An absent copy is not an error. A crash of the node may restore a deleted copy.
+func (c *Client) DeleteCopies(ctx context.Context, node rpc.NodeID, ids []*blobpb.WriteID) error {
+	_, err := deleteMethod.Call(ctx, c.transport, node, &blobpb.DeleteRequest{Ids: ids})
+	return err
+}
+
+func isDamage(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.Absent || code == rpc.Corrupt
+}
+
+func (c *Client) getNodeName(node rpc.NodeID) any {
+	if peer, found := c.transport.GetPeer(node); found {
+		return peer.Name
+	}
+	return node
+}

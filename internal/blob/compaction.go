@@ -1,0 +1,195 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// A segment is compacted when this fraction of it is garbage.
+	normalGarbageRatio   = 0.5
+	lowSpaceGarbageRatio = 0.1
+	// compactionDelayPasses lets a run of deletions finish before the remaining records are relocated.
+	compactionDelayPasses = 2
+	// retryDelayPasses separates the attempts of a failed compaction or consolidation.
+	retryDelayPasses = 30
+	// relocationBatchBytes bounds what compaction adds to one group commit.
+	relocationBatchBytes = 512 << 10
+)
+
+// segmentState is a snapshot of the fields that Store.mutex guards.
+type segmentState struct {
+	segment         *segment
+	size, liveBytes int64
+	sealed          bool
+}
+
+func (t segmentState) getGarbageRatio() float64 {
+	return float64(t.size-t.liveBytes) / float64(max(t.size, 1))
+}
+
+// listSegments returns all segments, in descending order of garbage ratio.
+func (s *Store) listSegments() []segmentState {
+	s.mutex.RLock()
+	states := make([]segmentState, 0, len(s.segments))
+	for g := range maps.Values(s.segments) {
+		states = append(states, segmentState{g, g.size, g.liveBytes, g.sealed})
+	}
+	s.mutex.RUnlock()
+	slices.SortFunc(states, func(a, b segmentState) int { return cmp.Compare(b.getGarbageRatio(), a.getGarbageRatio()) })
+	return states
+}
+
+// maintainSegments is one background pass. It reports whether work remains.
+func (s *Store) maintainSegments() bool {
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
+	s.space.refresh()
+	if err := s.flushSegments(); err != nil {
+		s.logger.Warn("segment maintenance failed", "error", err)
+	}
+	threshold, isSpaceLow := normalGarbageRatio, s.space.isLow()
+	if isSpaceLow {
+		threshold = lowSpaceGarbageRatio
+	}
+	startTime := time.Now()
+	var due []segmentState
+	for _, state := range s.listSegments() {
+		g := state.segment
+		isGrowing := !state.sealed && state.size != g.observedSize
+		g.observedSize = state.size
+		switch {
+		case isGrowing || state.getGarbageRatio() < threshold:
+			g.compactionTime = time.Time{}
+		case g.compactionTime.IsZero():
+			g.compactionTime = startTime.Add(compactionDelayPasses * s.tuning.maintenanceInterval)
+		case startTime.After(g.compactionTime):
+			due = append(due, state)
+		}
+	}
+	for _, state := range due {
+		if time.Since(startTime) > s.tuning.maintenanceInterval || s.ctx.Err() != nil {
+			return true
+		}
+		if !state.sealed {
+			s.appender.sealActiveSegment()
+		}
+		if err := s.compactSegment(s.ctx, state.segment, !isSpaceLow); err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("compaction failed", "segment", state.segment.path, "error", err)
+			state.segment.compactionTime = time.Now().Add(retryDelayPasses * s.tuning.maintenanceInterval)
+		}
+	}
+	return false
+}
+
+// Compact reclaims the space of all deleted small copies now, without throttling.
+// A segment that holds a corrupt copy remains until that copy is deleted, and makes Compact return Corrupt.
+func (s *Store) Compact(ctx context.Context) error {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
+	s.appender.sealActiveSegment()
+	var err error
+	for _, state := range s.listSegments() {
+		if state.sealed && state.liveBytes < state.size {
+			err = errors.Join(err, s.compactSegment(ctx, state.segment, false))
+		}
+	}
+	err = errors.Join(err, classifyWriteError(s.flushSegments()))
+	s.space.refresh()
+	return err
+}
+
+// flushSegments removes the segments without live records and updates the index files of the others.
+func (s *Store) flushSegments() error {
+	var err error
+	for _, state := range s.listSegments() {
+		if !s.removeSegmentIfEmpty(state.segment) {
+			err = cmp.Or(err, s.flushIndexFile(state.segment))
+		}
+	}
+	return err
+}
+
+func (s *Store) removeSegmentIfEmpty(g *segment) bool {
+	s.mutex.Lock()
+	isEmpty := g.sealed && g.liveBytes == 0
+	if isEmpty {
+		delete(s.segments, g.number)
+	}
+	s.mutex.Unlock()
+	if isEmpty {
+		s.removePaths(g.path+segmentSuffix, g.path+indexSuffix)
+		g.release()
+		s.space.addUsage(-g.size)
+	}
+	return isEmpty
+}
+
+// compactSegment relocates the live records of the sealed segment g and removes it. It may use the space
+// reserve. With throttle it is idle for as long as it works. The caller holds compactionMutex.
+func (s *Store) compactSegment(ctx context.Context, g *segment, throttle bool) error {
+	entries := s.collectLiveEntries(g)
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.getOffset(), b.getOffset()) })
+	var corruption error
+	for len(entries) > 0 && ctx.Err() == nil {
+		startTime := time.Now()
+		count := 0
+		for batchBytes := int64(0); count < len(entries) && batchBytes < relocationBatchBytes; count++ {
+			batchBytes += entries[count].getRecordSize()
+		}
+		if err := s.relocateRecords(g, entries[:count]); rpc.GetCode(err) == rpc.Corrupt {
+			corruption = err
+		} else if err != nil {
+			return err
+		}
+		entries = entries[count:]
+		if throttle {
+			sleep(ctx, time.Since(startTime))
+		}
+	}
+	if s.removeSegmentIfEmpty(g) {
+		return nil
+	}
+	return cmp.Or(corruption, ctx.Err())
+}
+
+// relocateRecords appends the intact records among entries to the active segment.
+func (s *Store) relocateRecords(g *segment, entries []entry) error {
+	var readError, writeError error
+	results := make(chan error, len(entries))
+	done := func(err error) { results <- err }
+	requests := make([]appendRequest, 0, len(entries))
+	for i, e := range entries {
+		data, sum, err := g.readRecord(e)
+		if err != nil {
+			readError = s.recordCorruption(e, err)
+			continue
+		}
+		requests = append(requests, appendRequest{e.getKey(), data, sum, &entries[i], done})
+	}
+	for _, request := range requests {
+		s.appender.enqueue(request)
+	}
+	for range requests {
+		writeError = cmp.Or(writeError, <-results)
+	}
+	return cmp.Or(writeError, readError)
+}
+
+// sleep returns after duration or when ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}

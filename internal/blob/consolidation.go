@@ -1,0 +1,167 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// consolidationDelayPasses gives a composed copy's sources time to be deleted, so that removing a part frees its space.
+const consolidationDelayPasses = 5
+
+// consolidateNextCopy consolidates one composed copy at half speed. It reports whether one was due.
+func (s *Store) consolidateNextCopy() bool {
+	k, found := s.takeDueConsolidation()
+	if !found {
+		return false
+	}
+	c, err := s.openLargeCopy(k)
+	if err == nil {
+		defer c.release()
+	}
+	for done := false; err == nil && !done && !c.deleted.Load(); {
+		startTime := time.Now()
+		if done, err = c.advanceConsolidation(s.ctx); err == nil {
+			sleep(s.ctx, time.Since(startTime))
+		}
+	}
+	if rpc.IsTransient(err) && s.ctx.Err() == nil {
+		s.logger.Warn("consolidation failed", "copy", k.String(), "error", err)
+		s.mutex.Lock()
+		s.consolidationTimes[k] = time.Now().Add(retryDelayPasses * s.tuning.maintenanceInterval)
+		s.mutex.Unlock()
+	}
+	return true
+}
+
+func (s *Store) takeDueConsolidation() (key, bool) {
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for k, dueTime := range s.consolidationTimes {
+		if now.After(dueTime) {
+			delete(s.consolidationTimes, k)
+			return k, true
+		}
+	}
+	return key{}, false
+}
+
+// isPlain reports whether the copy is one block file. That state is final.
+func (c *largeCopy) isPlain() bool {
+	c.layoutMutex.RLock()
+	defer c.layoutMutex.RUnlock()
+	return !c.isComposed
+}
+
+// advanceConsolidation does one step toward a plain file, and reports whether the copy is plain.
+// OpenFile calls it without pauses, which gives a copy that a task waits for priority.
+func (c *largeCopy) advanceConsolidation(ctx context.Context) (done bool, err error) {
+	if c.isPlain() {
+		return true, nil
+	}
+	select {
+	case c.consolidationLock <- struct{}{}:
+		defer func() { <-c.consolidationLock }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	if err := c.store.beginOperation(); err != nil {
+		return false, err
+	}
+	defer c.store.operations.Done()
+	switch {
+	case !c.isComposed:
+	case c.extents.getConsolidatedSize() < c.entry.getSize():
+		err = c.extendOutput(ctx)
+	default:
+		err = c.publishOutput()
+	}
+	return !c.isComposed, classifyWriteError(err)
+}
+
+// extendOutput copies the next bytes to outputPart, records that in the manifest, and only then removes
+// the parts that are no longer needed. The bytes pass through memory, because parts start at arbitrary
+// offsets and their block CRCs must be verified and recomputed.
+func (c *largeCopy) extendOutput(ctx context.Context) error {
+	s, directory := c.store, c.path+partsSuffix
+	start := c.extents.getConsolidatedSize()
+	end := min(start+s.tuning.checkpointBytes, c.entry.getSize())
+	s.space.refresh()
+	if freeBytes := s.space.diskFreeBytes.Add(start - end); freeBytes < 0 {
+		return rpc.Errorf(rpc.NoSpace, "out of space: consolidation of copy %v needs %d more bytes", c.entry.getKey(), -freeBytes)
+	}
+	writer, err := openBlockWriter(s.fs, s.getPartPath(directory, outputPart))
+	if err != nil {
+		return err
+	}
+	defer writer.close()
+	if err := c.forEachChunk(ctx, start, end, writer.writeChunk); err != nil {
+		return err
+	}
+	if end == c.entry.getSize() {
+		if err := writer.finish(end, c.checksum); err != nil {
+			return err
+		}
+	}
+	if err := writer.syncFiles(); err != nil {
+		return err
+	}
+	if start == 0 {
+		// outputPart's directory entries must be durable before a manifest can name them.
+		if err := syncDirectory(s.fs, directory); err != nil {
+			return err
+		}
+	}
+	previous, next := c.extents, c.extents.replacePrefix(end)
+	if err := s.writeManifest(directory, next, c.checksum); err != nil {
+		return err
+	}
+	c.layoutMutex.Lock()
+	c.extents = next
+	c.layoutMutex.Unlock()
+
+	skippedParts := map[int64]bool{}
+	for _, e := range next {
+		skippedParts[e.part] = true
+	}
+	for _, e := range previous {
+		if !skippedParts[e.part] {
+			s.removeBlockFile(s.getPartPath(directory, e.part))
+			skippedParts[e.part] = true
+		}
+	}
+	return nil
+}
+
+// publishOutput gives the complete outputPart the name of a plain copy.
+func (c *largeCopy) publishOutput() error {
+	s, directory := c.store, c.path+partsSuffix
+	output := s.getPartPath(directory, outputPart)
+	file, err := s.fs.Open(output + dataSuffix)
+	if err != nil {
+		return s.recordCorruption(c.entry, classifyReadError(output+dataSuffix, err))
+	}
+	if err := errors.Join(makeReadOnly(file), file.Close()); err != nil {
+		return err
+	}
+	s.removeBlockFile(c.path) // An earlier attempt may have left links.
+	if err := transferBlockFile(s.fs.Link, output, c.path); err != nil {
+		return err
+	}
+	if err := syncDirectory(s.fs, s.largeDirectory); err != nil {
+		return err
+	}
+	c.layoutMutex.Lock()
+	c.isComposed = false
+	c.layoutMutex.Unlock()
+	s.mutex.Lock()
+	if current := s.findCurrent(c.entry); current != nil {
+		current.location &^= composedFlag
+	}
+	s.mutex.Unlock()
+	s.removePaths(directory)
+	return nil
+}

@@ -1,0 +1,27 @@
+// Package blob stores immutable byte strings on a node's disk and moves them between nodes.
+//
+// # Invariants
+//
+//   - A copy enters the index, and its write is acknowledged, only after a successful fsync of its bytes
+//     and directory entry. After a failed fsync the bytes are written again elsewhere or not at all.
+//   - Bytes are checked against a stored CRC before they are returned or relocated.
+//   - A copy of at most MaxSmallSize is a record in a segment. A larger copy is a block file or a manifest.
+//   - A deletion is not synced. A crash may bring a deleted copy back, and never removes another copy.
+//
+// # Directory layout, version 1
+//
+//	format-1                           empty; the version is in the name, where a bit flip cannot change it
+//	segments/NUMBER-SALT.segment       records (record.go)
+//	segments/NUMBER-SALT.index         a cache of the segment's live records (segment_index.go)
+//	large/ID-SIZE-NUMBER.data, .crc    a block file (block_file.go)
+//	large/ID-SIZE-NUMBER.parts/        a composed copy: a manifest (manifest.go) and hard links to block files
+//	incoming/                          uncommitted files; emptied by OpenStore
+//
+// Integers are hexadecimal in names and little-endian in files.
+//
+// # Concurrency
+//
+// Store.mutex guards the index, the segment table and the open large copies, and is never held during I/O.
+// One goroutine appends to segments, one writes index files and compacts, and one consolidates composed
+// copies. All exported methods of Store and Client are safe for concurrent use; a Writer or reader is not.
+package blob

@@ -1,0 +1,42 @@
+package blob
+
+import (
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// MaxRangesBytes bounds the total length of one ReadRanges.
+	MaxRangesBytes = 16 << 20
+	// maxDataReadBytes is the longest read of a large copy that shares a connection with small blobs.
+	maxDataReadBytes = 256 << 10
+)
+
+var (
+	putMethod       = rpc.NewMethod[blobpb.PutRequest, rpc.Empty]("blob.Put", rpc.Data)
+	chunkMethod     = rpc.NewMethod[blobpb.ChunkRequest, blobpb.ChunkResponse]("blob.WriteChunk", rpc.Bulk)
+	commitMethod    = rpc.NewMethod[blobpb.CommitRequest, rpc.Empty]("blob.Commit", rpc.Data)
+	renewMethod     = rpc.NewMethod[blobpb.LeaseRequest, rpc.Empty]("blob.RenewLease", rpc.Data)
+	releaseMethod   = rpc.NewMethod[blobpb.LeaseRequest, rpc.Empty]("blob.ReleaseLease", rpc.Data)
+	readMethod      = rpc.NewMethod[blobpb.ReadRequest, blobpb.ReadResponse]("blob.Read", rpc.Data)
+	readBulkMethod  = rpc.NewMethod[blobpb.ReadRequest, blobpb.ReadResponse]("blob.ReadBulk", rpc.Bulk)
+	rangesMethod    = rpc.NewMethod[blobpb.RangesRequest, blobpb.BatchResponse]("blob.ReadRanges", rpc.Bulk)
+	composeMethod   = rpc.NewMethod[blobpb.ComposeRequest, rpc.Empty]("blob.Compose", rpc.Data)
+	replicateMethod = rpc.NewMethod[blobpb.ReplicateRequest, rpc.Empty]("blob.Replicate", rpc.Data)
+	checkMethod     = rpc.NewMethod[blobpb.CheckRequest, blobpb.BatchResponse]("blob.CheckCopies", rpc.Data)
+	deleteMethod    = rpc.NewMethod[blobpb.DeleteRequest, rpc.Empty]("blob.DeleteCopies", rpc.Data)
+)
+
+func encodeResult(data []byte, err error) *blobpb.Result {
+	if err != nil {
+		return &blobpb.Result{Code: uint32(rpc.GetCode(err)), Message: err.Error()}
+	}
+	return &blobpb.Result{Data: data}
+}
+
+func decodeResultError(result *blobpb.Result) error {
+	if result.Code == uint32(rpc.OK) {
+		return nil
+	}
+	return rpc.Errorf(rpc.Code(result.Code), "%s", result.Message)
+}

@@ -1,0 +1,81 @@
+package blob
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/mobula-store/mobula/internal/checksum"
+)
+
+// A segment is a sequence of records:
+//
+//	magic[4] headerCRC[4] shard[4] writer[8] sequence[8] size[4] checksum[8] data[size]
+//
+// headerCRC is the CRC-32C of the following 32 bytes, seeded with the segment's random salt.
+// A scan that resumes after damage therefore rejects records that are part of a user's data.
+const (
+	recordMagic      = "\xb7MOB"
+	recordHeaderSize = 40
+	encodedKeySize   = 20
+)
+
+var littleEndian = binary.LittleEndian
+
+type recordHeader struct {
+	key      key
+	size     int
+	checksum uint64
+}
+
+func appendKey(buffer []byte, k key) []byte {
+	buffer = littleEndian.AppendUint32(buffer, k.shard)
+	buffer = littleEndian.AppendUint64(buffer, k.writer)
+	return littleEndian.AppendUint64(buffer, k.sequence)
+}
+
+func decodeKey(buffer []byte) key {
+	return key{shard: littleEndian.Uint32(buffer), writer: littleEndian.Uint64(buffer[4:]), sequence: littleEndian.Uint64(buffer[12:])}
+}
+
+func appendRecord(buffer []byte, salt uint32, k key, data []byte, sum uint64) []byte {
+	start := len(buffer)
+	buffer = append(buffer, recordMagic+"\x00\x00\x00\x00"...)
+	buffer = appendKey(buffer, k)
+	buffer = littleEndian.AppendUint32(buffer, uint32(len(data)))
+	buffer = littleEndian.AppendUint64(buffer, sum)
+	littleEndian.PutUint32(buffer[start+4:], checksum.UpdateBlock(salt, buffer[start+8:]))
+	return append(buffer, data...)
+}
+
+func decodeRecordHeader(buffer []byte, salt uint32) (header recordHeader, valid bool) {
+	if len(buffer) < recordHeaderSize || string(buffer[:4]) != recordMagic ||
+		littleEndian.Uint32(buffer[4:]) != checksum.UpdateBlock(salt, buffer[8:recordHeaderSize]) {
+		return recordHeader{}, false
+	}
+	header = recordHeader{decodeKey(buffer[8:]), int(littleEndian.Uint32(buffer[28:])), littleEndian.Uint64(buffer[32:])}
+	return header, header.size <= MaxSmallSize
+}
+
+// scanRecords returns an entry for each valid record header in content. Entries with damaged data have corruptFlag.
+func scanRecords(content []byte, number, salt uint32) []entry {
+	var entries []entry
+	for offset := 0; offset < len(content); {
+		distance := bytes.Index(content[offset:], []byte(recordMagic))
+		if distance < 0 {
+			break
+		}
+		offset += distance
+		header, valid := decodeRecordHeader(content[offset:], salt)
+		if !valid {
+			offset++
+			continue
+		}
+		e := makeSmallEntry(header.key, number, int64(offset), header.size)
+		offset += recordHeaderSize + header.size
+		if offset > len(content) || checksum.Compute(content[offset-header.size:offset]) != header.checksum {
+			e.location |= corruptFlag
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}

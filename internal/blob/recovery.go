@@ -1,0 +1,215 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	formatPrefix  = "format-"
+	formatVersion = "1"
+)
+
+// recoverDirectory builds the index from index files and file names. It reads only segments that have no table.
+func (s *Store) recoverDirectory(directory string) (err error) {
+	if err := s.fs.MkdirAll(directory, directoryMode); err != nil {
+		return err
+	}
+	if s.directoryLock, err = s.fs.Lock(s.fs.PathJoin(directory, "lock")); err != nil {
+		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+	}
+	if err := s.checkFormatVersion(directory); err != nil {
+		return err
+	}
+	if err := s.fs.RemoveAll(s.incomingDirectory); err != nil {
+		return err
+	}
+	// After a process crash, entries may exist that are not durable yet.
+	for _, subdirectory := range []string{s.segmentDirectory, s.largeDirectory, s.incomingDirectory} {
+		if err := errors.Join(s.fs.MkdirAll(subdirectory, directoryMode), syncDirectory(s.fs, subdirectory)); err != nil {
+			return err
+		}
+	}
+	for ancestor, previous := directory, "\x00"; ancestor != previous; ancestor, previous = s.fs.PathDir(ancestor), ancestor {
+		// An ancestor that MkdirAll did not create may be unreadable, or on a file system without fsync.
+		if err := syncDirectory(s.fs, ancestor); err != nil && ancestor == directory {
+			return err
+		}
+	}
+	if err := s.recoverSegments(); err != nil {
+		return err
+	}
+	return s.recoverLargeCopies()
+}
+
+func (s *Store) checkFormatVersion(directory string) error {
+	names, err := s.fs.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if version, found := strings.CutPrefix(name, formatPrefix); found && version != formatVersion {
+			return fmt.Errorf("directory has format version %s, and this binary supports only version %s", version, formatVersion)
+		}
+	}
+	marker, err := s.fs.OpenReadWrite(s.fs.PathJoin(directory, formatPrefix+formatVersion), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return marker.Close()
+}
+
+// fileGroup is the files whose names differ only in the suffix.
+type fileGroup struct {
+	stem     string
+	suffixes []string
+}
+
+func (f fileGroup) hasSuffix(suffix string) bool { return slices.Contains(f.suffixes, suffix) }
+
+// listFileGroups returns the groups in order of stem.
+func (s *Store) listFileGroups(directory string) ([]fileGroup, error) {
+	names, err := s.fs.List(directory)
+	slices.Sort(names)
+	var groups []fileGroup
+	for _, name := range names {
+		suffix := path.Ext(name)
+		if stem := strings.TrimSuffix(name, suffix); len(groups) == 0 || groups[len(groups)-1].stem != stem {
+			groups = append(groups, fileGroup{stem: stem})
+		}
+		last := &groups[len(groups)-1]
+		last.suffixes = append(last.suffixes, suffix)
+	}
+	return groups, err
+}
+
+func (s *Store) recoverSegments() error {
+	groups, err := s.listFileGroups(s.segmentDirectory)
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
+		var number, salt uint32
+		if _, err := fmt.Sscanf(group.stem, segmentNameFormat, &number, &salt); err != nil {
+			s.logger.Warn("ignoring an unknown file", "directory", s.segmentDirectory, "name", group.stem)
+			continue
+		}
+		if !group.hasSuffix(segmentSuffix) {
+			s.removePaths(s.fs.PathJoin(s.segmentDirectory, group.stem+indexSuffix))
+			continue
+		}
+		// The number in memory is independent of the name, because a partial rollback can repeat a number.
+		s.lastNumber.Store(max(s.lastNumber.Load()+1, number))
+		g := s.newSegment(number, salt)
+		g.number = s.lastNumber.Load()
+		if err := s.recoverSegment(g); rpc.GetCode(err) == rpc.Corrupt {
+			s.logger.Error("ignoring an unreadable segment", "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) recoverSegment(g *segment) error {
+	indexContent, err := readFile(s.fs, g.path+indexSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("index file is unreadable", "error", err)
+	}
+	stored := decodeSegmentIndex(indexContent, g.number, g.salt)
+	g.sealed, g.indexFileSize = true, int64(stored.validSize)
+	g.needsTable = !stored.hasTable || stored.validSize < len(indexContent)
+	info, err := s.fs.Stat(g.path + segmentSuffix)
+	if err != nil {
+		return err
+	}
+	g.size = info.Size()
+	if !stored.hasTable {
+		content, err := readFile(s.fs, g.path+segmentSuffix)
+		if err != nil {
+			return err
+		}
+		stored.entries = scanRecords(content, g.number, g.salt)
+	}
+	if g.file, err = s.fs.Open(g.path + segmentSuffix); err != nil {
+		return err
+	}
+	s.segments[g.number] = g
+	if !stored.hasTable {
+		// After a process crash, the last batch may be in the page cache only.
+		if err := g.file.SyncData(); err != nil {
+			return err
+		}
+	}
+	for _, e := range stored.entries {
+		if stored.deletedOffsets[e.getOffset()] {
+			continue
+		}
+		if end := e.getOffset() + e.getRecordSize(); end > info.Size() {
+			e.location |= corruptFlag
+			g.size = max(g.size, end)
+		}
+		g.liveBytes += e.getRecordSize()
+		s.recoverSmallEntry(e)
+	}
+	s.space.addUsage(g.size)
+	return nil
+}
+
+// recoverSmallEntry resolves a duplicate in favor of the older record if that is
+// intact: the newer one may be from a compaction whose fsync failed.
+func (s *Store) recoverSmallEntry(e entry) {
+	previous, replaced := s.index.insert(e)
+	if !replaced {
+		return
+	}
+	if _, _, err := s.segments[previous.number].readRecord(previous); err == nil || e.isCorrupt() {
+		previous, _ = s.index.insert(previous)
+	}
+	s.discardEntry(nil, previous)
+}
+
+func (s *Store) recoverLargeCopies() error {
+	groups, err := s.listFileGroups(s.largeDirectory)
+	if err != nil {
+		return err
+	}
+	// Copies with one ID are in order of number, so the newest replaces the others.
+	for _, group := range groups {
+		var (
+			k      key
+			size   int64
+			number uint32
+		)
+		if _, err := fmt.Sscanf(group.stem, largeNameFormat, &k.shard, &k.writer, &k.sequence, &size, &number); err != nil || size <= MaxSmallSize {
+			s.logger.Warn("ignoring an unknown file", "directory", s.largeDirectory, "name", group.stem)
+			continue
+		}
+		s.lastNumber.Store(max(s.lastNumber.Load(), number))
+		e, path := makeLargeEntry(k, number, size), s.fs.PathJoin(s.largeDirectory, group.stem)
+		switch isPlain := group.hasSuffix(dataSuffix) && group.hasSuffix(crcSuffix); {
+		case isPlain && group.hasSuffix(partsSuffix):
+			s.removePaths(path + partsSuffix)
+		case group.hasSuffix(partsSuffix):
+			e.location |= composedFlag
+			s.consolidationTimes[k] = time.Now()
+		case !isPlain:
+			s.removeBlockFile(path) // A commit or a deletion was interrupted.
+			continue
+		}
+		s.space.addUsage(size)
+		if previous, replaced := s.index.insert(e); replaced {
+			releaseAll(s.discardEntry(nil, previous))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package blob
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	segmentSuffix     = ".segment"
+	indexSuffix       = ".index"
+	segmentNameFormat = "%08x-%08x"
+)
+
+// segment is an append-only file of small copies.
+type segment struct {
+	number, salt uint32
+	// path has no suffix.
+	path string
+	file vfs.File
+	// references counts the segment table and the reads in progress.
+	references atomic.Int32
+
+	// Guarded by Store.mutex.
+	size, liveBytes int64
+	// A sealed segment gains no more index entries.
+	sealed bool
+	// needsTable means that the index file must be rewritten once the segment is sealed.
+	needsTable bool
+	// deletedOffsets are the deletions that the index file lacks.
+	deletedOffsets []uint32
+
+	// Guarded by Store.compactionMutex.
+	indexFileSize int64
+	// observedSize is size at the previous maintenance pass.
+	observedSize int64
+	// compactionTime is the earliest time of a background compaction, or zero if there is too little garbage.
+	compactionTime time.Time
+}
+
+func (s *Store) newSegment(number, salt uint32) *segment {
+	g := &segment{number: number, salt: salt, path: s.fs.PathJoin(s.segmentDirectory, fmt.Sprintf(segmentNameFormat, number, salt))}
+	g.references.Store(1)
+	return g
+}
+
+// createSegment adds an empty segment whose directory entry is durable.
+func (s *Store) createSegment() (*segment, error) {
+	g := s.newSegment(s.lastNumber.Add(1), rand.Uint32())
+	var err error
+	if g.file, err = s.fs.Create(g.path+segmentSuffix, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(s.fs, s.segmentDirectory); err != nil {
+		g.release()
+		s.removePaths(g.path + segmentSuffix)
+		return nil, err
+	}
+	g.needsTable = true
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments[g.number] = g
+	return g, nil
+}
+
+func (g *segment) release() {
+	if g.references.Add(-1) == 0 {
+		_ = g.file.Close() // Every acknowledged write has been synced.
+	}
+}
+
+// readRecord returns the verified data and the checksum of e.
+func (g *segment) readRecord(e entry) ([]byte, uint64, error) {
+	record := make([]byte, e.getRecordSize())
+	if err := readFull(g.file, record, e.getOffset()); err != nil {
+		return nil, 0, classifyReadError(g.path+segmentSuffix, err)
+	}
+	header, valid := decodeRecordHeader(record, g.salt)
+	data := record[recordHeaderSize:]
+	if !valid || header.key != e.getKey() || header.size != len(data) || header.checksum != checksum.Compute(data) {
+		return nil, 0, rpc.Errorf(rpc.Corrupt, "copy %v at offset %d of %s fails its checksum", e.getKey(), e.getOffset(), g.path+segmentSuffix)
+	}
+	return data, header.checksum, nil
+}
+
+// discardRecord turns the record of e into garbage. The caller holds Store.mutex.
+func (g *segment) discardRecord(e entry) {
+	g.liveBytes -= e.getRecordSize()
+	g.deletedOffsets = append(g.deletedOffsets, uint32(e.getOffset()))
+}
+
+// collectLiveEntries returns the entries that point into the sealed segment g.
+func (s *Store) collectLiveEntries(g *segment) []entry {
+	const entriesPerLock = 8192
+	var entries []entry
+	for cursor, done := (key{}), false; !done; {
+		done = true
+		visitedCount := 0
+		s.mutex.RLock()
+		for e := range s.index.iterateFrom(cursor) {
+			if visitedCount++; visitedCount > entriesPerLock {
+				cursor, done = e.getKey(), false
+				break
+			}
+			if e.number == g.number && !e.isLarge() {
+				entries = append(entries, e)
+			}
+		}
+		s.mutex.RUnlock()
+	}
+	return entries
+}

@@ -1,0 +1,245 @@
+package blob
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// maxConcurrentReads bounds the threads and buffers that wait for the disk.
+	maxConcurrentReads = 128
+	// Above congestedChunkCount unwritten chunks, writers shrink their windows. Above maxChunkCount, they fail.
+	congestedChunkCount = 48
+	maxChunkCount       = 512
+	// maxConcurrentReplications bounds the large copies that are fetched at once. Others wait.
+	maxConcurrentReplications = 4
+	// batchConcurrency is the number of concurrent disk reads for one batch.
+	batchConcurrency = 8
+)
+
+type server struct {
+	store   *Store
+	client  *Client
+	uploads *leaseTable[*upload]
+	readers *leaseTable[*largeCopy]
+
+	readSlots, replicationSlots chan struct{}
+	chunkCount                  atomic.Int32
+}
+
+// Serve registers the store's methods on transport. client fetches the sources of Replicate.
+func Serve(transport *rpc.Transport, store *Store, client *Client) {
+	s := &server{
+		store:            store,
+		client:           client,
+		uploads:          newLeaseTable[*upload](store.tuning.leaseTimeout),
+		readers:          newLeaseTable[*largeCopy](store.tuning.leaseTimeout),
+		readSlots:        make(chan struct{}, maxConcurrentReads),
+		replicationSlots: make(chan struct{}, maxConcurrentReplications),
+	}
+	putMethod.HandleInline(transport, s.handlePut)
+	chunkMethod.Handle(transport, s.handleChunk)
+	readMethod.Handle(transport, s.handleRead)
+	readBulkMethod.Handle(transport, s.handleRead)
+	rangesMethod.Handle(transport, s.handleRanges)
+	checkMethod.Handle(transport, s.handleCheck)
+	handleCommand(transport, commitMethod, s.handleCommit)
+	handleCommand(transport, renewMethod, s.handleRenew)
+	handleCommand(transport, releaseMethod, s.handleRelease)
+	handleCommand(transport, replicateMethod, s.handleReplicate)
+	handleCommand(transport, composeMethod, func(ctx context.Context, request *blobpb.ComposeRequest) error {
+		return store.compose(ctx, request.Id, request.Sources, request.Checksum)
+	})
+	handleCommand(transport, deleteMethod, func(_ context.Context, request *blobpb.DeleteRequest) error {
+		return store.DeleteCopies(request.Ids)
+	})
+}
+
+// handleCommand registers a handler whose response is empty.
+func handleCommand[Request any](transport *rpc.Transport, method *rpc.Method[Request, rpc.Empty], handler func(context.Context, *Request) error) {
+	method.Handle(transport, func(ctx context.Context, _ rpc.NodeID, request *Request) (*rpc.Empty, error) {
+		return &rpc.Empty{}, handler(ctx, request)
+	})
+}
+
+func (s *server) handlePut(_ rpc.NodeID, request *blobpb.PutRequest, reply func(*rpc.Empty, error)) {
+	s.store.StartPut(request.Id, request.Data, request.Checksum, func(err error) { reply(&rpc.Empty{}, err) })
+}
+
+func (s *server) handleChunk(_ context.Context, _ rpc.NodeID, request *blobpb.ChunkRequest) (*blobpb.ChunkResponse, error) {
+	defer s.chunkCount.Add(-1)
+	if s.chunkCount.Add(1) > maxChunkCount {
+		return nil, rpc.Errorf(rpc.Overloaded, "%d chunks are waiting for the disk", maxChunkCount)
+	}
+	if err := s.store.beginOperation(); err != nil {
+		return nil, err
+	}
+	defer s.store.operations.Done()
+	if !s.uploads.renew(request.Lease, nil) && request.Established {
+		return nil, errUploadEnded
+	}
+	u, err := s.uploads.acquire(request.Lease, func() *upload { return s.store.newUpload(request.SizeHint) })
+	if err == nil {
+		err = u.writeChunk(request.Data, request.Offset)
+	}
+	return &blobpb.ChunkResponse{Congested: s.chunkCount.Load() > congestedChunkCount}, err
+}
+
+func (s *server) handleCommit(_ context.Context, request *blobpb.CommitRequest) error {
+	if request.Size == 0 {
+		return s.store.Put(request.Id, nil, request.Checksum)
+	}
+	u, found := s.uploads.take(request.Lease)
+	if !found {
+		return errUploadEnded
+	}
+	defer u.release()
+	return u.commit(request.Id, request.Size, request.Checksum)
+}
+
+func (s *server) handleRenew(_ context.Context, request *blobpb.LeaseRequest) error {
+	if request.Id == nil {
+		s.uploads.renew(request.Lease, nil)
+		return nil
+	}
+	o, err := s.openLeasedCopy(request.Id, request.Lease, true)
+	o.release()
+	return err
+}
+
+func (s *server) handleRelease(_ context.Context, request *blobpb.LeaseRequest) error {
+	s.uploads.release(request.Lease)
+	s.readers.release(request.Lease)
+	return nil
+}
+
+// openLeasedCopy opens the copy that lease holds, even if it has been deleted, or else copy id.
+func (s *server) openLeasedCopy(id *blobpb.WriteID, lease uint64, acquireLease bool) (o openCopy, err error) {
+	useLeased := func(c *largeCopy) {
+		c.addReference()
+		o = c.asOpenCopy()
+	}
+	if lease != 0 && s.readers.renew(lease, useLeased) {
+		return o, nil
+	}
+	if o, err = s.store.open(makeKey(id)); err != nil || o.large == nil || !acquireLease {
+		return o, err
+	}
+	_, err = s.readers.acquire(lease, func() *largeCopy {
+		o.large.addReference()
+		return o.large
+	})
+	if err != nil {
+		o.release()
+		return openCopy{}, err
+	}
+	return o, nil
+}
+
+// acquireReadSlot must be followed by a receive from readSlots if it succeeds.
+func (s *server) acquireReadSlot() error {
+	select {
+	case s.readSlots <- struct{}{}:
+		return nil
+	default:
+	}
+	select {
+	case s.readSlots <- struct{}{}:
+		return nil
+	case <-time.After(s.store.tuning.stallTimeout):
+		return rpc.Errorf(rpc.Overloaded, "%d reads are waiting for the disk", maxConcurrentReads)
+	}
+}
+
+func (s *server) handleRead(_ context.Context, _ rpc.NodeID, request *blobpb.ReadRequest) (*blobpb.ReadResponse, error) {
+	if err := s.acquireReadSlot(); err != nil {
+		return nil, err
+	}
+	defer func() { <-s.readSlots }()
+	o, err := s.openLeasedCopy(request.Id, request.Lease, request.AcquireLease)
+	if err != nil {
+		return nil, err
+	}
+	defer o.release()
+	if err := o.compareContent(request.Size, request.Checksum); err != nil {
+		return nil, err
+	}
+	data, err := o.readRange(request.Offset, request.Length)
+	return &blobpb.ReadResponse{Data: data}, err
+}
+
+func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb.RangesRequest) (*blobpb.BatchResponse, error) {
+	var totalLength int64
+	for _, r := range request.Ranges {
+		totalLength += min(max(r.Length, 0), chunkSize)
+	}
+	if totalLength > MaxRangesBytes {
+		return nil, rpc.Errorf(rpc.Invalid, "total length %d of the ranges exceeds the limit of %d", totalLength, MaxRangesBytes)
+	}
+	if err := s.acquireReadSlot(); err != nil {
+		return nil, err
+	}
+	defer func() { <-s.readSlots }()
+	return processBatch(ctx, request.Ranges, func(r *blobpb.Range) ([]byte, error) {
+		o, err := s.store.open(makeKey(r.Id))
+		if err != nil {
+			return nil, err
+		}
+		defer o.release()
+		data, err := o.readRange(r.Offset, r.Length)
+		if len(data) < len(o.data)/2 {
+			data = append([]byte(nil), data...) // The batch must not retain whole records for short ranges.
+		}
+		return data, err
+	})
+}
+
+func (s *server) handleCheck(ctx context.Context, _ rpc.NodeID, request *blobpb.CheckRequest) (*blobpb.BatchResponse, error) {
+	return processBatch(ctx, request.Ids, func(id *blobpb.WriteID) ([]byte, error) {
+		return nil, s.store.CheckCopy(ctx, id, request.Verify)
+	})
+}
+
+func processBatch[Item any](ctx context.Context, items []Item, process func(Item) ([]byte, error)) (*blobpb.BatchResponse, error) {
+	results := make([]*blobpb.Result, len(items))
+	var claimedCount atomic.Int64
+	var workers sync.WaitGroup
+	for range min(batchConcurrency, len(items)) {
+		workers.Go(func() {
+			for i := claimedCount.Add(1) - 1; i < int64(len(items)) && ctx.Err() == nil; i = claimedCount.Add(1) - 1 {
+				results[i] = encodeResult(process(items[i]))
+			}
+		})
+	}
+	workers.Wait()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return &blobpb.BatchResponse{Results: results}, nil
+}
+
+func (s *server) handleReplicate(ctx context.Context, request *blobpb.ReplicateRequest) error {
+	size, sum := request.Source.GetSize(), request.Source.GetChecksum()
+	if size > MaxSmallSize {
+		select {
+		case s.replicationSlots <- struct{}{}:
+			defer func() { <-s.replicationSlots }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if s.store.hasCopy(ctx, request.Id, sum) {
+		return nil
+	}
+	source, err := s.client.OpenReader(ctx, request.Source, 0, size)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return s.store.storeStream(request.Id, source, size, sum)
+}

@@ -1,0 +1,292 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// MaxSmallSize is the size of the largest blob that is sent in one message and stored in a segment.
+const MaxSmallSize = 1 << 20
+
+var errClosed = rpc.Errorf(rpc.NotReady, "blob store is closed")
+
+// Config configures a Store.
+type Config struct {
+	// FS defaults to vfs.Default.
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// CapacityBytes, if not zero, limits the stored bytes in addition to the disk's free space.
+	CapacityBytes uint64
+}
+
+// tuning holds the sizes and intervals that tests reduce.
+type tuning struct {
+	// segmentSize is the size at which the active segment is sealed.
+	segmentSize int64
+	// checkpointBytes is the progress between two manifests of a consolidation, a multiple of chunkSize.
+	checkpointBytes     int64
+	maintenanceInterval time.Duration
+	// stallTimeout is the duration of a group commit after which writes fail with NotReady.
+	stallTimeout time.Duration
+	leaseTimeout time.Duration
+}
+
+var defaultTuning = tuning{
+	segmentSize:         32 << 20,
+	checkpointBytes:     64 << 20,
+	maintenanceInterval: time.Second,
+	stallTimeout:        3 * time.Second,
+	leaseTimeout:        30 * time.Second,
+}
+
+// Store is the set of copies on one disk. Its errors are Absent, Corrupt, NoSpace, Overloaded or NotReady,
+// and Invalid for a bad argument.
+type Store struct {
+	fs     vfs.FS
+	logger *slog.Logger
+	tuning tuning
+
+	segmentDirectory, largeDirectory, incomingDirectory string
+	directoryLock                                       io.Closer
+
+	// ctx ends at Close, which then waits for operations.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	operations sync.WaitGroup
+
+	space    space
+	appender *appender
+	// lastNumber is the highest number of any segment or large copy.
+	lastNumber atomic.Uint32
+	// compactionMutex serializes index file writes, compaction and segment removal. It precedes mutex.
+	compactionMutex sync.Mutex
+
+	mutex    sync.RWMutex
+	closed   bool
+	index    index
+	segments map[uint32]*segment
+	// openCopies holds the large copies that have references.
+	openCopies map[largeCopyID]*largeCopy
+	// consolidationTimes holds the earliest time of the background consolidation of each composed copy.
+	consolidationTimes map[key]time.Time
+}
+
+// OpenStore opens a store, whatever the state of its directory.
+func OpenStore(config Config) (*Store, error) { return openTunedStore(config, defaultTuning) }
+
+func openTunedStore(config Config, tuning tuning) (*Store, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	s := &Store{
+		fs:                 config.FS,
+		logger:             cmp.Or(config.Logger, slog.Default()),
+		tuning:             tuning,
+		segmentDirectory:   config.FS.PathJoin(config.Directory, "segments"),
+		largeDirectory:     config.FS.PathJoin(config.Directory, "large"),
+		incomingDirectory:  config.FS.PathJoin(config.Directory, "incoming"),
+		segments:           map[uint32]*segment{},
+		openCopies:         map[largeCopyID]*largeCopy{},
+		consolidationTimes: map[key]time.Time{},
+	}
+	s.space.initialize(config)
+	if err := s.recoverDirectory(config.Directory); err != nil {
+		return nil, errors.Join(fmt.Errorf("open blob store %s: %w", config.Directory, err), s.closeFiles())
+	}
+	s.space.refresh()
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.appender = newAppender(s)
+	s.operations.Go(s.appender.run)
+	s.operations.Go(func() { s.runPeriodically(s.maintainSegments) })
+	s.operations.Go(func() { s.runPeriodically(s.consolidateNextCopy) })
+	return s, nil
+}
+
+// runPeriodically calls pass until Close, and pauses whenever pass reports that no work remains.
+func (s *Store) runPeriodically(pass func() bool) {
+	for sleep(s.ctx, s.tuning.maintenanceInterval); s.ctx.Err() == nil; {
+		if !pass() {
+			sleep(s.ctx, s.tuning.maintenanceInterval)
+		}
+	}
+}
+
+// Close completes the queued writes and records the deletions.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.closed
+	s.closed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	s.cancel()
+	s.appender.close()
+	s.operations.Wait()
+	return errors.Join(s.flushSegments(), s.closeFiles())
+}
+
+func (s *Store) closeFiles() error {
+	for _, g := range s.segments {
+		g.release()
+	}
+	if s.directoryLock == nil {
+		return nil
+	}
+	return s.directoryLock.Close()
+}
+
+// beginOperation delays Close until the caller calls s.operations.Done.
+func (s *Store) beginOperation() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.closed {
+		return errClosed
+	}
+	s.operations.Add(1)
+	return nil
+}
+
+func (s *Store) makeIncomingPath() string {
+	return s.fs.PathJoin(s.incomingDirectory, fmt.Sprintf("%016x", rand.Uint64()))
+}
+
+// StartPut stores a small copy without blocking. data must not change until done, which runs once and must not block.
+func (s *Store) StartPut(id *blobpb.WriteID, data []byte, sum uint64, done func(error)) {
+	if len(data) > MaxSmallSize {
+		done(rpc.Errorf(rpc.Invalid, "size %d exceeds the limit of a small copy, %d", len(data), MaxSmallSize))
+		return
+	}
+	request := appendRequest{key: makeKey(id), data: data, checksum: sum, done: done}
+	if err := cmp.Or(compareChecksums(request.key, checksum.Compute(data), sum), s.space.checkFreeBytes(int64(request.getRecordSize()))); err != nil {
+		done(err)
+		return
+	}
+	s.appender.enqueue(request)
+}
+
+// Put stores a small copy and waits until it is durable.
+func (s *Store) Put(id *blobpb.WriteID, data []byte, sum uint64) error {
+	result := make(chan error, 1)
+	s.StartPut(id, data, sum, func(err error) { result <- err })
+	return <-result
+}
+
+func compareChecksums(k key, actual, expected uint64) error {
+	if actual != expected {
+		return rpc.Errorf(rpc.Corrupt, "copy %v has checksum %016x, expected %016x", k, actual, expected)
+	}
+	return nil
+}
+
+// findEntry returns the entry of k. The caller holds mutex.
+func (s *Store) findEntry(k key) (entry, error) {
+	if s.closed {
+		return entry{}, errClosed
+	}
+	if e := s.index.find(k); e != nil {
+		return *e, nil
+	}
+	return entry{}, rpc.Errorf(rpc.Absent, "copy %v is absent", k)
+}
+
+// findCurrent returns the index's version of e, or nil if e was deleted, replaced or relocated. The caller holds mutex.
+func (s *Store) findCurrent(e entry) *entry {
+	if current := s.index.find(e.getKey()); current != nil && current.hasSameLocation(e) {
+		return current
+	}
+	return nil
+}
+
+// recordCorruption flags e if err is Corrupt, and returns err. The intact blocks of a flagged copy stay readable.
+func (s *Store) recordCorruption(e entry, err error) error {
+	if rpc.GetCode(err) != rpc.Corrupt {
+		return err
+	}
+	s.mutex.Lock()
+	current := s.findCurrent(e)
+	isNew := current != nil && !current.isCorrupt()
+	if isNew {
+		current.location |= corruptFlag
+		if !e.isLarge() {
+			s.segments[e.number].needsTable = true
+		}
+	}
+	s.mutex.Unlock()
+	if isNew {
+		s.logger.Error("copy is corrupt", "copy", e.getKey().String(), "error", err)
+	}
+	return err
+}
+
+// discardEntry frees the storage of an entry that has left the index. The caller holds
+// mutex, and passes the extended unlinked to releaseAll after unlocking.
+func (s *Store) discardEntry(unlinked []*largeCopy, e entry) []*largeCopy {
+	if !e.isLarge() {
+		s.segments[e.number].discardRecord(e)
+		return unlinked
+	}
+	c := s.referenceLargeCopy(e)
+	c.deleted.Store(true)
+	return append(unlinked, c)
+}
+
+// DeleteCopies deletes copies. An absent copy is not an error.
+func (s *Store) DeleteCopies(ids []*blobpb.WriteID) error {
+	const deletionsPerLock = 256
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.operations.Done()
+	var unlinked []*largeCopy
+	for start := 0; start < len(ids); start += deletionsPerLock {
+		s.mutex.Lock()
+		for _, id := range ids[start:min(start+deletionsPerLock, len(ids))] {
+			if e, found := s.index.remove(makeKey(id)); found {
+				unlinked = s.discardEntry(unlinked, e)
+			}
+		}
+		s.mutex.Unlock()
+	}
+	releaseAll(unlinked)
+	return nil
+}
+
+// CopyInfo describes a stored copy.
+type CopyInfo struct {
+	ID   *blobpb.WriteID
+	Size int64
+	// Corrupt is set once a read or CheckCopy has found damage.
+	Corrupt bool
+}
+
+// ListCopies returns at most limit copies of shard that follow after, in order of writer
+// and sequence. after is nil for the first page. It does no I/O.
+func (s *Store) ListCopies(shard uint32, after *blobpb.WriteID, limit int) []CopyInfo {
+	start := key{shard: shard, writer: after.GetWriter(), sequence: after.GetSequence()}
+	var copies []CopyInfo
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for e := range s.index.iterateFrom(start) {
+		if e.shard != shard || len(copies) >= limit {
+			break
+		}
+		if after == nil || e.getKey() != start {
+			copies = append(copies, CopyInfo{&blobpb.WriteID{Shard: shard, Writer: e.writer, Sequence: e.sequence}, e.getSize(), e.isCorrupt()})
+		}
+	}
+	return copies
+}

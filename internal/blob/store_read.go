@@ -1,0 +1,176 @@
+package blob
+
+import (
+	"context"
+	"errors"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// openCopy is a small copy's verified bytes or a reference to a large copy. It must be released.
+type openCopy struct {
+	key      key
+	size     int64
+	checksum uint64
+	data     []byte
+	large    *largeCopy
+}
+
+func (s *Store) open(k key) (openCopy, error) {
+	s.mutex.RLock()
+	e, err := s.findEntry(k)
+	if err != nil {
+		s.mutex.RUnlock()
+		return openCopy{}, err
+	}
+	if e.isLarge() {
+		s.mutex.RUnlock()
+		c, err := s.openLargeCopy(k)
+		if err != nil {
+			return openCopy{}, err
+		}
+		return c.asOpenCopy(), nil
+	}
+	g := s.segments[e.number]
+	g.references.Add(1)
+	s.mutex.RUnlock()
+	defer g.release()
+	data, sum, err := g.readRecord(e)
+	return openCopy{key: k, size: e.getSize(), checksum: sum, data: data}, s.recordCorruption(e, err)
+}
+
+func (o openCopy) release() {
+	if o.large != nil {
+		o.large.release()
+	}
+}
+
+func checkRange(offset, length, size int64) error {
+	if offset < 0 || length < 0 || offset > size || length > size-offset {
+		return rpc.Errorf(rpc.Invalid, "range with offset %d and length %d is outside a blob of size %d", offset, length, size)
+	}
+	return nil
+}
+
+// readRange returns at most chunkSize verified bytes.
+func (o openCopy) readRange(offset, length int64) ([]byte, error) {
+	if err := checkRange(offset, length, o.size); err != nil {
+		return nil, err
+	}
+	if length > chunkSize {
+		return nil, rpc.Errorf(rpc.Invalid, "length %d exceeds the limit of one read, %d", length, chunkSize)
+	}
+	if o.large == nil {
+		return o.data[offset : offset+length], nil
+	}
+	data := make([]byte, length)
+	if err := o.large.readAt(data, offset); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// compareContent returns Corrupt unless the copy was stored with this size and checksum.
+func (o openCopy) compareContent(size int64, sum uint64) error {
+	if o.size != size {
+		return rpc.Errorf(rpc.Corrupt, "copy %v has size %d, expected %d", o.key, o.size, size)
+	}
+	return compareChecksums(o.key, o.checksum, sum)
+}
+
+// ReadSmall returns the verified bytes of a copy of at most MaxSmallSize.
+func (s *Store) ReadSmall(id *blobpb.WriteID) ([]byte, error) {
+	o, err := s.open(makeKey(id))
+	if err != nil {
+		return nil, err
+	}
+	defer o.release()
+	if o.large != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "copy %v has size %d and must be read with OpenFile", o.key, o.size)
+	}
+	return o.data, nil
+}
+
+// findIntactEntry returns the entry of k unless it is recorded as corrupt.
+func (s *Store) findIntactEntry(k key) (entry, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	e, err := s.findEntry(k)
+	if e.isCorrupt() {
+		err = rpc.Errorf(rpc.Corrupt, "copy %v is recorded as corrupt", k)
+	}
+	return e, err
+}
+
+// CheckCopy returns nil, Absent or Corrupt, or another error if it cannot tell.
+// With verify it reads every block, and records a damaged copy as corrupt.
+func (s *Store) CheckCopy(ctx context.Context, id *blobpb.WriteID, verify bool) error {
+	k := makeKey(id)
+	if e, err := s.findIntactEntry(k); err != nil || !verify && !e.isLarge() {
+		return err
+	}
+	o, err := s.open(k)
+	if err != nil {
+		return err
+	}
+	defer o.release()
+	if !verify || o.large == nil {
+		return nil
+	}
+	return o.large.verifyRange(ctx, 0, o.size)
+}
+
+// hasCopy reports whether a write of this content to id has already succeeded.
+func (s *Store) hasCopy(ctx context.Context, id *blobpb.WriteID, sum uint64) bool {
+	if s.CheckCopy(ctx, id, false) != nil {
+		return false
+	}
+	o, err := s.open(makeKey(id))
+	defer o.release()
+	return err == nil && o.checksum == sum
+}
+
+// File is a copy larger than MaxSmallSize as one plain file. It outlives a deletion of the copy until Close.
+type File struct {
+	// Path holds exactly the blob's bytes. It may be hard-linked, and never written.
+	Path  string
+	large *largeCopy
+}
+
+var errFileClosed = errors.New("blob file is closed")
+
+// OpenFile waits, if necessary, until a composed copy has been consolidated into one file.
+func (s *Store) OpenFile(ctx context.Context, id *blobpb.WriteID) (*File, error) {
+	c, err := s.openLargeCopy(makeKey(id))
+	if err != nil {
+		return nil, err
+	}
+	for done := false; !done; {
+		if done, err = c.advanceConsolidation(ctx); err != nil {
+			c.release()
+			return nil, err
+		}
+	}
+	return &File{Path: c.path + dataSuffix, large: c}, nil
+}
+
+// Verify checks the blocks that overlap the range against their CRCs, through the page cache.
+func (f *File) Verify(ctx context.Context, offset, length int64) error {
+	if f.large == nil {
+		return errFileClosed
+	}
+	if err := checkRange(offset, length, f.large.entry.getSize()); err != nil {
+		return err
+	}
+	return f.large.verifyRange(ctx, offset, length)
+}
+
+// Close releases the copy. It must not run concurrently with Verify.
+func (f *File) Close() error {
+	if f.large != nil {
+		f.large.release()
+		f.large = nil
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// commitTimeout bounds the final fsync, which has at most a window of chunks to write.
+const commitTimeout = 30 * time.Second
+
+var errWriterClosed = rpc.Errorf(rpc.Invalid, "writer has been committed or aborted")
+
+// Writer streams one large copy to one node, with a bounded window of chunks in flight.
+// Abort may be called from any goroutine; the other methods must not be concurrent.
+type Writer struct {
+	client   *Client
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	id       *blobpb.WriteID
+	sizeHint int64
+	lease    *heldLease
+
+	size int64
+	// acknowledgements has a channel for each chunk in the window, in order of offset.
+	acknowledgements       []chan struct{}
+	established, congested atomic.Bool
+	// progressCount counts acknowledgements in any order.
+	progressCount atomic.Int64
+}
+
+// NewWriter starts a copy. sizeHint is -1 if unknown. The end of ctx aborts the copy.
+func (c *Client) NewWriter(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, sizeHint int64) *Writer {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return &Writer{client: c, ctx: ctx, cancel: cancel, id: id, sizeHint: sizeHint, lease: c.holdLease(ctx, node, nil)}
+}
+
+// WriteChunk queues the next MaxSmallSize bytes (fewer for the last chunk), and blocks while
+// the window is full. It fails if the node makes no progress. chunk may be reused on return.
+func (w *Writer) WriteChunk(chunk []byte) error {
+	size := int64(len(chunk))
+	if size > chunkSize || size > 0 && w.size%chunkSize != 0 {
+		w.cancel(rpc.Errorf(rpc.Invalid, "chunk has size %d at offset %d; only the last chunk may be shorter than %d", size, w.size, chunkSize))
+	}
+	for w.ctx.Err() == nil && w.isWindowFull() {
+		w.waitForOldestChunk()
+	}
+	if w.ctx.Err() != nil || size == 0 {
+		return w.getError()
+	}
+	acknowledged := make(chan struct{})
+	w.acknowledgements = append(w.acknowledgements, acknowledged)
+	request := &blobpb.ChunkRequest{Lease: w.lease.request.Lease, Offset: w.size, SizeHint: w.sizeHint, Established: w.established.Load(), Data: chunk}
+	w.size += size
+	w.client.writeWindowBytes.Add(size)
+	chunkMethod.Start(w.client.transport, w.lease.node, request, func(response *blobpb.ChunkResponse, err error) {
+		w.client.writeWindowBytes.Add(-size)
+		if err != nil {
+			w.cancel(err)
+		} else {
+			w.established.Store(true)
+			w.congested.Store(response.Congested)
+			w.progressCount.Add(1)
+		}
+		if w.ctx.Err() != nil {
+			w.lease.sendRelease() // This chunk may have arrived after the first release.
+		}
+		close(acknowledged)
+	})
+	return nil
+}
+
+func (w *Writer) getError() error {
+	if w.ctx.Err() == nil {
+		return nil
+	}
+	return fmt.Errorf("write copy %v to node %v: %w", makeKey(w.id), w.client.getNodeName(w.lease.node), getContextError(w.ctx))
+}
+
+// getContextError returns the cause of ctx's end if that has a code.
+func getContextError(ctx context.Context) error {
+	cause := context.Cause(ctx)
+	if rpc.GetCode(cause) == rpc.Internal {
+		return fmt.Errorf("%w: %w", ctx.Err(), cause)
+	}
+	return cause
+}
+
+func (w *Writer) isWindowFull() bool {
+	count := len(w.acknowledgements)
+	return count >= maxWindowChunks ||
+		count >= minWindowChunks && (w.congested.Load() || w.client.writeWindowBytes.Load() >= sharedWindowBytes)
+}
+
+// waitForOldestChunk returns when that chunk is acknowledged, ctx has ended or a timeout has passed.
+func (w *Writer) waitForOldestChunk() {
+	progressCount := w.progressCount.Load()
+	select {
+	case <-w.acknowledgements[0]:
+		w.acknowledgements = w.acknowledgements[1:]
+	case <-w.ctx.Done():
+	case <-time.After(w.client.progressTimeout):
+		if w.progressCount.Load() == progressCount {
+			w.cancel(rpc.Errorf(rpc.Unreachable, "no chunk was acknowledged in %v", w.client.progressTimeout))
+		}
+	}
+}
+
+// Commit makes the copy durable and readable if the node's bytes match checksum.
+func (w *Writer) Commit(checksum uint64) error {
+	for w.ctx.Err() == nil && len(w.acknowledgements) > 0 {
+		w.waitForOldestChunk()
+	}
+	if err := w.getError(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, commitTimeout)
+	defer cancel()
+	request := &blobpb.CommitRequest{Lease: w.lease.request.Lease, Id: w.id, Size: w.size, Checksum: checksum}
+	if _, err := commitMethod.Call(ctx, w.client.transport, w.lease.node, request); err != nil {
+		w.cancel(err)
+		return w.getError()
+	}
+	w.lease.stopRenewal()
+	w.cancel(errWriterClosed)
+	return nil
+}
+
+// Abort discards an uncommitted copy, without waiting for the node.
+func (w *Writer) Abort() { w.cancel(errWriterClosed) }
