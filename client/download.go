@@ -25,6 +25,8 @@ type DownloadOptions struct {
 	OnProgress func(byteCount int64)
 	// PartialSize is the size of the file that an interrupted Download of the same version left.
 	PartialSize int64
+	// PartSize is the size of each range, by default the package's PartSize.
+	PartSize int64
 }
 
 // Download writes the version of an object that status describes to file, in parallel parts,
@@ -33,18 +35,19 @@ type DownloadOptions struct {
 // A part starts only after the one partConcurrency before it has ended. The size of a partial file
 // therefore tells which parts are complete, and a download resumes without any other state.
 func (c *Client) Download(ctx context.Context, bucket, key string, status *api.ObjectStatus, file File, options DownloadOptions) error {
-	keptCount := max(0, (min(options.PartialSize, status.Size)+PartSize-1)/PartSize-partConcurrency)
-	err := c.downloadParts(ctx, bucket, key, status, file, keptCount, options.OnProgress)
-	if keptCount > 0 && errors.Is(err, ErrChecksum) {
+	err := c.downloadParts(ctx, bucket, key, status, file, options)
+	if options.PartialSize > 0 && errors.Is(err, ErrChecksum) {
 		// The kept parts were damaged, for example by a power failure.
-		return c.downloadParts(ctx, bucket, key, status, file, 0, nil)
+		return c.downloadParts(ctx, bucket, key, status, file, DownloadOptions{PartSize: options.PartSize})
 	}
 	return err
 }
 
-func (c *Client) downloadParts(ctx context.Context, bucket, key string, status *api.ObjectStatus, file File, keptCount int64, onProgress func(int64)) error {
-	sums := make([]uint64, (status.Size+PartSize-1)/PartSize)
-	getSize := func(index int) int64 { return min(PartSize, status.Size-int64(index)*PartSize) }
+func (c *Client) downloadParts(ctx context.Context, bucket, key string, status *api.ObjectStatus, file File, options DownloadOptions) error {
+	partSize := cmp.Or(options.PartSize, PartSize)
+	keptCount := (min(options.PartialSize, status.Size)+partSize-1)/partSize - partConcurrency
+	sums := make([]uint64, (status.Size+partSize-1)/partSize)
+	getSize := func(index int) int64 { return min(partSize, status.Size-int64(index)*partSize) }
 	var window [partConcurrency]chan struct{} // Each is closed when its part has succeeded.
 	group, groupCtx := errgroup.WithContext(ctx)
 	for index := range sums {
@@ -58,14 +61,14 @@ func (c *Client) downloadParts(ctx context.Context, bucket, key string, status *
 		succeeded := make(chan struct{})
 		window[index%partConcurrency] = succeeded
 		group.Go(func() (err error) {
-			part := GetOptions{Offset: int64(index) * PartSize, Length: getSize(index), IfMatch: status.ETag}
+			part := GetOptions{Offset: int64(index) * partSize, Length: getSize(index), IfMatch: status.ETag}
 			if int64(index) < keptCount {
 				sums[index], err = computeChecksum(io.NewSectionReader(file, part.Offset, part.Length), io.Discard)
 			} else {
 				sums[index], err = c.downloadPart(groupCtx, bucket, key, part, file)
 			}
 			if err == nil {
-				reportProgress(onProgress, part.Length)
+				reportProgress(options.OnProgress, part.Length)
 				close(succeeded)
 			}
 			return err

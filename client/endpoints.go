@@ -2,17 +2,18 @@ package client
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
-
-	"github.com/mobula-store/mobula/api"
 )
 
 const (
+	healthPath = "/_mobula/health"
+	readyPath  = "/_mobula/ready"
 	// silenceInterval is how long a gateway may be silent before a waiting request probes it.
 	silenceInterval = 250 * time.Millisecond
 	// healthTimeout bounds that probe. Another gateway has to answer in half the time.
@@ -55,7 +56,7 @@ func (c *Client) chooseEndpoint(previous *endpoint) *endpoint {
 		}
 		if measureAge(failedAt) > recoveryInterval && candidate.failedAt.CompareAndSwap(failedAt, readClock()) {
 			go func() {
-				if c.probeEndpoint(candidate, "ready", recoveryInterval) == http.StatusNoContent {
+				if c.probeEndpoint(candidate, readyPath, recoveryInterval) == http.StatusOK {
 					candidate.failedAt.Store(0)
 				}
 			}()
@@ -64,11 +65,11 @@ func (c *Client) chooseEndpoint(previous *endpoint) *endpoint {
 	return c.endpoints[first%count]
 }
 
-// probeEndpoint returns the HTTP status of an anonymous operation, or 0 if there is no reply.
-func (c *Client) probeEndpoint(target *endpoint, operation string, timeout time.Duration) int {
+// probeEndpoint returns the HTTP status of an unsigned GET, or 0 if there is no reply.
+func (c *Client) probeEndpoint(target *endpoint, path string, timeout time.Duration) int {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.scheme+"://"+target.host+api.PathPrefix+operation, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.scheme+"://"+target.host+path, nil)
 	if err != nil {
 		return 0
 	}
@@ -76,6 +77,7 @@ func (c *Client) probeEndpoint(target *endpoint, operation string, timeout time.
 	if err != nil {
 		return 0
 	}
+	_, _ = io.Copy(io.Discard, response.Body) // Lets the connection be reused.
 	response.Body.Close()
 	target.lastReply.Store(readClock())
 	return response.StatusCode
@@ -89,7 +91,7 @@ func (c *Client) isUnresponsive(target *endpoint) bool {
 	}
 	verdict, _, _ := target.healthChecks.Do("", func() (any, error) {
 		start := readClock()
-		c.probeEndpoint(target, "health", healthTimeout)
+		c.probeEndpoint(target, healthPath, healthTimeout)
 		return target.lastReply.Load() < start && c.isOtherResponsive(target) && target.lastReply.Load() < start, nil
 	})
 	return verdict.(bool)
@@ -98,7 +100,7 @@ func (c *Client) isUnresponsive(target *endpoint) bool {
 func (c *Client) isOtherResponsive(target *endpoint) bool {
 	replies := make(chan bool, len(c.endpoints))
 	for _, other := range c.endpoints {
-		go func() { replies <- other != target && c.probeEndpoint(other, "health", healthTimeout/2) != 0 }()
+		go func() { replies <- other != target && c.probeEndpoint(other, healthPath, healthTimeout/2) != 0 }()
 	}
 	for range c.endpoints {
 		if <-replies {

@@ -95,8 +95,10 @@ func printJobStatus(output io.Writer, status *api.JobStatus) error {
 	table := newTable(output)
 	printRow(table, "id", status.ID)
 	printRow(table, "state", status.State)
-	if status.Waiting != "" {
-		printRow(table, "waiting", status.Waiting)
+	for _, optional := range [][2]string{{"waiting", status.Waiting}, {"error", status.Error}, {"retry of", status.RetryOf}} {
+		if optional[1] != "" {
+			printRow(table, optional[0], optional[1])
+		}
 	}
 	printRow(table, "owner", status.Owner)
 	printRow(table, "inputs", fmt.Sprintf("%d: %d succeeded, %d failed", status.InputCount, status.SucceededCount, status.FailedCount))

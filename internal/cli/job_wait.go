@@ -77,9 +77,13 @@ func reportOutcome(in *invocation, status *api.JobStatus) error {
 		fmt.Fprintln(in.stderr, "mobula: the failure summary is incomplete:", escapeText(err.Error()))
 	}
 	summary.print(in.stderr)
+	cause := fmt.Sprintf("%d of %d inputs failed", status.FailedCount, status.InputCount)
+	if status.FailedCount == 0 {
+		cause = "every input succeeded, but a later phase did not"
+	}
 	return &exitError{status: exitJobFailed, err: fmt.Errorf(
-		"job %[1]s %[2]s: %[3]d of %[4]d inputs failed\nList the failures with 'mobula job results --failed %[1]s', or run them again with 'mobula job retry %[1]s'",
-		status.ID, status.State, status.FailedCount, status.InputCount)}
+		"job %[1]s %[2]s: %[3]s\nList the failures with 'mobula job results --failed %[1]s', or run them again with 'mobula job retry %[1]s'",
+		status.ID, status.State, cmp.Or(status.Error, cause))}
 }
 
 // failureCause leaves out the message and stderr, which often name the input and would make each failure its own group.

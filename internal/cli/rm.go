@@ -20,16 +20,17 @@ func newRemoveCommand() *cobra.Command {
 		Short:             "Delete objects",
 		Long:              "Delete objects. With -r, delete KEY and every key that starts with KEY/.\nDeleting an absent key succeeds.",
 		Example:           "  mobula rm s3://runs/2027/a.vcf\n  mobula rm -r s3://runs/scratch/",
-		Args:              validateURLs(cobra.MinimumNArgs(1), parseURL),
 		ValidArgsFunction: completeURL,
 	}
 	recursive := command.Flags().BoolP("recursive", "r", false, "delete everything under each prefix")
-	command.RunE = runWithClient(func(in *invocation) error {
-		for _, name := range in.getNames() {
-			if name.isPrefix() && !*recursive {
-				return usageErrorf("%s is a prefix; use -r to delete everything under it", name)
-			}
+	command.Args = validateURLs(cobra.MinimumNArgs(1), func(text string) (objectName, error) {
+		name, err := parseURL(text)
+		if err == nil && name.isPrefix() && !*recursive {
+			err = usageErrorf("%s is a prefix; use -r to delete everything under it", name)
 		}
+		return name, err
+	})
+	command.RunE = runWithClient(func(in *invocation) error {
 		progress := newProgressBar(in.stderr, humanize.Comma)
 		defer progress.close()
 		for _, name := range in.getNames() {

@@ -13,19 +13,11 @@ import (
 )
 
 const (
-	// quorumTimeout bounds the calls that report on a missing majority instead of waiting for one.
+	// quorumTimeout bounds the wait for a majority before the cached map is reported.
 	quorumTimeout = 2 * time.Second
 	// mutationTimeout leaves time to answer 503 within 10 s.
 	mutationTimeout = 8 * time.Second
 )
-
-// checkReady succeeds if this gateway can complete a linearizable read.
-func (h *handler) checkReady(c *call) error {
-	ctx, cancel := context.WithTimeout(c.Context(), quorumTimeout)
-	defer cancel()
-	_, err := h.objects.RefreshMap(ctx)
-	return err
-}
 
 func (h *handler) createUser(c *call, request *api.User) (*api.UserCredentials, error) {
 	ctx, cancel := context.WithTimeout(c.Context(), mutationTimeout)
@@ -53,7 +45,9 @@ func (h *handler) listUsers(c *call) (*api.UserList, error) {
 // getClusterStatus also answers without a majority, which is when an operator needs it most.
 func (h *handler) getClusterStatus(c *call) (*api.ClusterStatus, error) {
 	status := &api.ClusterStatus{}
-	if err := h.checkReady(c); err != nil {
+	ctx, cancel := context.WithTimeout(c.Context(), quorumTimeout)
+	defer cancel()
+	if _, err := h.objects.RefreshMap(ctx); err != nil {
 		status.Warning = "the cluster map may be stale: " + err.Error()
 	}
 	member := h.objects.Member

@@ -34,7 +34,6 @@ type access int
 const (
 	accessUser access = iota
 	accessAdministrator
-	accessAnonymous
 )
 
 type handler struct {
@@ -66,8 +65,6 @@ type route struct {
 
 func (h *handler) listRoutes() []route {
 	return []route{
-		{"GET", "health", accessAnonymous, withoutReply(func(*call) error { return nil })},
-		{"GET", "ready", accessAnonymous, withoutReply(h.checkReady)},
 		{"GET", "stat", accessUser, withReply(h.statObject)},
 		{"PUT", "user-bucket", accessUser, withReply(h.ensureUserBucket)},
 		{"POST", "dry-run", accessUser, withBody(maxSpecBytes, h.dryRunJob)},
@@ -110,9 +107,6 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 }
 
 func (h *handler) authorize(c *call, required access) (err error) {
-	if required == accessAnonymous {
-		return nil
-	}
 	if c.user, err = h.authenticator.Authenticate(c.Request); err != nil {
 		return err
 	}

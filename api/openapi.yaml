@@ -1,0 +1,354 @@
+openapi: 3.0.3
+info:
+  title: Mobula JSON API
+  version: "1"
+  description: >-
+    Jobs, object status and administration. Objects themselves use the S3 API of the same gateways.
+    s3:// URLs in bodies are never percent-encoded. A request body with an unknown field is rejected.
+servers:
+  - url: /_mobula/v1
+security:
+  - SignatureV4: []
+
+paths:
+  /stat:
+    get:
+      summary: Describe the current version of an object
+      parameters:
+        - {name: bucket, in: query, required: true, schema: {type: string}}
+        - {name: key, in: query, required: true, schema: {type: string}}
+        - {name: skip_copies, in: query, schema: {type: boolean}, description: Contact no storage node and list no copy.}
+      responses:
+        "200":
+          description: The object.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /user-bucket:
+    put:
+      summary: Name the user's own bucket, and create it if necessary
+      responses:
+        "200":
+          description: The bucket.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UserBucket"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /dry-run:
+    post:
+      summary: Describe the inputs that a job would have
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobSpec"}}}
+      responses:
+        "200":
+          description: The inputs.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DryRun"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /jobs:
+    post:
+      summary: Pin the inputs and start a job
+      requestBody:
+        required: true
+        description: At most 512 MiB.
+        content: {application/json: {schema: {$ref: "#/components/schemas/SubmitRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/NewJob"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: List the jobs that the user may see
+      responses:
+        "200":
+          description: The jobs.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/JobID"}]
+    get:
+      summary: Report a job's status
+      parameters:
+        - name: wait_ms
+          in: query
+          schema: {type: integer, minimum: 0, maximum: 60000}
+          description: Reply as soon as the job has ended, or after this time.
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove an ended job's record, results and pins
+      responses:
+        "204": {description: The job is removed. Its final outputs remain.}
+        default: {$ref: "#/components/responses/Error"}
+  /jobs/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/JobID"}]
+    post:
+      summary: Cancel a job
+      responses:
+        "204": {description: "The cancellation is durable, or the job had ended."}
+        default: {$ref: "#/components/responses/Error"}
+  /jobs/{id}/retry:
+    parameters: [{$ref: "#/components/parameters/JobID"}]
+    post:
+      summary: Start a job over the pinned inputs of an ended one, reusing its intact outputs
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RetryRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/NewJob"}
+        default: {$ref: "#/components/responses/Error"}
+  /jobs/{id}/results:
+    parameters: [{$ref: "#/components/parameters/JobID"}]
+    get:
+      summary: Stream the inputs' results in input order, and then the reduce tasks'
+      parameters:
+        - {name: failed, in: query, schema: {type: boolean}, description: Send only the failures.}
+        - {name: skip, in: query, schema: {type: integer, minimum: 0}, description: Leave out this many leading results.}
+      responses:
+        "200":
+          description: One value on each line. The stream is truncated unless its last line has end or error.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /jobs/{id}/outputs:
+    parameters: [{$ref: "#/components/parameters/JobID"}]
+    get:
+      summary: Stream an ended job's final outputs, concatenated in order
+      parameters:
+        - {name: offset, in: query, schema: {type: integer, minimum: 0}, description: Start at this byte.}
+      responses:
+        "200":
+          description: >-
+            The bytes, and then one HTTP trailer: Mobula-Checksum, the checksum of this reply's body, or
+            Mobula-Error, an Error as JSON. A stream with neither is truncated.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/status:
+    get:
+      summary: Report the sites and nodes (administrators only)
+      responses:
+        "200":
+          description: This gateway's view.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/users:
+    post:
+      summary: Create a user with one access key (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+      responses:
+        "200":
+          description: The key. No later call returns the secret.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UserCredentials"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: List users (administrators only)
+      responses:
+        "200":
+          description: The users by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UserList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    SignatureV4:
+      type: apiKey
+      in: header
+      name: Authorization
+      description: AWS Signature Version 4 for the service "s3" and any region.
+  parameters:
+    JobID: {name: id, in: path, required: true, schema: {type: string}}
+  responses:
+    Error:
+      description: "4xx: the request was not applied. 5xx: its outcome is unknown, and 503 is transient."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    NewJob:
+      description: The job has started.
+      content: {application/json: {schema: {$ref: "#/components/schemas/JobReference"}}}
+  schemas:
+    Error:
+      type: object
+      properties:
+        status: {type: integer}
+        code: {type: string}
+        message: {type: string}
+    ObjectStatus:
+      type: object
+      properties:
+        size: {type: integer}
+        etag: {type: string}
+        checksum: {type: string, pattern: "^crc64nvme:[0-9a-f]{16}$"}
+        version: {type: string}
+        modified_at: {type: string, format: date-time}
+        copies: {type: array, items: {$ref: "#/components/schemas/Copy"}, description: Only copies that their nodes confirm.}
+        provenance: {$ref: "#/components/schemas/Provenance"}
+    Copy:
+      type: object
+      properties:
+        site: {type: string}
+        node: {type: string}
+    Provenance:
+      type: object
+      description: The task that wrote an object.
+      properties:
+        job_id: {type: string}
+        phase: {type: integer}
+        input: {type: string}
+        input_version: {type: string}
+    UserBucket:
+      type: object
+      properties:
+        name: {type: string}
+    SubmitRequest:
+      type: object
+      required: [token, spec]
+      properties:
+        token: {type: string, description: Requests of one user with the same token start one job.}
+        spec: {$ref: "#/components/schemas/JobSpec"}
+    RetryRequest:
+      type: object
+      required: [token]
+      properties:
+        token: {type: string}
+        limits: {$ref: "#/components/schemas/Limits"}
+    JobSpec:
+      type: object
+      required: [phases]
+      properties:
+        phases: {type: array, items: {$ref: "#/components/schemas/Phase"}}
+        inputs: {type: array, items: {type: string}, description: 'Object URLs, prefixes that end in "/", or globs.'}
+        literal_inputs: {type: array, items: {type: string}, description: Object URLs in which no character is special.}
+        output: {type: string, description: "s3://BUCKET/PREFIX/. The default is the user's own bucket."}
+        output_suffix: {type: string}
+        assets: {type: array, items: {$ref: "#/components/schemas/Asset"}}
+        init: {type: string}
+        sidecars: {type: array, items: {type: string}, description: SUFFIX or OLD=NEW.}
+        limits: {$ref: "#/components/schemas/Limits"}
+        allow_partial: {type: boolean}
+    Phase:
+      type: object
+      required: [type, command]
+      properties:
+        type: {type: string, enum: [map, reduce]}
+        command: {type: string}
+        reducer_count: {type: integer, default: 1}
+    Asset:
+      type: object
+      required: [url]
+      properties:
+        url: {type: string}
+    Limits:
+      type: object
+      description: Limits of each task. An absent one takes the default, or in a retry keeps its value.
+      properties:
+        cpu: {type: number}
+        memory_bytes: {type: integer}
+        disk_bytes: {type: integer}
+        timeout_seconds: {type: number}
+    DryRun:
+      type: object
+      properties:
+        input_count: {type: integer}
+        input_bytes: {type: integer}
+        missing: {type: array, items: {type: string}}
+    JobReference:
+      type: object
+      properties:
+        id: {type: string}
+    JobList:
+      type: object
+      properties:
+        jobs: {type: array, items: {$ref: "#/components/schemas/JobStatus"}}
+    JobStatus:
+      type: object
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [running, succeeded, failed, cancelled]}
+        input_count: {type: integer}
+        succeeded_count: {type: integer}
+        failed_count: {type: integer}
+        running_count: {type: integer}
+        retry_count: {type: integer}
+        remote_input_count: {type: integer}
+        waiting: {type: string, description: Why a running job makes no progress.}
+        error: {type: string, description: "Why the job failed, if no task's result says so."}
+        retry_of: {type: string}
+        owner: {type: string}
+        phases: {type: array, items: {$ref: "#/components/schemas/Phase"}}
+        current_phase: {type: integer, description: An index of phases.}
+        output: {type: string, description: The prefix that holds the final outputs.}
+        scheduler: {type: string}
+        submitted_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time}
+    ResultLine:
+      type: object
+      properties:
+        result: {$ref: "#/components/schemas/TaskResult"}
+        end: {type: boolean}
+        error: {$ref: "#/components/schemas/Error"}
+    TaskResult:
+      type: object
+      description: The outcome of one input, or of one reduce task if phase and reducer are set.
+      properties:
+        input: {type: string}
+        input_etag: {type: string}
+        phase: {type: integer}
+        reducer: {type: integer}
+        status: {type: string, enum: [succeeded, failed]}
+        output: {type: string}
+        node: {type: string}
+        error: {$ref: "#/components/schemas/TaskError"}
+    TaskError:
+      type: object
+      properties:
+        code:
+          type: string
+          enum: [NonZeroExit, MemoryLimitExceeded, DiskLimitExceeded, Timeout, InputNotFound,
+            InputUnavailable, AccessDenied, OutputKeyTooLong, LineTooLong, UpstreamFailed, Cancelled, Internal]
+        exit_code: {type: integer}
+        message: {type: string}
+        stderr: {type: string, description: The last 4 KiB.}
+    ClusterStatus:
+      type: object
+      properties:
+        warning: {type: string, description: Set if the gateway reaches no majority and reports its cached map.}
+        map_version: {type: integer}
+        shard_count: {type: integer}
+        sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+    SiteStatus:
+      type: object
+      properties:
+        name: {type: string}
+        witness: {type: boolean}
+        reachable: {type: boolean}
+        node_count: {type: integer}
+        live_node_count: {type: integer}
+    NodeStatus:
+      type: object
+      properties:
+        name: {type: string}
+        site: {type: string}
+        address: {type: string}
+        roles: {type: array, items: {type: string, enum: [gateway, metadata, storage, scheduler]}}
+        state: {type: string, enum: [active, draining, removed]}
+        live: {type: boolean}
+        capacity_bytes: {type: integer}
+        free_bytes: {type: integer}
+        copy_count: {type: integer}
+        running_task_count: {type: integer}
+        queued_task_count: {type: integer}
+    User:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        administrator: {type: boolean}
+    UserCredentials:
+      type: object
+      properties:
+        name: {type: string}
+        access_key: {type: string}
+        secret_key: {type: string}
+    UserList:
+      type: object
+      properties:
+        users: {type: array, items: {$ref: "#/components/schemas/User"}}
