@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newRunCommand(),
 		newJobCommand(),
 		newAdminCommand(),
+		newDevCommand(),
 	)
 	return root
 }

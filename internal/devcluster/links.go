@@ -1,0 +1,98 @@
+package devcluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/link"
+)
+
+const linkProcessName = "link"
+
+// Partition replaces the cut links. "east:west" cuts both directions, and "east>west" only what east sends.
+func (c *Cluster) Partition(ctx context.Context, links ...string) error {
+	cuts := []link.Direction{}
+	for _, name := range links {
+		from, to, symmetric := strings.Cut(name, ":")
+		if !symmetric {
+			from, to, _ = strings.Cut(name, ">")
+		}
+		if from == to || !slices.Contains(sites, from) || !slices.Contains(sites, to) {
+			return fmt.Errorf("link is %q, expected SITE:SITE or SITE>SITE with two of %s", name, strings.Join(sites, ", "))
+		}
+		cuts = append(cuts, link.Direction{From: from, To: to})
+		if symmetric {
+			cuts = append(cuts, link.Direction{From: to, To: from})
+		}
+	}
+	body, err := json.Marshal(cuts)
+	if err != nil {
+		return err
+	}
+	if _, err := sendRequest(ctx, http.MethodPut, "http://"+c.layout.LinkControl, body); err != nil {
+		return fmt.Errorf("the link emulator is not running; start it with 'mobula dev up': %w", err)
+	}
+	return nil
+}
+
+// Heal restores all links.
+func (c *Cluster) Heal(ctx context.Context) error { return c.Partition(ctx) }
+
+// ServeLinks is the link emulator's process. Nodes reach other sites through its
+// SOCKS5 listeners. Each control request replaces the cuts and reloads the layout.
+func (c *Cluster) ServeLinks(ctx context.Context) error {
+	var emulator link.Emulator
+	var current atomic.Pointer[layout]
+	applyLayout := func(l *layout) {
+		current.Store(l)
+		emulator.SetRoundTrip(l.RoundTrip)
+	}
+	applyLayout(c.layout)
+	findNode := func(address string) (link.Endpoint, bool) {
+		for _, node := range current.Load().Nodes {
+			if node.Address == address {
+				return link.Endpoint{Node: node.Name, Site: node.Site}, true
+			}
+		}
+		return link.Endpoint{}, false
+	}
+
+	failures := make(chan error, len(sites)+1)
+	for site, address := range c.layout.Proxies {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		go func() { failures <- emulator.ServeSOCKS(ctx, listener, link.Endpoint{Site: site}, findNode) }()
+	}
+	control := &http.Server{Addr: c.layout.LinkControl, ReadHeaderTimeout: time.Minute}
+	control.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var cuts []link.Direction
+		l, err := readLayout(c.directory)
+		if err == nil {
+			err = json.NewDecoder(request.Body).Decode(&cuts)
+		}
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusBadRequest)
+			return
+		}
+		applyLayout(l)
+		emulator.SetCuts(cuts...)
+	})
+	defer control.Close()
+	go func() { failures <- control.ListenAndServe() }()
+	select {
+	case err := <-failures:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}

@@ -1,0 +1,117 @@
+package devcluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+)
+
+// Status is the output of "mobula dev status --json".
+type Status struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+	// Endpoints holds each data site's gateway URLs.
+	Endpoints map[string][]string `json:"endpoints"`
+	Nodes     []NodeStatus        `json:"nodes"`
+}
+
+// NodeStatus is a node and its process. PID is 0 for a stopped node.
+type NodeStatus struct {
+	Node
+	PID           int    `json:"pid"`
+	DataDirectory string `json:"data_dir"`
+	Log           string `json:"log"`
+}
+
+// GetStatus returns the administrator's key, the endpoints and the processes.
+func (c *Cluster) GetStatus() (*Status, error) {
+	config, err := cluster.LoadConfig(c.getConfigDirectory())
+	if err != nil {
+		return nil, err
+	}
+	if config.Administrator == nil {
+		return nil, fmt.Errorf("%s has no %s", c.getConfigDirectory(), cluster.AdministratorFileName)
+	}
+	status := &Status{AccessKey: config.Administrator.AccessKey, SecretKey: config.Administrator.SecretKey, Endpoints: map[string][]string{}}
+	for _, node := range c.layout.Nodes {
+		status.Nodes = append(status.Nodes, NodeStatus{node, c.getPID(node.Name), c.GetDataDirectory(node.Name), c.GetLogPath(node.Name)})
+		if node.HTTPAddress != "" {
+			status.Endpoints[node.Site] = append(status.Endpoints[node.Site], "http://"+node.HTTPAddress)
+		}
+	}
+	return status, nil
+}
+
+func (c *Cluster) waitForListener(ctx context.Context, name, address string) error {
+	return waitUntil(ctx, func() error {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			err = connection.Close()
+		}
+		if exited := c.checkRunning(name); exited != nil {
+			return exited
+		}
+		return err
+	})
+}
+
+// WaitUntilReady waits until every gateway can serve requests and sees every node.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return waitUntil(ctx, func() error {
+		for _, node := range c.layout.Nodes {
+			if err := c.checkRunning(node.Name); err != nil {
+				return err
+			}
+		}
+		for _, node := range c.layout.Nodes {
+			if node.HTTPAddress != "" {
+				if err := c.checkGateway(ctx, node); err != nil {
+					return fmt.Errorf("%s is not ready: %w", node.Name, err)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) checkGateway(ctx context.Context, gateway Node) error {
+	liveNodes, err := sendRequest(ctx, http.MethodGet, "http://"+gateway.HTTPAddress+"/_mobula/ready", nil)
+	if err != nil {
+		return err
+	}
+	for _, node := range c.layout.Nodes {
+		if !bytes.Contains(liveNodes, []byte(strconv.Quote(node.Name))) {
+			return fmt.Errorf("it has not heard from %s", node.Name)
+		}
+	}
+	return nil
+}
+
+// httpClient ignores the environment's proxy settings.
+var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// sendRequest returns the body of a 200 response.
+func sendRequest(ctx context.Context, method, url string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text))
+	}
+	return text, err
+}
