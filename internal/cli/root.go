@@ -43,6 +43,8 @@ func newRootCommand() *cobra.Command {
 		newJobCommand(),
 		newAdminCommand(),
 		newDevCommand(),
+		newDemoCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

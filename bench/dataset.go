@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"github.com/mobula-store/mobula/client"
+)
+
+const (
+	inputPrefix = "inputs/"
+	// pieceSize is the unit in which an input is generated.
+	pieceSize = 1 << 20
+	// gzipRatio is the compression ratio of the generated FASTQ, rounded.
+	gzipRatio = 3
+)
+
+// Dataset is a set of FASTQ inputs with log-uniform stored sizes.
+type Dataset struct {
+	Count            int
+	MinSize, MaxSize int
+	// Compressed makes every second input a gzip file.
+	Compressed bool
+}
+
+// inputSet generates a Dataset for one seed.
+type inputSet struct {
+	Dataset
+	generator *generator
+	// matchCounts holds each input's expected result.
+	matchCounts []int
+}
+
+var gzipWriters = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+	return writer
+}}
+
+func (s *inputSet) isCompressed(number int) bool { return s.Compressed && number%2 == 1 }
+
+// getKey returns keys that sort by number.
+func (s *inputSet) getKey(number int) string {
+	key := fmt.Sprintf("%s%04d/%07d.fastq", inputPrefix, number/1000, number)
+	if s.isCompressed(number) {
+		key += ".gz"
+	}
+	return key
+}
+
+// writeInput writes an input's stored bytes and records its expected result. With a nil output it only does the latter.
+func (s *inputSet) writeInput(number int, output io.Writer) error {
+	id := uint64(number) << 24
+	size := drawLogUniform(s.generator.newRandom(^id), s.MinSize, s.MaxSize)
+	var compressor *gzip.Writer
+	if s.isCompressed(number) {
+		size *= gzipRatio
+		if output != nil {
+			compressor = gzipWriters.Get().(*gzip.Writer)
+			defer gzipWriters.Put(compressor)
+			compressor.Reset(output)
+			output = compressor
+		}
+	}
+	s.matchCounts[number] = 0
+	for ; size > 0; size, id = size-pieceSize, id+1 {
+		text, matchCount := s.generator.generateFASTQ(id, min(size, pieceSize))
+		s.matchCounts[number] += matchCount
+		if output != nil {
+			if _, err := output.Write(text); err != nil {
+				return err
+			}
+		}
+	}
+	if compressor != nil {
+		return compressor.Close()
+	}
+	return nil
+}
+
+// storeInputs uploads this machine's share of the inputs, unless skipUpload is set, and computes all expected results.
+func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bool) (*inputSet, error) {
+	set := &inputSet{Dataset: dataset, generator: newGenerator(t.config.Seed), matchCounts: make([]int, dataset.Count)}
+	concurrency := setupConcurrency
+	if dataset.MaxSize > pieceSize {
+		concurrency = 4
+	}
+	t.logStep("preparing %d inputs", dataset.Count)
+	return set, forEachIndex(ctx, dataset.Count, concurrency, func(ctx context.Context, number int) error {
+		if skipUpload || number%t.config.ClientCount != t.config.ClientIndex {
+			return set.writeInput(number, nil)
+		}
+		uploader := t.getClient(number / t.config.ClientCount)
+		if dataset.MaxSize > pieceSize {
+			reader, writer := io.Pipe()
+			defer reader.Close()
+			go func() { writer.CloseWithError(set.writeInput(number, writer)) }()
+			_, err := uploader.UploadStream(ctx, t.bucket, set.getKey(number), reader, client.UploadOptions{})
+			return err
+		}
+		var data bytes.Buffer
+		if err := set.writeInput(number, &data); err != nil {
+			return err
+		}
+		_, err := uploader.PutObject(ctx, t.bucket, set.getKey(number), data.Bytes(), client.PutOptions{})
+		return err
+	})
+}
+
+// writeLocalFiles writes the inputs under directory.
+func (s *inputSet) writeLocalFiles(ctx context.Context, directory string) error {
+	return forEachIndex(ctx, s.Count, runtime.NumCPU(), func(_ context.Context, number int) error {
+		path := filepath.Join(directory, s.getKey(number))
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return err
+		}
+		file, err := os.Create(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return s.writeInput(number, file)
+	})
+}
+
+func (s *inputSet) sumMatches() (total int) {
+	for _, count := range s.matchCounts {
+		total += count
+	}
+	return total
+}

@@ -1,0 +1,34 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+)
+
+// RunDemo stores sample sequencing data, counts the reads that contain Motif, and prints the verified result.
+func (t *Target) RunDemo(ctx context.Context, inputCount int, output io.Writer) error {
+	inputs, err := t.storeInputs(ctx, Dataset{Count: inputCount, MinSize: baseSize, MaxSize: 64 << 10, Compressed: true}, false)
+	if err != nil {
+		return err
+	}
+	spec := t.newJobSpec(MapCommand, client.FormatURL(t.bucket, inputPrefix))
+	spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand})
+	t.logStep("mobula run --map %q --reduce %q %s", MapCommand, ReduceCommand, spec.Inputs[0])
+	start := time.Now()
+	status, err := runJob(ctx, t.getClient(1), spec)
+	if err != nil {
+		return err
+	}
+	t.logStep("%d map tasks and 1 reduce task took %.2f s", status.SucceededCount, time.Since(start).Seconds())
+	expected := inputs.formatExpectedOutput(inputCount, true)
+	if err := t.verifyOutputs(ctx, status, expected); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, "Reads that contain %s in %d FASTQ files: %s", Motif, inputCount, expected)
+	return err
+}

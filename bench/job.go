@@ -1,0 +1,181 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+)
+
+const (
+	// MapCommand is the two-stage pipeline of the job workloads.
+	MapCommand = "zcat -f | grep -c " + Motif
+	// ReduceCommand sums the map's outputs.
+	ReduceCommand = `awk '{n += $1} END {print n}'`
+	// writeWarmup is how long the concurrent writes run before the first job is submitted.
+	writeWarmup = 2 * time.Second
+)
+
+// JobOptions configure a job workload.
+type JobOptions struct {
+	Dataset
+	// Command must print, for each input, the number of its lines that contain Motif.
+	Command string
+	Reduce  bool
+	// RunCount is the number of timed jobs. With 0 the inputs are only stored.
+	RunCount int
+	// SkipUpload uses the inputs that an earlier run with the same seed stored.
+	SkipUpload bool
+	// WriteRate is the rate of the write mix that runs beside each job.
+	WriteRate float64
+	// XargsParallelism holds values of -P at which the same command is timed over local files.
+	XargsParallelism []int
+}
+
+// RunJob stores a data set and times jobs over it, from the call of submit to the return of wait.
+func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error) {
+	inputs, err := t.storeInputs(ctx, options.Dataset, options.SkipUpload)
+	if err != nil {
+		return nil, err
+	}
+	report := t.newReport("job")
+	spec := t.newJobSpec(options.Command, client.FormatURL(t.bucket, inputPrefix))
+	if options.Reduce {
+		spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand})
+	}
+	t.waitForStart(ctx)
+	for run := 1; run <= options.RunCount; run++ {
+		status, elapsed, err := t.timeJobBesideWrites(ctx, spec, options.WriteRate, report)
+		if err != nil {
+			return nil, err
+		}
+		t.logStep("job %s took %.3f s", status.ID, elapsed.Seconds())
+		getName := func(name string) string { return fmt.Sprintf("run_%d_%s", run, name) }
+		report.Figures[getName("job_seconds")] = elapsed.Seconds()
+		report.Figures[getName("retry_count")] = float64(status.RetryCount)
+		report.Figures[getName("remote_input_count")] = float64(status.RemoteInputCount)
+		start := time.Now()
+		if err := t.verifyOutputs(ctx, status, inputs.formatExpectedOutput(inputs.Count, options.Reduce)); err != nil {
+			return nil, err
+		}
+		report.Figures[getName("cat_seconds")], start = time.Since(start).Seconds(), time.Now()
+		if err := t.verifyResults(ctx, status, inputs); err != nil {
+			return nil, err
+		}
+		report.Figures[getName("results_seconds")] = time.Since(start).Seconds()
+		if err := t.verifyListing(ctx, status, inputs.Count, options.Reduce); err != nil {
+			return nil, err
+		}
+	}
+	if err := t.timeXargs(ctx, inputs, options, report); err != nil {
+		return nil, err
+	}
+	return report.computeSummaries()
+}
+
+func (t *Target) newJobSpec(command string, inputs ...string) *api.JobSpec {
+	return &api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: command}}, Inputs: inputs, Output: client.FormatURL(t.bucket, "outputs/")}
+}
+
+// runJob returns the status of a job that has succeeded.
+func runJob(ctx context.Context, submitter *client.Client, spec *api.JobSpec) (*api.JobStatus, error) {
+	id, err := submitter.SubmitJob(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	status, err := submitter.WaitJob(ctx, id, client.WaitOptions{})
+	if err != nil || status.State == api.JobSucceeded {
+		return status, err
+	}
+	return nil, errors.Join(
+		fmt.Errorf("job %s is %s with %d failed inputs", id, status.State, status.FailedCount),
+		submitter.ScanJobResults(ctx, id, true, func(result *api.TaskResult) error { return fmt.Errorf("%s: %+v", result.Input, result.Error) }))
+}
+
+func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, writeRate float64, report *Report) (*api.JobStatus, time.Duration, error) {
+	stop, writeErr := make(chan struct{}), make(chan error, 1)
+	if writeRate == 0 {
+		writeErr <- nil
+	} else {
+		mix := t.newWriteMix(WriteOptions{Load: Load{Rate: writeRate, Warmup: writeWarmup, Duration: 24 * time.Hour}})
+		go func() {
+			err := mix.runLoad(ctx, stop, report)
+			if err == nil {
+				err = mix.verifyKeys(ctx)
+			}
+			writeErr <- err
+		}()
+		sleepUntil(ctx, time.Now().Add(writeWarmup))
+	}
+	t.logStep("submitting")
+	start := time.Now()
+	status, err := runJob(ctx, t.getClient(0), spec)
+	elapsed := time.Since(start)
+	close(stop)
+	return status, elapsed, errors.Join(err, <-writeErr)
+}
+
+// formatExpectedOutput returns what "job cat" prints for a job over the first count inputs.
+func (s *inputSet) formatExpectedOutput(count int, reduced bool) (expected []byte) {
+	if reduced {
+		return fmt.Appendln(nil, s.sumMatches())
+	}
+	for _, matchCount := range s.matchCounts[:count] {
+		expected = fmt.Appendln(expected, matchCount)
+	}
+	return expected
+}
+
+func (t *Target) verifyOutputs(ctx context.Context, status *api.JobStatus, expected []byte) error {
+	var output bytes.Buffer
+	if err := t.getClient(1).WriteJobOutputs(ctx, status.ID, &output); err != nil {
+		return err
+	}
+	if !bytes.Equal(output.Bytes(), expected) {
+		return fmt.Errorf("job %s printed %d bytes that differ from the expected %d", status.ID, output.Len(), len(expected))
+	}
+	return nil
+}
+
+func (t *Target) verifyResults(ctx context.Context, status *api.JobStatus, inputs *inputSet) error {
+	count := 0
+	err := t.getClient(1).ScanJobResults(ctx, status.ID, false, func(result *api.TaskResult) error {
+		if result.Reducer != nil {
+			return nil
+		}
+		if expected := client.FormatURL(t.bucket, inputs.getKey(count)); result.Input != expected || result.Error != nil {
+			return fmt.Errorf("result %d is %+v, expected a success of %s", count, result, expected)
+		}
+		count++
+		return nil
+	})
+	if err == nil && (count != inputs.Count || status.InputCount != int64(count) || status.SucceededCount != int64(count)) {
+		return fmt.Errorf("job has %d results and status %+v, expected %d inputs", count, status, inputs.Count)
+	}
+	return err
+}
+
+func (t *Target) verifyListing(ctx context.Context, status *api.JobStatus, expected int, reduced bool) error {
+	bucket, prefix, err := client.ParseURL(status.Output)
+	if err != nil {
+		return err
+	}
+	if reduced {
+		expected = 1
+	}
+	count := 0
+	for _, err := range t.getClient(0).ListObjects(ctx, bucket, client.ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return err
+		}
+		count++
+	}
+	if count != expected {
+		return fmt.Errorf("%s lists %d objects, expected %d", status.Output, count, expected)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/bench"
+)
+
+// The object sizes that the write and read workloads can generate.
+const minBenchSize, maxBenchSize = 16, 2 << 20
+
+func newBenchCommand() *cobra.Command {
+	command := newGroupCommand("bench", "Run verified workloads against a temporary local cluster, or the one of --dir or --site",
+		newBenchWriteCommand(), newBenchReadCommand(), newBenchTransferCommand(), newBenchJobLatencyCommand(), newBenchMergeCommand(),
+		newBenchJobCommand("job", "Time the small-input job beside the write mix", bench.JobOptions{
+			Dataset: bench.Dataset{Count: 200_000, MinSize: 4 << 10, MaxSize: 64 << 10, Compressed: true}, Command: bench.MapCommand, WriteRate: 1500,
+		}),
+		newBenchJobCommand("large-job", "Time the large-input job", bench.JobOptions{
+			Dataset: bench.Dataset{Count: 16, MinSize: 64 << 20, MaxSize: 1 << 30}, Command: "grep -c " + bench.Motif,
+		}))
+	command.Example = `  mobula bench job --xargs $(nproc)
+  mobula bench write --rate 7500 --site east=http://gateway-1:9000,http://gateway-2:9000 --json > east.json
+  mobula bench merge east.json west.json`
+	return command
+}
+
+func addLoadFlags(command *cobra.Command, load *bench.Load) {
+	flags := command.Flags()
+	flags.Float64Var(&load.Rate, "rate", 1000, "requests per second of this machine, open loop; 0 selects a closed loop")
+	flags.IntVar(&load.Concurrency, "concurrency", 512, "requests in flight in a closed loop")
+	flags.DurationVar(&load.Duration, "duration", 10*time.Second, "measured time")
+	flags.DurationVar(&load.Warmup, "warmup", time.Second, "time before the measurement")
+}
+
+func checkLoad(load bench.Load, size int) error {
+	if load.Rate < 0 || load.Concurrency < 1 {
+		return usageErrorf("--rate is %g and --concurrency is %d, expected at least 0 and 1", load.Rate, load.Concurrency)
+	}
+	if size < minBenchSize || size > maxBenchSize {
+		return usageErrorf("--size is %d, expected %d to %d; 'bench transfer' times larger objects", size, minBenchSize, maxBenchSize)
+	}
+	return nil
+}
+
+func newBenchWriteCommand() *cobra.Command {
+	var options bench.WriteOptions
+	command := newWorkloadCommand("write", "Run the write mix and read every key back", func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		if err := checkLoad(options.Load, cmp.Or(options.Size, minBenchSize)); err != nil {
+			return nil, err
+		}
+		return target.RunWrites(ctx, options)
+	})
+	addLoadFlags(command, &options.Load)
+	command.Flags().IntVar(&options.Size, "size", 0, "bytes in every object (default: the mix of 4 KiB to 1 MiB)")
+	command.Flags().DurationVar(&options.DeleteAfter, "delete-after", 0, "delete 90% of the keys at this age")
+	return command
+}
+
+func newBenchReadCommand() *cobra.Command {
+	var options bench.ReadOptions
+	command := newWorkloadCommand("read", "Time GET, ranged GET, HEAD or LIST", func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		if err := checkLoad(options.Load, options.Size); err != nil {
+			return nil, err
+		}
+		if options.ObjectCount < 1 {
+			return nil, usageErrorf("--objects is %d, expected at least 1", options.ObjectCount)
+		}
+		return target.RunReads(ctx, options)
+	})
+	addLoadFlags(command, &options.Load)
+	command.Flags().StringVar(&options.Operation, "operation", "get", "get, range, head or list")
+	command.Flags().IntVar(&options.ObjectCount, "objects", 10_000, "objects to store first")
+	command.Flags().IntVar(&options.Size, "size", 4096, "bytes in every object")
+	return command
+}
+
+func newBenchTransferCommand() *cobra.Command {
+	var size uint64
+	command := newWorkloadCommand("transfer", "Upload one large object in one site and download it in the other", func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		return target.RunTransfer(ctx, int64(size))
+	})
+	command.Flags().Uint64Var(&size, "size", 2<<30, "bytes in the object")
+	return command
+}
+
+func newBenchJobCommand(name, summary string, options bench.JobOptions) *cobra.Command {
+	command := newWorkloadCommand(name, summary, func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		if options.Count < 1 || options.MinSize < 1 || options.MaxSize < options.MinSize || options.WriteRate < 0 {
+			return nil, usageErrorf("--inputs and --min-size must be positive, --max-size at least --min-size, and --write-rate at least 0")
+		}
+		return target.RunJob(ctx, options)
+	})
+	flags := command.Flags()
+	flags.IntVar(&options.Count, "inputs", options.Count, "number of inputs")
+	flags.IntVar(&options.MinSize, "min-size", options.MinSize, "smallest input in bytes")
+	flags.IntVar(&options.MaxSize, "max-size", options.MaxSize, "largest input in bytes")
+	flags.StringVar(&options.Command, "map", options.Command, "a command that counts the lines with "+bench.Motif)
+	flags.BoolVar(&options.Reduce, "reduce", false, "sum the counts in a reduce phase")
+	flags.IntVar(&options.RunCount, "runs", 1, "timed jobs; 0 only stores this machine's share of the inputs")
+	flags.BoolVar(&options.SkipUpload, "skip-upload", false, "use the inputs that runs with the same --seed have stored")
+	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second beside the job")
+	flags.IntSliceVar(&options.XargsParallelism, "xargs", nil, "also time xargs over local files with these values of -P")
+	return command
+}
+
+func newBenchJobLatencyCommand() *cobra.Command {
+	var inputCount, runCount, backgroundInputCount uint
+	command := newWorkloadCommand("job-latency", "Time small jobs, optionally behind another user's large one", func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		return target.RunJobLatency(ctx, bench.JobLatencyOptions{InputCount: int(inputCount), RunCount: int(runCount), BackgroundInputCount: int(backgroundInputCount)})
+	})
+	command.Flags().UintVar(&inputCount, "inputs", 10, "inputs of each job")
+	command.Flags().UintVar(&runCount, "runs", 20, "timed jobs")
+	command.Flags().UintVar(&backgroundInputCount, "background-inputs", 0, "100 ms tasks in another user's job; needs an administrator's key")
+	return command
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "merge REPORT.json...", Short: "Combine the JSON reports of several client machines", Args: cobra.MinimumNArgs(1)}
+	asJSON := addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		reports := make([]*bench.Report, len(paths))
+		for index, path := range paths {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			reports[index] = &bench.Report{}
+			if err := json.Unmarshal(text, reports[index]); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+		merged, err := bench.MergeReports(reports)
+		if err != nil {
+			return err
+		}
+		return printReport(command, merged, *asJSON)
+	}
+	return command
+}
