@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+)
+
+type ledgerFixture struct {
+	ledger
+	jobs map[string]*jobState
+}
+
+func newLedgerFixture(coreCount uint64) *ledgerFixture {
+	return &ledgerFixture{ledger{capacity: Resources{coreCount * 1000, 4 << 30, 100 << 30}, usedByUser: map[uint64]Resources{}}, map[string]*jobState{}}
+}
+
+func (f *ledgerFixture) addJob(ownerID uint64, limits *jobpb.Limits) *jobState {
+	j := &jobState{plan: &jobpb.Plan{OwnerId: ownerID, Limits: limits}, queue: make([]*attempt, 1000)}
+	f.jobs[fmt.Sprint(len(f.jobs))] = j
+	return j
+}
+
+func (f *ledgerFixture) admitAll() {
+	for j := f.chooseJob(f.jobs); j != nil; j = f.chooseJob(f.jobs) {
+		j.queue = j.queue[1:]
+		f.acquire(j)
+	}
+}
+
+func (f *ledgerFixture) finishTask(j *jobState) {
+	f.release(j, j.getCharge(f.capacity))
+	f.admitAll()
+}
+
+func TestOnlyGivenLimitsAreReserved(t *testing.T) {
+	for expected, limits := range map[int]*jobpb.Limits{8: {}, 80: {Millicores: 100}, 4: {MemoryBytes: 1 << 30}, 2: {DiskBytes: 40 << 30}} {
+		f := newLedgerFixture(8)
+		j := f.addJob(1, limits)
+		f.admitAll()
+		require.Equal(t, expected, j.runningCount)
+	}
+}
+
+func TestSharesAreEqualByUserNotByJob(t *testing.T) {
+	f := newLedgerFixture(12)
+	first, second, third, other := f.addJob(1, nil), f.addJob(1, nil), f.addJob(1, nil), f.addJob(2, nil)
+	f.admitAll()
+	require.Equal(t, []int{2, 2, 2, 6}, []int{first.runningCount, second.runningCount, third.runningCount, other.runningCount})
+}
+
+func TestSmallJobStartsBehindLongTasks(t *testing.T) {
+	f := newLedgerFixture(4)
+	long := f.addJob(1, &jobpb.Limits{Millicores: 1000, MemoryBytes: 1 << 30})
+	f.admitAll()
+	small, reserving := f.addJob(2, nil), f.addJob(3, &jobpb.Limits{Millicores: 1000})
+	f.admitAll()
+	require.Equal(t, []int{4, 1, 0}, []int{long.runningCount, small.runningCount, reserving.runningCount})
+}
+
+func TestLargeReservationDoesNotStarve(t *testing.T) {
+	f := newLedgerFixture(4)
+	small := f.addJob(1, &jobpb.Limits{Millicores: 1000})
+	f.admitAll()
+	large := f.addJob(2, &jobpb.Limits{Millicores: 4000})
+	for range 4 {
+		f.finishTask(small)
+	}
+	require.Equal(t, 1, large.runningCount)
+}
+
+func newTestSpool(t *testing.T, freeSize uint64) *spool {
+	file := &spool{directory: t.TempDir(), getFreeSize: func() uint64 { return freeSize }}
+	t.Cleanup(file.remove)
+	return file
+}
+
+func TestPartitionerKeepsOrderWithinPartitions(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		partitionCount := 2 + random.IntN(9)
+		expected := make([]string, partitionCount)
+		var input []byte
+		for index := range 500 {
+			line := []string{"", fmt.Sprint(index), fmt.Sprintf("key%d\t%d\tx", random.IntN(20), index)}[random.IntN(3)]
+			key, _, _ := strings.Cut(line, "\t")
+			expected[computePartition([]byte(key), partitionCount)] += line + "\n"
+			input = append(append(input, line...), '\n')
+		}
+		input = append(input, "unterminated"...)
+		expected[computePartition([]byte("unterminated"), partitionCount)] += "unterminated\n"
+
+		partitions := newPartitioner(partitionCount, newTestSpool(t, math.MaxUint64))
+		partitions.runSize = 1 + random.IntN(6000)
+		for len(input) > 0 {
+			count, err := partitions.Write(input[:1+random.IntN(min(len(input), 40))])
+			require.NoError(t, err)
+			input = input[count:]
+		}
+		var output bytes.Buffer
+		sizes, err := partitions.writePartitions(&output)
+		require.NoError(t, err)
+		for index, size := range sizes {
+			require.Equal(t, expected[index], string(output.Next(int(size))), "seed %d", seed)
+		}
+		require.Zero(t, output.Len())
+	}
+}
+
+func TestPartitionsAreEven(t *testing.T) {
+	counts := make([]int, 16)
+	for index := range 160_000 {
+		counts[computePartition(fmt.Appendf(nil, "chr1:%d", index), len(counts))]++
+	}
+	for _, count := range counts {
+		require.InDelta(t, 10_000, count, 500)
+	}
+}
+
+func TestPartitionerRefusesAnOverlongLine(t *testing.T) {
+	_, err := newPartitioner(2, newTestSpool(t, 0)).Write(make([]byte, maxLineSize+1))
+	require.ErrorIs(t, err, errLineTooLong)
+}
+
+func TestSpoolLeavesTheStorageReserve(t *testing.T) {
+	_, err := newTestSpool(t, 1<<20).Write(make([]byte, 2<<20))
+	require.ErrorContains(t, err, "storage reserve")
+}

@@ -1,0 +1,440 @@
+package scheduler
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const simulationStep = 10 * time.Millisecond
+
+type simulatedAttempt struct {
+	assignment *jobpb.Assignment
+	task       uint32
+	endsAt     time.Duration
+}
+
+// simulatedAgent follows the agent's protocol: sessions, one held request, and orphans that still commit.
+type simulatedAgent struct {
+	nodeInfo
+	isPaused         bool
+	session          uint64
+	queued, running  []*simulatedAttempt
+	response         *jobpb.ExchangeResponse
+	heldSince        time.Duration
+	isHolding        bool
+	slowdown         time.Duration
+	committedCount   int
+	unreadableInputs map[uint32]bool
+}
+
+type simulatedEvent struct {
+	at  time.Duration
+	run func()
+}
+
+// simulation runs a machine against simulated agents, a lossy network and a table of rows in which the first commit wins.
+type simulation struct {
+	t       testing.TB
+	random  *rand.Rand
+	machine *machine
+	agents  []*simulatedAgent
+	events  []simulatedEvent
+	rows    map[uint32]jobpb.OutcomeKind
+	holders [][]rpc.NodeID
+	// trace records every assignment.
+	trace []string
+
+	taskDuration                            time.Duration
+	lossProbability, discardProbability     float64
+	lastAssignment                          map[uint32]time.Duration
+	remoteCount, schedulerCommittedRowCount int
+}
+
+func newSimulation(t testing.TB, seed uint64, nodeCount, slotCount int) *simulation {
+	s := &simulation{
+		t: t, random: rand.New(rand.NewPCG(seed, 1)), machine: newMachine(seed), rows: map[uint32]jobpb.OutcomeKind{},
+		taskDuration: 30 * time.Millisecond, lastAssignment: map[uint32]time.Duration{},
+	}
+	for index := range nodeCount {
+		info := nodeInfo{id: rpc.NodeID(index + 1), slotCount: slotCount, isLive: true, isNear: index%2 == 0}
+		s.agents = append(s.agents, &simulatedAgent{nodeInfo: info, slowdown: 1, response: &jobpb.ExchangeResponse{}, unreadableInputs: map[uint32]bool{}})
+	}
+	s.publishNodes()
+	return s
+}
+
+func (s *simulation) publishNodes() {
+	for _, agent := range s.agents {
+		s.machine.updateNodes([]nodeInfo{agent.nodeInfo})
+	}
+}
+
+func (s *simulation) addTask(holders ...rpc.NodeID) {
+	s.holders = append(s.holders, holders)
+	s.addTaskToMachine(uint32(len(s.holders) - 1))
+}
+
+func (s *simulation) addTaskToMachine(index uint32) {
+	s.machine.addTask(taskSpec{payload: binary.BigEndian.AppendUint32(nil, index), holders: slices.Clone(s.holders[index]), size: 4096})
+}
+
+func (s *simulation) addRandomTasks(count int) {
+	for range count {
+		half := len(s.agents) / 2
+		s.addTask(rpc.NodeID(2*s.random.IntN(half)+1), rpc.NodeID(2*s.random.IntN(half)+2))
+	}
+}
+
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.events = append(s.events, simulatedEvent{s.machine.now + delay, run})
+}
+
+// transmit delivers a message one step later, in order, or loses it without notice.
+func (s *simulation) transmit(deliver func()) {
+	if s.random.Float64() >= s.lossProbability {
+		s.schedule(simulationStep, deliver)
+	}
+}
+
+func (s *simulation) respond(agent *simulatedAgent, session uint64, response *jobpb.ExchangeResponse) {
+	s.transmit(func() { s.machine.handleResponse(agent.id, session, response) })
+}
+
+func (s *simulation) commitRow(task uint32, kind jobpb.OutcomeKind) *jobpb.Outcome {
+	s.rows[task] = cmp.Or(s.rows[task], kind)
+	return &jobpb.Outcome{Kind: s.rows[task]}
+}
+
+func (s *simulation) restartAgent(agent *simulatedAgent) {
+	if agent.isHolding {
+		s.respond(agent, agent.session, nil)
+	}
+	agent.session, agent.queued, agent.running, agent.isHolding, agent.response = 0, nil, nil, false, &jobpb.ExchangeResponse{}
+}
+
+func (s *simulation) receiveRequest(agent *simulatedAgent, sent exchange) {
+	request := sent.request
+	switch {
+	case agent.isPaused:
+		return
+	case sent.opensSession && request.Session > agent.session:
+		agent.session, agent.queued, agent.isHolding, agent.response = request.Session, nil, false, &jobpb.ExchangeResponse{}
+		for _, orphan := range agent.running {
+			orphan.assignment = &jobpb.Assignment{}
+		}
+	case request.Session != agent.session:
+		s.respond(agent, request.Session, nil)
+		return
+	}
+	for _, assignment := range request.Assignments {
+		agent.queued = append(agent.queued, &simulatedAttempt{assignment: assignment, task: binary.BigEndian.Uint32(assignment.Task)})
+	}
+	isRevoked := func(attempt *simulatedAttempt) bool {
+		return slices.Contains(request.RevokedAttempts, attempt.assignment.Attempt)
+	}
+	agent.queued, agent.running = slices.DeleteFunc(agent.queued, isRevoked), slices.DeleteFunc(agent.running, isRevoked)
+	if agent.isHolding {
+		s.respond(agent, agent.session, &jobpb.ExchangeResponse{})
+	} else {
+		agent.isHolding, agent.heldSince = true, s.machine.now
+	}
+}
+
+func (s *simulation) endAttempt(agent *simulatedAgent, attempt *simulatedAttempt) *jobpb.Outcome {
+	switch {
+	case agent.unreadableInputs[attempt.task] && !attempt.assignment.Remote:
+		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE}
+	case s.random.Float64() < s.discardProbability:
+		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_DISCARDED, Message: "simulated fault"}
+	case s.random.Float64() < s.discardProbability:
+		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_DEFERRED}
+	}
+	agent.committedCount++
+	return s.commitRow(attempt.task, jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED)
+}
+
+func (s *simulation) stepAgent(agent *simulatedAgent) {
+	now, response := s.machine.now, agent.response
+	agent.running = slices.DeleteFunc(agent.running, func(attempt *simulatedAttempt) bool {
+		if attempt.endsAt > now {
+			return false
+		}
+		outcome := s.endAttempt(agent, attempt)
+		outcome.Attempt, outcome.DurationUs = attempt.assignment.Attempt, (s.taskDuration * agent.slowdown).Microseconds()
+		response.Outcomes = append(response.Outcomes, outcome)
+		return true
+	})
+	for len(agent.queued) > 0 && len(agent.running) < agent.slotCount {
+		attempt := agent.queued[0]
+		attempt.endsAt = now + s.taskDuration*agent.slowdown
+		agent.queued, agent.running = agent.queued[1:], append(agent.running, attempt)
+		response.StartedAttempts = append(response.StartedAttempts, attempt.assignment.Attempt)
+	}
+	hasNews := len(response.Outcomes)+len(response.StartedAttempts) > 0
+	if agent.isHolding && (hasNews || len(agent.running) == 0 || now-agent.heldSince >= 500*time.Millisecond) {
+		response.Window, response.RunningCount = uint32(3*agent.slotCount), uint32(len(agent.running))
+		s.respond(agent, agent.session, response)
+		agent.isHolding, agent.response = false, &jobpb.ExchangeResponse{}
+	}
+}
+
+func (s *simulation) step() {
+	m := s.machine
+	m.now += simulationStep
+	events := s.events
+	s.events = nil
+	for _, event := range events {
+		if event.at <= m.now {
+			event.run()
+		} else {
+			s.events = append(s.events, event)
+		}
+	}
+	for _, agent := range s.agents {
+		if !agent.isPaused {
+			s.stepAgent(agent)
+		}
+	}
+	if m.now%tickInterval == 0 {
+		m.tick()
+	}
+	exchanges, commits := m.flush()
+	for _, sent := range exchanges {
+		s.recordAssignments(sent)
+		s.transmit(func() { s.receiveRequest(s.agents[sent.node-1], sent) })
+	}
+	for _, t := range commits {
+		s.schedule(4*simulationStep, func() {
+			s.schedulerCommittedRowCount++
+			m.handleCommit(t, s.commitRow(binary.BigEndian.Uint32(t.payload), jobpb.OutcomeKind_OUTCOME_KIND_FAILED))
+		})
+	}
+	for _, n := range m.nodes {
+		require.LessOrEqual(s.t, len(n.attempts), 3*n.slotCount, "attempts on node %d", n.id)
+	}
+}
+
+func (s *simulation) recordAssignments(sent exchange) {
+	for _, assignment := range sent.request.Assignments {
+		task := binary.BigEndian.Uint32(assignment.Task)
+		s.trace = append(s.trace, fmt.Sprint(s.machine.now, sent.node, task))
+		s.lastAssignment[task] = s.machine.now
+		if assignment.Remote {
+			s.remoteCount++
+		} else {
+			require.Contains(s.t, s.holders[task], sent.node)
+		}
+	}
+}
+
+// runToEnd steps until the machine has finished, and checks its counts against the rows.
+func (s *simulation) runToEnd() {
+	for s.machine.unfinishedCount > 0 {
+		require.Less(s.t, s.machine.now, 10*time.Minute, "%d tasks are stranded", s.machine.unfinishedCount)
+		s.step()
+	}
+	var expected stageCounts
+	for _, kind := range s.rows {
+		expected.add(&jobpb.Outcome{Kind: kind})
+	}
+	require.Len(s.t, s.rows, len(s.holders))
+	require.Equal(s.t, expected, s.machine.counts)
+	require.Zero(s.t, s.machine.countRunning())
+}
+
+func (s *simulation) injectRandomFault() {
+	agent := s.agents[s.random.IntN(len(s.agents))]
+	outage := time.Duration(s.random.IntN(4000)) * time.Millisecond
+	switch s.random.IntN(4) {
+	case 0:
+		s.restartAgent(agent)
+	case 1:
+		agent.isPaused = true
+		s.schedule(outage, func() { agent.isPaused = false })
+	case 2:
+		agent.isLive = false
+		s.publishNodes()
+		s.schedule(outage, func() { agent.isLive = true; s.publishNodes() })
+	case 3:
+		for range 20 {
+			agent.unreadableInputs[uint32(s.random.IntN(len(s.holders)))] = true
+		}
+	}
+}
+
+func runFaultySimulation(t *testing.T, seed uint64) *simulation {
+	s := newSimulation(t, seed, 2+2*int(seed%4), 1+int(seed%3))
+	s.lossProbability, s.discardProbability = 0.02*s.random.Float64(), 0.1*s.random.Float64()
+	s.addRandomTasks(100)
+	for range 10 {
+		s.addTask()
+	}
+	for range 12 {
+		s.schedule(time.Duration(s.random.IntN(5000))*time.Millisecond, s.injectRandomFault)
+	}
+	if seed%5 == 0 {
+		s.schedule(time.Duration(s.random.IntN(2000))*time.Millisecond, func() { s.machine.cancel(job.NewFailure(api.Cancelled, "cancelled")) })
+	}
+	for range 20 {
+		s.addRandomTasks(10)
+		s.step()
+	}
+	s.runToEnd()
+	return s
+}
+
+func TestEveryTaskGetsOneRowUnderRandomFaults(t *testing.T) {
+	var retryCount int64
+	for seed := range uint64(300) {
+		s := runFaultySimulation(t, seed)
+		retryCount += s.machine.retryCount
+		if s.machine.cancellation == nil {
+			require.Zero(t, s.machine.counts.failed, "seed %d", seed)
+		}
+	}
+	require.Positive(t, retryCount)
+}
+
+func TestEqualSeedsGiveEqualDecisions(t *testing.T) {
+	for seed := range uint64(10) {
+		require.Equal(t, runFaultySimulation(t, seed).trace, runFaultySimulation(t, seed).trace)
+	}
+}
+
+func TestHealthyClusterRunsEachTaskOnceOnAHolder(t *testing.T) {
+	s := newSimulation(t, 1, 8, 2)
+	s.addRandomTasks(2000)
+	s.runToEnd()
+	require.Len(t, s.trace, 2000)
+	require.Zero(t, s.remoteCount)
+	require.Zero(t, s.machine.retryCount)
+}
+
+func TestTasksOfAPausedNodeMoveWithinThreeSeconds(t *testing.T) {
+	s := newSimulation(t, 1, 2, 4)
+	s.taskDuration = time.Minute
+	for range 4 {
+		s.addTask(1, 2)
+	}
+	const pauseTime = 10 * time.Second
+	s.schedule(pauseTime, func() { s.agents[0].isPaused = true })
+	s.runToEnd()
+	require.EqualValues(t, 2, s.machine.retryCount)
+	for _, assignedAt := range s.lastAssignment {
+		require.Less(t, assignedAt, pauseTime+3*time.Second)
+	}
+}
+
+func TestWorkBalancesBetweenTheCopies(t *testing.T) {
+	s := newSimulation(t, 1, 2, 1)
+	s.agents[1].slowdown = 9
+	for range 1000 {
+		s.addTask(1, 2)
+	}
+	s.runToEnd()
+	require.InDelta(t, 900, s.agents[0].committedCount, 20)
+}
+
+func TestQueuedAndStragglingTasksMoveToTheIdleCopy(t *testing.T) {
+	s := newSimulation(t, 1, 2, 1)
+	s.agents[1].slowdown = 100_000
+	for range 20 {
+		s.addTask(1, 2)
+	}
+	s.runToEnd()
+	require.Equal(t, 20, s.agents[0].committedCount)
+	require.Zero(t, s.machine.retryCount)
+}
+
+func TestNodeWithoutResourcesGetsNoTask(t *testing.T) {
+	s := newSimulation(t, 1, 4, 1)
+	s.agents[0].slotCount, s.agents[1].slotCount = 0, 0
+	s.publishNodes()
+	for range 10 {
+		s.addTask(1, 2)
+	}
+	s.runToEnd()
+	require.Equal(t, 10, s.agents[2].committedCount+s.agents[3].committedCount)
+	require.Equal(t, 10, s.remoteCount)
+}
+
+func TestRepeatedSystemFaultsFailTheTask(t *testing.T) {
+	s := newSimulation(t, 1, 2, 1)
+	s.discardProbability = 1
+	s.addTask(1, 2)
+	s.runToEnd()
+	require.Equal(t, 1, s.schedulerCommittedRowCount)
+	require.Len(t, s.trace, maxDiscardCount)
+}
+
+func TestLargestInputsStartFirst(t *testing.T) {
+	var queue sizeQueue
+	for _, size := range []int64{10, 1 << 30, 20, 64 << 20} {
+		queue.push(&task{taskSpec: taskSpec{size: size}})
+	}
+	for _, expected := range []int64{1 << 30, 64 << 20, 10, 20} {
+		require.Equal(t, expected, queue.pop().size)
+	}
+	require.Nil(t, queue.pop())
+}
+
+func TestMissingRowFailsTheJob(t *testing.T) {
+	record := &jobpb.Record{Plan: &jobpb.Plan{Stages: []*jobpb.Stage{{}}}}
+	markEnded(record, &jobpb.Progress{InputCount: 10}, map[uint32]metadata.PhaseCounts{0: {Succeeded: 9}})
+	require.Equal(t, jobpb.State_STATE_FAILED, record.State)
+	require.Contains(t, record.Error, "9 result rows for 10 tasks")
+	require.EqualValues(t, 1, record.Progress.FailedCount)
+}
+
+// BenchmarkMillionTasks measures the machine alone: encoding, placing and tracking a million inputs on 1,000 nodes.
+func BenchmarkMillionTasks(b *testing.B) {
+	const taskCount, nodeCount = 1_000_000, 1000
+	for b.Loop() {
+		m := newSimulation(b, 1, nodeCount, 1).machine
+		for index := range taskCount {
+			m.addTask(newTaskSpec(newBenchmarkTask(index, nodeCount)))
+		}
+		b.StopTimer()
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "live-MiB")
+		b.StartTimer()
+		for m.unfinishedCount > 0 {
+			exchanges, _ := m.flush()
+			for _, sent := range exchanges {
+				response := &jobpb.ExchangeResponse{Window: 4}
+				for _, assignment := range sent.request.Assignments {
+					response.Outcomes = append(response.Outcomes, &jobpb.Outcome{Attempt: assignment.Attempt, Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED})
+				}
+				m.handleResponse(sent.node, sent.request.Session, response)
+			}
+		}
+	}
+	b.ReportMetric(float64(b.N)*taskCount/b.Elapsed().Seconds(), "tasks/s")
+}
+
+func newBenchmarkTask(index, nodeCount int) *jobpb.Task {
+	id := &blobpb.WriteID{Shard: 7, Writer: rand.Uint64(), Sequence: uint64(index)}
+	copies := []*blobpb.Copy{{Node: uint32(2*rand.IntN(nodeCount/2) + 1), Id: id}, {Node: uint32(2*rand.IntN(nodeCount/2) + 2), Id: id}}
+	return &jobpb.Task{Input: &metadatapb.PinnedObject{
+		BucketId: 2, Key: fmt.Sprintf("runs/2027/flowcell-0042/lane-3/sample-%09d_R1.fastq.gz", index),
+		Object: &metadatapb.Object{Md5: make([]byte, 16), Blob: &blobpb.Blob{Id: id, Size: 20_000, Checksum: rand.Uint64(), Copies: copies}},
+	}}
+}
