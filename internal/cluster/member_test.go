@@ -190,8 +190,13 @@ func TestControlReplicaMovesToANewNode(t *testing.T) {
 // BenchmarkJoinAndDetection starts 1,200 storage members in one process. It reports the time until all of them
 // see each other as live, and the time until all of them see a killed storage node or control replica as not live.
 func BenchmarkJoinAndDetection(b *testing.B) {
+	c := clustertest.New(b, clustertest.Options{GatewaysPerSite: 1, RoundTrip: 20 * time.Millisecond})
 	start := time.Now()
-	c := clustertest.New(b, clustertest.Options{StorageNodesPerSite: 600, GatewaysPerSite: 1, RoundTrip: 20 * time.Millisecond})
+	// In one site they have no partners, whose connections would exceed one process's limit of open files.
+	for index := range 1200 {
+		c.AddNode(fmt.Sprint("west-storage-", index), "west", clusterpb.Role_ROLE_STORAGE)
+	}
+	c.WaitReady()
 	joinDuration := time.Since(start)
 	slowest := map[string]time.Duration{}
 	for b.Loop() {

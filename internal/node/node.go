@@ -149,7 +149,9 @@ func (n *Node) openStore() (err error) {
 	if !n.config.hasRole(clusterpb.Role_ROLE_STORAGE) {
 		return nil
 	}
-	n.Store, err = blob.OpenStore(blob.Config{FS: vfs.Default, Directory: n.getDataPath(blobDirectoryName), Logger: n.logger})
+	n.Store, err = blob.OpenStore(blob.Config{
+		FS: vfs.Default, Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
+	})
 	if err != nil {
 		return fmt.Errorf("open the blob store: %w", err)
 	}
@@ -161,9 +163,13 @@ func (n *Node) openSandboxes() error {
 	if n.Store == nil || n.config.DisableTasks {
 		return nil
 	}
+	privatePaths := []string{n.config.ConfigDirectory, n.config.DataDirectory}
+	if n.config.HTTPKeyFile != "" {
+		privatePaths = append(privatePaths, n.config.HTTPKeyFile)
+	}
 	manager, err := sandbox.NewManager(sandbox.Config{
 		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
-		ToolDirectories: n.config.ToolDirectories, Logger: n.logger,
+		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, Logger: n.logger,
 	})
 	if err != nil {
 		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)
