@@ -127,18 +127,31 @@ func (m *Member) GetRouter() *consensus.Router { return m.router }
 // GetMap returns the cached map. Before the first contact it holds the static configuration only.
 func (m *Member) GetMap() *Map { return m.view.Load().clusterMap }
 
-// GetDataSites returns the cached map's data sites, as consensus.Config needs them.
-func (m *Member) GetDataSites() []string { return m.GetMap().GetDataSites() }
+// GetDataSites returns the data sites as consensus.Config needs them: both until this run has read
+// a fresh map, so that an old map from the time of a site removal cannot weaken a write's durability.
+func (m *Member) GetDataSites() []string {
+	if !m.isRegistered() {
+		return m.config.DataSites
+	}
+	return m.GetMap().GetDataSites()
+}
+
+func (m *Member) isRegistered() bool {
+	select {
+	case <-m.registered:
+		return true
+	default:
+		return false
+	}
+}
 
 // GetAssignedReplicas returns a group's replicas as consensus.GroupConfig needs them: nil until this run
 // has read a fresh map, so that the static configuration or a lagging replica cannot undo a membership change.
 func (m *Member) GetAssignedReplicas(group consensus.GroupID) []rpc.NodeID {
-	select {
-	case <-m.registered:
-		return m.GetMap().GetReplicas(group)
-	default:
+	if !m.isRegistered() {
 		return nil
 	}
+	return m.GetMap().GetReplicas(group)
 }
 
 // WatchChanges returns a channel that is closed at the next change of the map or of any node's liveness or incarnation.
