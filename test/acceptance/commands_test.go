@@ -1,0 +1,68 @@
+package acceptance
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/bench"
+	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/test/harness"
+)
+
+const fastqDirectory = "/usr/share/doc/bowtie2/examples/reads"
+
+func TestDemoPrintsResult(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), harness.Binary, "demo", "--inputs", "100").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Regexp(t, `Reads that contain GATTACA in 100 FASTQ files: [1-9][0-9]*\n`, string(output))
+}
+
+func TestBenchmarksVerifyTheirAnswers(t *testing.T) {
+	c := harness.StartCluster(t, devcluster.Options{})
+	for _, arguments := range []string{
+		"job --inputs 500 --write-rate 50 --xargs 4",
+		"job --inputs 500 --write-rate 0 --reduce",
+		"large-job --inputs 3 --min-size 2000000 --max-size 40000000",
+		"job-latency --runs 2",
+		"write --rate 100 --duration 2s --delete-after 1s",
+		"read --objects 1200 --rate 20 --duration 1s --operation list",
+		"read --objects 50 --rate 50 --duration 1s --operation range",
+		"transfer --size 40000000",
+	} {
+		output := c.RunCommand(devcluster.East, harness.Binary, append([]string{"bench", "--json", "--dir", c.Options.Directory}, strings.Fields(arguments)...)...)
+		var report bench.Report
+		require.NoError(t, json.Unmarshal([]byte(output), &report), arguments)
+		require.Positive(t, len(report.Figures)+len(report.Operations), arguments)
+		for name, operation := range report.Operations {
+			require.Empty(t, operation.Errors, "%s: %s", arguments, name)
+		}
+	}
+}
+
+func TestAWSCLIUploadsSequencingDataAndJobMatchesBash(t *testing.T) {
+	harness.RequireTool(t, "aws")
+	harness.RequireTool(t, fastqDirectory)
+	c := harness.StartCluster(t, devcluster.Options{})
+	directory := t.TempDir()
+	large := filepath.Join(directory, "large")
+	require.NoError(t, os.WriteFile(large, generateBytes(1, 50<<20+7), 0o644))
+
+	c.RunCommand(devcluster.East, "aws", "s3", "mb", "s3://runs")
+	c.RunCommand(devcluster.East, "aws", "s3", "cp", "--recursive", fastqDirectory, "s3://runs/reads/")
+	c.RunCommand(devcluster.East, "aws", "s3", "cp", large, "s3://runs/large")
+	c.RunCommand(devcluster.West, "aws", "s3", "sync", "s3://runs/", filepath.Join(directory, "copy"))
+	c.RunCommand(devcluster.West, "diff", "-r", fastqDirectory, filepath.Join(directory, "copy", "reads"))
+	c.RunCommand(devcluster.West, "cmp", large, filepath.Join(directory, "copy", "large"))
+
+	const mapCommand, reduceCommand = `zcat | awk 'NR % 4 == 2 {print substr($0, 1, 3)}' | sort | uniq -c`, `sort -k2,2 -k1,1n`
+	expected := c.RunCommand(devcluster.West, "bash", "-c",
+		`export LC_ALL=C; for file in `+fastqDirectory+`/*.fq.gz; do <"$file" `+mapCommand+`; done | `+reduceCommand)
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, c.RunCommand(devcluster.West, harness.Binary, "run", "--map", mapCommand, "--reduce", reduceCommand, "s3://runs/reads/*.fq.gz"))
+}
