@@ -1,0 +1,183 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// A hold is a shared lock on the keys of a pin. A mutation of such a key is stored as deferred,
+// and the entry that ends its last hold applies it.
+//
+// A new hold queues behind a deferred mutation of its keys, unless one of that mutation's blockers
+// is a younger barrier. So a barrier waits only for older ones, which excludes deadlock across
+// shards, and a mutation's youngest blocker never gets younger, which excludes starvation.
+
+// maxDeferredCount bounds the mutations that wait for holds.
+const maxDeferredCount = 1 << 15
+
+// Hold identifies a queued or granted hold, for the replica that proposes its expiry.
+type Hold struct {
+	SnapshotID string
+	Attempt    uint32
+	Timeout    time.Duration
+}
+
+type deferredMutation struct {
+	number   uint64
+	mutation *metadatapb.Mutation
+}
+
+func hasHold(pin *metadatapb.Pin) bool {
+	return pin.State == metadatapb.PinState_PIN_STATE_QUEUED || pin.State == metadatapb.PinState_PIN_STATE_HELD
+}
+
+// compareBarriers orders pins oldest first, and alike in all shards.
+func compareBarriers(first, second *metadatapb.Pin) int {
+	return cmp.Or(cmp.Compare(first.Priority, second.Priority), cmp.Compare(first.SnapshotId, second.SnapshotId))
+}
+
+func (m *Machine) listHolds() []Hold {
+	var holds []Hold
+	for _, pin := range m.holds {
+		holds = append(holds, Hold{pin.SnapshotId, pin.Attempt, time.Duration(pin.TimeoutMs) * time.Millisecond})
+	}
+	return holds
+}
+
+func (m *Machine) loadDeferred() {
+	m.deferred = nil
+	m.scanPrefix([]byte{tableDeferred}, func(key, value []byte) {
+		m.deferred = append(m.deferred, deferredMutation{parseNumber(key), decodeRow[metadatapb.Mutation](&m.rowReader, key, value)})
+	})
+}
+
+// changesPinnedKey reports whether mutation can change the version of a key that pin covers.
+func (m *Machine) changesPinnedKey(mutation *metadatapb.Mutation, pin *metadatapb.Pin) bool {
+	bucketID := mutation.Bucket.GetId()
+	switch operation := mutation.Operation.(type) {
+	case *metadatapb.Mutation_PutObject:
+		return m.isPinned(pin, bucketID, operation.PutObject.Object.Key)
+	case *metadatapb.Mutation_DeleteObject:
+		return m.isPinned(pin, bucketID, operation.DeleteObject.Key)
+	case *metadatapb.Mutation_CompleteUpload:
+		return m.isPinned(pin, bucketID, operation.CompleteUpload.Object.Key)
+	case *metadatapb.Mutation_CommitResult:
+		return operation.CommitResult.Output != nil && m.isPinned(pin, bucketID, operation.CommitResult.Output.Key)
+	case *metadatapb.Mutation_DeletePrefix:
+		return mayPinPrefix(pin, bucketID, operation.DeletePrefix.Prefix)
+	}
+	return false
+}
+
+// findYoungestBlocker returns the youngest granted hold that mutation must wait for, or nil.
+func (m *Machine) findYoungestBlocker(mutation *metadatapb.Mutation) *metadatapb.Pin {
+	for _, pin := range slices.Backward(m.holds) {
+		if pin.State == metadatapb.PinState_PIN_STATE_HELD && m.changesPinnedKey(mutation, pin) {
+			return pin
+		}
+	}
+	return nil
+}
+
+func (m *Machine) deferMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
+	if len(m.deferred) >= maxDeferredCount {
+		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
+	}
+	number := m.allocateNumber()
+	m.putRow(makeKey(tableDeferred, number, ""), mutation)
+	m.deferred = append(m.deferred, deferredMutation{number, mutation})
+	m.setSequenceState(mutation, sequenceDeferred)
+	return &metadatapb.Outcome{Code: metadatapb.Code_CODE_DEFERRED, Index: m.index}
+}
+
+func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
+	if m.hasFencedKey(request.Keys) ||
+		slices.ContainsFunc(request.Selectors, func(selector *metadatapb.Selector) bool { return m.isFenced(selector.Bucket) }) {
+		return newOutcome(metadatapb.Code_CODE_STALE_BUCKET)
+	}
+	pin := m.ensurePin(request.SnapshotId)
+	if pin.State == metadatapb.PinState_PIN_STATE_RELEASED || pin.Attempt > 0 && request.Attempt <= pin.Attempt {
+		return newOutcome(metadatapb.Code_CODE_NO_SUCH_SNAPSHOT)
+	}
+	if pin.State != metadatapb.PinState_PIN_STATE_PREPARING {
+		m.resetPin(pin, metadatapb.PinState_PIN_STATE_LAPSED)
+	}
+	m.putPinKeys(pin, request.Keys)
+	pin.State, pin.Attempt, pin.Priority, pin.TimeoutMs = metadatapb.PinState_PIN_STATE_QUEUED, request.Attempt, request.Priority, request.TimeoutMs
+	pin.Selectors, pin.JobId = request.Selectors, request.OpenJobId
+	position, _ := slices.BinarySearchFunc(m.holds, pin, compareBarriers)
+	m.holds, m.holdsChanged = slices.Insert(m.holds, position, pin), true
+	if request.OpenJobId != "" {
+		m.openJob(request.OpenJobId)
+	}
+	if !m.tryGrantHold(pin) {
+		m.savePin(pin)
+		return &metadatapb.Outcome{QueuedIndex: m.index}
+	}
+	return &metadatapb.Outcome{Index: m.index}
+}
+
+func (m *Machine) tryGrantHold(pin *metadatapb.Pin) bool {
+	for _, deferred := range m.deferred {
+		if m.changesPinnedKey(deferred.mutation, pin) && compareBarriers(m.findYoungestBlocker(deferred.mutation), pin) < 0 {
+			return false
+		}
+	}
+	pin.State, pin.Index = metadatapb.PinState_PIN_STATE_HELD, m.index
+	m.indexPin(pin)
+	m.savePin(pin)
+	return true
+}
+
+// endHold succeeds only if the hold was granted and has lasted until its barrier ended it. It is idempotent.
+func (m *Machine) endHold(request *metadatapb.EndHold) *metadatapb.Outcome {
+	pin := m.pins[request.SnapshotId]
+	if pin == nil || pin.Attempt != request.Attempt {
+		return newOutcome(metadatapb.Code_CODE_HOLD_LAPSED)
+	}
+	if pin.State == metadatapb.PinState_PIN_STATE_HELD && !request.Expired {
+		m.liftHold(pin, metadatapb.PinState_PIN_STATE_PINNED)
+	} else if hasHold(pin) {
+		m.liftHold(pin, metadatapb.PinState_PIN_STATE_LAPSED)
+	}
+	if pin.State != metadatapb.PinState_PIN_STATE_PINNED {
+		return newOutcome(metadatapb.Code_CODE_HOLD_LAPSED)
+	}
+	return nil
+}
+
+// liftHold sets pin's state. If pin had a hold, it applies the mutations and then grants the holds that can now proceed.
+func (m *Machine) liftHold(pin *metadatapb.Pin, state metadatapb.PinState) {
+	hadHold := hasHold(pin)
+	pin.State = state
+	m.savePin(pin)
+	if !hadHold {
+		return
+	}
+	m.holds, m.holdsChanged = slices.DeleteFunc(m.holds, func(other *metadatapb.Pin) bool { return other == pin }), true
+	m.deferred = slices.DeleteFunc(m.deferred, m.tryResumeMutation)
+	for _, queued := range m.holds {
+		if queued.State == metadatapb.PinState_PIN_STATE_QUEUED {
+			m.tryGrantHold(queued)
+		}
+	}
+}
+
+func (m *Machine) tryResumeMutation(deferred deferredMutation) bool {
+	mutation := deferred.mutation
+	if m.findYoungestBlocker(mutation) != nil {
+		return false
+	}
+	m.deleteRow(makeKey(tableDeferred, deferred.number, ""))
+	if _, open := findSequence(m.getWriter(mutation.Writer, false), mutation.Sequence); !open {
+		m.queueGarbage(m.getNewCopies(mutation))
+	} else if m.isFenced(mutation.Bucket) {
+		m.setSequenceState(mutation, sequenceUndecided)
+	} else {
+		m.decideMutation(mutation)
+	}
+	return true
+}

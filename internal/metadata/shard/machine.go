@@ -1,0 +1,239 @@
+// Package shard is the deterministic state machine of one metadata shard, and its queries.
+// It does no network I/O and reads no clock.
+//
+// # Invariants
+//
+//   - A sequence applies at most once, and never after its writer has closed it or has expired.
+//   - A mutation can link only copies that have its own write ID. So the copies of a rejected
+//     mutation are unreferenced, and no duplicate or late command can queue a referenced copy.
+//   - Each linked copy is in the copy index or, from the entry that unlinks it, in the garbage queue.
+//   - No version under a granted hold changes until the hold ends.
+//   - A superseded version stays linked while a pin that matches its key can read it.
+//
+// # Concurrency
+//
+// Load, Apply and Publish run on one goroutine. Memory holds only what Load rebuilds from the rows.
+// Queries read the database and never the Machine.
+//
+// # Layout, format version 1
+//
+// Numbers are big-endian. <text> is escaped and terminated; a final key or ID is raw.
+//
+//	h                              Header
+//	w writer                       Writer
+//	x writer                       empty: the writer has expired
+//	y writer sequence              Outcome of an open sequence, unless it is plain success
+//	b bucket                       BucketState
+//	o bucket key                   Object, the current version
+//	p bucket <key> <upload> number Part
+//	q writer sequence              RetainedVersion, by blob ID
+//	u bucket <key> <upload>        Upload
+//	e bucket <key> <upload>        Object, as a completion committed it
+//	f time (key in e)              empty: the order in which completions expire
+//	c node writer sequence         the key in o, p or q that owns this copy
+//	g node writer sequence         empty: the copy awaits deletion
+//	s snapshot                     Pin
+//	k pin bucket key               a named key: 1 if it is for lookup only, else 0
+//	l pin bucket key               RetainedList
+//	d number                       Mutation, deferred by a hold
+//	j job                          Job
+//	a job                          empty: the job is active
+//	t job                          JobState
+//	r <job> phase task             TaskResult
+//
+// Noncurrent and staged versions can get tables of their own with the suffix of o.
+package shard
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// FormatVersion is the version of the rows and of the commands.
+const FormatVersion = 1
+
+// maxCachedRowCount bounds the cache of writer, bucket and job rows.
+const maxCachedRowCount = 1 << 14
+
+// Machine implements consensus.StateMachine for one replica.
+type Machine struct {
+	shard uint32
+
+	// The command that is being applied.
+	rowReader
+	batch  *pebble.Batch
+	index  uint64
+	unixMs int64
+
+	// cache holds the rows that most commands update; each is written once for a command.
+	cache     map[string]*cachedRow
+	dirtyRows []*cachedRow
+
+	header       *metadatapb.Header
+	pins         map[string]*metadatapb.Pin
+	pinsByBucket map[uint64][]*metadatapb.Pin
+	// holds has the queued and held pins, oldest barrier first.
+	holds        []*metadatapb.Pin
+	holdsChanged bool
+	deferred     []deferredMutation
+	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
+	oldestCompletionMs int64
+
+	mutex     sync.Mutex
+	published Published
+	changed   chan struct{}
+}
+
+// Published is the state that other goroutines may read.
+type Published struct {
+	// AppliedIndex is zero from Load until the next Publish.
+	AppliedIndex uint64
+	Holds        []Hold
+	// HoldsChanged is closed once a hold has begun, been granted or ended.
+	HoldsChanged <-chan struct{}
+}
+
+type cachedRow struct {
+	key   []byte
+	row   row
+	dirty bool
+}
+
+// NewMachine returns the state machine of shard. Load must run before Apply.
+func NewMachine(shard uint32) *Machine {
+	changed := make(chan struct{})
+	return &Machine{shard: shard, changed: changed, published: Published{HoldsChanged: changed}}
+}
+
+// Load rebuilds the in-memory state from reader.
+func (m *Machine) Load(reader pebble.Reader) error {
+	m.rowReader = rowReader{reader: reader}
+	m.cache, m.dirtyRows = map[string]*cachedRow{}, nil
+	m.header = getRow[metadatapb.Header](&m.rowReader, []byte{tableHeader})
+	if m.header != nil && m.header.FormatVersion != FormatVersion {
+		return fmt.Errorf("shard %d has format version %d, expected %d", m.shard, m.header.FormatVersion, FormatVersion)
+	}
+	m.loadPins()
+	m.loadDeferred()
+	m.loadOldestCompletion()
+	m.holdsChanged = true
+	m.Publish(0)
+	return m.err
+}
+
+// Apply executes an encoded Command and returns an encoded Reply.
+func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]byte, error) {
+	var command metadatapb.Command
+	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, fmt.Errorf("decode the command at index %d: %w", index, err)
+	}
+	if command.Version != FormatVersion {
+		return nil, fmt.Errorf("the command at index %d has version %d, expected %d", index, command.Version, FormatVersion)
+	}
+	m.reader, m.batch, m.index, m.unixMs = batch, batch, index, command.UnixMs
+	if m.header == nil {
+		m.header = &metadatapb.Header{FormatVersion: FormatVersion}
+		m.putRow([]byte{tableHeader}, m.header)
+	}
+
+	var reply metadatapb.Reply
+	reply.WriterExpired = command.Writer != 0 && !m.recordProgress(&command)
+	for position, mutation := range command.Mutations {
+		if outcome := m.applyMutation(command.Writer, mutation); outcome != nil {
+			reply.Positions = append(reply.Positions, uint32(position))
+			reply.Outcomes = append(reply.Outcomes, outcome)
+		}
+	}
+	m.expireCompletions()
+	m.flushCache()
+	if m.err != nil {
+		return nil, fmt.Errorf("apply index %d of shard %d: %w", index, m.shard, m.err)
+	}
+	return reply.MarshalVT()
+}
+
+// Publish makes the state as of appliedIndex visible to GetPublished.
+func (m *Machine) Publish(appliedIndex uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.published.AppliedIndex = appliedIndex
+	if m.holdsChanged {
+		m.holdsChanged = false
+		close(m.changed)
+		m.changed = make(chan struct{})
+		m.published.Holds, m.published.HoldsChanged = m.listHolds(), m.changed
+	}
+}
+
+// GetPublished returns the state at the last Publish. It is safe for concurrent use.
+func (m *Machine) GetPublished() Published {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.published
+}
+
+func (m *Machine) allocateNumber() uint64 {
+	m.header.LastNumber++
+	m.putRow([]byte{tableHeader}, m.header)
+	return m.header.LastNumber
+}
+
+func (m *Machine) putRow(key []byte, value row) {
+	operation := m.batch.SetDeferred(len(key), value.SizeVT())
+	copy(operation.Key, key)
+	_, err := value.MarshalToSizedBufferVT(operation.Value)
+	m.recordError(err)
+	m.recordError(operation.Finish())
+}
+
+func (m *Machine) putValue(key, value []byte) { m.recordError(m.batch.Set(key, value, nil)) }
+
+func (m *Machine) deleteRow(key []byte) { m.recordError(m.batch.Delete(key, nil)) }
+
+func (m *Machine) deleteRows(prefix []byte) {
+	m.recordError(m.batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))
+}
+
+// getCachedRow returns key's row, which is empty if absent. With forUpdate, the row is written at the end of the command.
+func getCachedRow[Row any, Pointer rowPointer[Row]](m *Machine, key []byte, forUpdate bool) Pointer {
+	cached := m.cache[string(key)]
+	if cached == nil {
+		cached = &cachedRow{key: append([]byte(nil), key...)}
+		stored := getRow[Row, Pointer](&m.rowReader, cached.key)
+		if stored == nil {
+			stored = new(Row)
+		}
+		cached.row = Pointer(stored)
+		m.cache[string(key)] = cached
+	}
+	if forUpdate && !cached.dirty {
+		cached.dirty = true
+		m.dirtyRows = append(m.dirtyRows, cached)
+	}
+	return cached.row.(Pointer)
+}
+
+func (m *Machine) deleteCachedRow(key []byte) {
+	if cached := m.cache[string(key)]; cached != nil {
+		cached.dirty = false
+		delete(m.cache, string(key))
+	}
+	m.deleteRow(key)
+}
+
+func (m *Machine) flushCache() {
+	for _, cached := range m.dirtyRows {
+		if cached.dirty {
+			m.putRow(cached.key, cached.row)
+			cached.dirty = false
+		}
+	}
+	m.dirtyRows = m.dirtyRows[:0]
+	if len(m.cache) > maxCachedRowCount {
+		clear(m.cache)
+	}
+}

@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// Functions that return an *Outcome return nil for success without a value.
+
+func newOutcome(code metadatapb.Code) *metadatapb.Outcome { return &metadatapb.Outcome{Code: code} }
+
+// applyMutation decides a mutation once. The check for an earlier delivery
+// precedes every check of the shard's state, so a resend cannot contradict it.
+func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatapb.Outcome {
+	mutation := new(metadatapb.Mutation)
+	err := mutation.UnmarshalVT(encoded)
+	if err == nil {
+		err = m.validateMutation(mutation)
+	}
+	if err != nil {
+		return &metadatapb.Outcome{Code: metadatapb.Code_CODE_INVALID, Message: err.Error()}
+	}
+	if commandWriter == 0 && mutation.GetEndHold() != nil {
+		return m.endHold(mutation.GetEndHold())
+	}
+	writer := m.getWriter(mutation.Writer, false)
+	if writer.Id == 0 || mutation.Writer != commandWriter {
+		return newOutcome(metadatapb.Code_CODE_WRITER_EXPIRED)
+	}
+	position, open := findSequence(writer, mutation.Sequence)
+	if !open {
+		return newOutcome(metadatapb.Code_CODE_SEQUENCE_CLOSED)
+	}
+	switch writer.States[position] {
+	case sequenceSucceeded:
+		return nil
+	case sequenceHasOutcome:
+		return getReferencedRow[metadatapb.Outcome](&m.rowReader, makeSequenceKey(tableOutcome, writer.Id, mutation.Sequence))
+	case sequenceDeferred:
+		return &metadatapb.Outcome{Code: metadatapb.Code_CODE_DEFERRED, Index: m.index}
+	}
+	if m.isFenced(mutation.Bucket) {
+		return newOutcome(metadatapb.Code_CODE_STALE_BUCKET)
+	}
+	if m.findYoungestBlocker(mutation) != nil {
+		return m.deferMutation(mutation)
+	}
+	return m.decideMutation(mutation)
+}
+
+// decideMutation executes mutation, records its outcome and queues the copies that it did not link.
+func (m *Machine) decideMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
+	outcome := m.executeMutation(mutation)
+	if outcome.GetCode() != metadatapb.Code_CODE_OK {
+		m.queueGarbage(m.getNewCopies(mutation))
+	}
+	m.recordOutcome(mutation, outcome)
+	return outcome
+}
+
+func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
+	bucketID := mutation.Bucket.GetId()
+	switch operation := mutation.Operation.(type) {
+	case *metadatapb.Mutation_PutObject:
+		return m.putObject(bucketID, operation.PutObject.Object, operation.PutObject.Condition)
+	case *metadatapb.Mutation_DeleteObject:
+		return m.deleteObject(bucketID, operation.DeleteObject)
+	case *metadatapb.Mutation_CommitResult:
+		return m.commitResult(bucketID, operation.CommitResult)
+	case *metadatapb.Mutation_SetTags:
+		return m.setTags(bucketID, operation.SetTags)
+	case *metadatapb.Mutation_FenceBucket:
+		return m.fenceBucket(operation.FenceBucket.Bucket)
+	case *metadatapb.Mutation_DeletePrefix:
+		return m.deletePrefix(bucketID, operation.DeletePrefix)
+	case *metadatapb.Mutation_CreateUpload:
+		m.createUpload(bucketID, operation.CreateUpload)
+	case *metadatapb.Mutation_PutPart:
+		return m.putPart(bucketID, operation.PutPart)
+	case *metadatapb.Mutation_CompleteUpload:
+		return m.completeUpload(bucketID, operation.CompleteUpload)
+	case *metadatapb.Mutation_AbortUpload:
+		return m.abortUpload(bucketID, operation.AbortUpload)
+	case *metadatapb.Mutation_AddPinKeys:
+		return m.addPinKeys(operation.AddPinKeys)
+	case *metadatapb.Mutation_BeginHold:
+		return m.beginHold(operation.BeginHold)
+	case *metadatapb.Mutation_EndHold:
+		return m.endHold(operation.EndHold)
+	case *metadatapb.Mutation_ReleasePin:
+		return m.releasePin(operation.ReleasePin)
+	case *metadatapb.Mutation_PutJob:
+		return m.putJob(operation.PutJob)
+	case *metadatapb.Mutation_OpenJob:
+		m.openJob(operation.OpenJob)
+	case *metadatapb.Mutation_CloseJob:
+		return &metadatapb.Outcome{Counts: m.closeJob(operation.CloseJob).Counts}
+	case *metadatapb.Mutation_DeleteResults:
+		m.deleteResults(operation.DeleteResults)
+	case *metadatapb.Mutation_DeleteJob:
+		m.deleteJob(operation.DeleteJob)
+	case *metadatapb.Mutation_ChangeCopy:
+		return m.changeCopy(operation.ChangeCopy, m.getNewCopies(mutation))
+	case *metadatapb.Mutation_AcknowledgeGarbage:
+		for _, blobCopy := range operation.AcknowledgeGarbage.Copies {
+			m.deleteRow(makeCopyKey(tableGarbage, blobCopy))
+		}
+	case *metadatapb.Mutation_ExpireWriter:
+		m.expireWriter(operation.ExpireWriter)
+	}
+	return nil
+}
+
+// getNewBlob returns the blob that mutation asks to link, and whether its operation needs one.
+func getNewBlob(mutation *metadatapb.Mutation) (blob *blobpb.Blob, required bool) {
+	switch operation := mutation.Operation.(type) {
+	case *metadatapb.Mutation_PutObject:
+		return operation.PutObject.Object.GetBlob(), true
+	case *metadatapb.Mutation_CommitResult:
+		return operation.CommitResult.Output.GetBlob(), operation.CommitResult.Output != nil
+	case *metadatapb.Mutation_PutPart:
+		return operation.PutPart.Part.GetBlob(), true
+	case *metadatapb.Mutation_CompleteUpload:
+		return operation.CompleteUpload.Object.GetBlob(), true
+	}
+	return nil, false
+}
+
+// getNewCopies returns the copies that mutation asks to link.
+func (m *Machine) getNewCopies(mutation *metadatapb.Mutation) []*blobpb.Copy {
+	if node := mutation.GetChangeCopy().GetAddNode(); node != 0 {
+		return []*blobpb.Copy{{Node: node, Id: &blobpb.WriteID{Shard: m.shard, Writer: mutation.Writer, Sequence: mutation.Sequence}}}
+	}
+	blob, _ := getNewBlob(mutation)
+	return blob.GetCopies()
+}
+
+// validateMutation checks what does not depend on the shard's state.
+func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
+	switch operation := mutation.Operation.(type) {
+	case nil:
+		return errors.New("mutation has no operation")
+	case *metadatapb.Mutation_CommitResult:
+		result, output := operation.CommitResult.Result, operation.CommitResult.Output
+		if result == nil {
+			return errors.New("mutation has no result")
+		}
+		if output != nil && (output.Key != result.OutputKey || mutation.Bucket.GetId() != result.OutputBucketId) {
+			return fmt.Errorf("output is key %q of bucket %d, but the result names key %q of bucket %d",
+				output.Key, mutation.Bucket.GetId(), result.OutputKey, result.OutputBucketId)
+		}
+	case *metadatapb.Mutation_BeginHold:
+		return ValidateSelectors(operation.BeginHold.Selectors)
+	}
+	if blob, required := getNewBlob(mutation); required {
+		if mutation.Bucket == nil {
+			return errors.New("mutation has a blob and no bucket")
+		}
+		return validateNewBlob(blob, &blobpb.WriteID{Shard: m.shard, Writer: mutation.Writer, Sequence: mutation.Sequence})
+	}
+	return nil
+}
+
+func validateNewBlob(blob *blobpb.Blob, ticketID *blobpb.WriteID) error {
+	if !isSameWrite(blob.GetId(), ticketID) {
+		return fmt.Errorf("blob ID {%v} is not the ticket's ID", blob.GetId())
+	}
+	for position, blobCopy := range blob.Copies {
+		if !isSameWrite(blobCopy.Id, ticketID) {
+			return fmt.Errorf("copy ID {%v} is not the ticket's ID", blobCopy.Id)
+		}
+		if hasCopyOnNode(blob.Copies[:position], blobCopy.Node) {
+			return fmt.Errorf("blob has two copies on node %d", blobCopy.Node)
+		}
+	}
+	return nil
+}

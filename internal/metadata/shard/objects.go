@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// maxUnlinksPerStep bounds the records that one step of DeletePrefix or of a pin's release unlinks.
+const maxUnlinksPerStep = 1024
+
+func (m *Machine) getBucket(id uint64, forUpdate bool) *metadatapb.BucketState {
+	bucket := getCachedRow[metadatapb.BucketState](m, makeKey(tableBucket, id, ""), forUpdate)
+	bucket.Id = id
+	return bucket
+}
+
+func (m *Machine) isFenced(bucket *metadatapb.BucketRef) bool {
+	return bucket != nil && bucket.Generation <= m.getBucket(bucket.Id, false).FencedGeneration
+}
+
+func (m *Machine) fenceBucket(reference *metadatapb.BucketRef) *metadatapb.Outcome {
+	bucket := m.getBucket(reference.GetId(), true)
+	bucket.FencedGeneration = max(bucket.FencedGeneration, reference.GetGeneration())
+	return &metadatapb.Outcome{More: bucket.ObjectCount > 0}
+}
+
+// checkCondition evaluates condition against current, which is nil for an absent key.
+func checkCondition(condition *metadatapb.Condition, current *metadatapb.Object) *metadatapb.Outcome {
+	etag := condition.GetEtag()
+	if current == nil {
+		if etag != "" {
+			return newOutcome(metadatapb.Code_CODE_NO_SUCH_KEY)
+		}
+	} else if condition.GetMustNotExist() || etag != "" && etag != "*" && etag != current.FormatETag() {
+		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
+	}
+	return nil
+}
+
+func (m *Machine) putObject(bucketID uint64, object *metadatapb.Object, condition *metadatapb.Condition) *metadatapb.Outcome {
+	key := makeKey(tableObject, bucketID, object.Key)
+	current := getRow[metadatapb.Object](&m.rowReader, key)
+	if rejection := checkCondition(condition, current); rejection != nil {
+		return rejection
+	}
+	if current != nil {
+		m.supersedeVersion(bucketID, current)
+	}
+	object.Index = m.index
+	m.putRow(key, object)
+	m.linkCopies(object.Blob.Copies, key)
+	bucket := m.getBucket(bucketID, true)
+	bucket.ObjectCount++
+	bucket.ObjectBytes += object.Blob.Size
+	return nil
+}
+
+func (m *Machine) deleteObject(bucketID uint64, request *metadatapb.DeleteObject) *metadatapb.Outcome {
+	key := makeKey(tableObject, bucketID, request.Key)
+	current := getRow[metadatapb.Object](&m.rowReader, key)
+	rejection := checkCondition(request.Condition, current)
+	if rejection == nil && current != nil {
+		m.supersedeVersion(bucketID, current)
+		m.deleteRow(key)
+	}
+	return rejection
+}
+
+// supersedeVersion unlinks a version that stops being current, or transfers it to the pins that can read it.
+func (m *Machine) supersedeVersion(bucketID uint64, object *metadatapb.Object) {
+	bucket := m.getBucket(bucketID, true)
+	bucket.ObjectCount--
+	bucket.ObjectBytes -= object.Blob.GetSize()
+	if !m.retainVersion(bucketID, object) {
+		m.unlinkCopies(object.Blob.GetCopies())
+	}
+}
+
+func (m *Machine) setTags(bucketID uint64, request *metadatapb.SetTags) *metadatapb.Outcome {
+	key := makeKey(tableObject, bucketID, request.Key)
+	object := getRow[metadatapb.Object](&m.rowReader, key)
+	if object == nil {
+		return newOutcome(metadatapb.Code_CODE_NO_SUCH_KEY)
+	}
+	if object.Attributes == nil {
+		object.Attributes = &metadatapb.Attributes{}
+	}
+	object.Attributes.Tags = request.Tags
+	m.putRow(key, object)
+	return nil
+}
+
+// deletePrefix runs one bounded step. Objects sort before uploads, so one cursor serves both tables.
+func (m *Machine) deletePrefix(bucketID uint64, request *metadatapb.DeletePrefix) *metadatapb.Outcome {
+	unlinkCount := 0
+	deleteRecord := func(key, value []byte) bool {
+		if unlinkCount >= maxUnlinksPerStep {
+			return false
+		}
+		unlinkCount++
+		if key[0] == tableObject {
+			m.supersedeVersion(bucketID, decodeRow[metadatapb.Object](&m.rowReader, key, value))
+			m.deleteRow(key)
+		} else {
+			objectKey, uploadID := parseUploadKey(key)
+			unlinkCount += m.removeUpload(bucketID, objectKey, uploadID)
+		}
+		return true
+	}
+	for _, prefix := range [][]byte{makeKey(tableObject, bucketID, request.Prefix), makeKey(tableUpload, bucketID, escapeString(request.Prefix))} {
+		if cursor := m.scanRange(selectLaterKey(prefix, request.Cursor), computePrefixEnd(prefix), deleteRecord); cursor != nil {
+			return &metadatapb.Outcome{More: true, Cursor: cursor}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// MaxPageRowCount bounds the rows of one page of a scan.
+	MaxPageRowCount = 4096
+	// maxPageSize ends a page once its rows have this many bytes.
+	maxPageSize = 2 << 20
+	// maxExaminedRowCount bounds the rows that a filtering scan reads for one page.
+	maxExaminedRowCount = 1 << 16
+)
+
+// queryRun is the execution of one query.
+type queryRun struct {
+	rowReader
+	query  *metadatapb.Query
+	answer *metadatapb.Answer
+
+	rowCount, pageSize int
+}
+
+// RunQuery answers query from one consistent state of database.
+func RunQuery(database *pebble.DB, query *metadatapb.Query) (*metadatapb.Answer, error) {
+	run := &queryRun{rowReader: rowReader{reader: database}, query: query, answer: &metadatapb.Answer{}}
+	if keys := query.GetGetObjects(); keys != nil {
+		run.getObjects(keys.Keys)
+	} else {
+		snapshot := database.NewSnapshot()
+		run.reader = snapshot
+		run.dispatchQuery()
+		run.recordError(snapshot.Close())
+	}
+	if run.err != nil {
+		return nil, fmt.Errorf("query shard %d: %w", query.Shard, run.err)
+	}
+	return run.answer, nil
+}
+
+func (q *queryRun) dispatchQuery() {
+	switch operation := q.query.Operation.(type) {
+	case *metadatapb.Query_ListObjects:
+		q.listObjects(operation.ListObjects)
+	case *metadatapb.Query_GetUpload:
+		q.getUpload(operation.GetUpload)
+	case *metadatapb.Query_ListUploads:
+		q.listUploads(operation.ListUploads)
+	case *metadatapb.Query_ScanPin:
+		q.withPin(operation.ScanPin, q.scanPin)
+	case *metadatapb.Query_GetPinned:
+		q.withPin(operation.GetPinned, func(pin *metadatapb.Pin) { q.getPinned(pin, operation.GetPinned.Keys) })
+	case *metadatapb.Query_MatchSelectors:
+		q.withPin(operation.MatchSelectors, q.matchSelectors)
+	case *metadatapb.Query_GetJob:
+		q.getJob(operation.GetJob)
+	case *metadatapb.Query_CountResults:
+		q.answer.Counts = getRow[metadatapb.JobState](&q.rowReader, makeNameKey(tableJobState, operation.CountResults)).GetCounts()
+	case *metadatapb.Query_ListJobs:
+		q.listJobs(operation.ListJobs)
+	case *metadatapb.Query_ScanResults:
+		q.scanResults(operation.ScanResults)
+	case *metadatapb.Query_ScanCopies:
+		q.scanCopies(operation.ScanCopies)
+	case *metadatapb.Query_ListGarbage:
+		q.listGarbage(operation.ListGarbage)
+	case *metadatapb.Query_ClassifyCopies:
+		q.classifyCopies(operation.ClassifyCopies.GetCopies())
+	case *metadatapb.Query_ScanTable:
+		q.scanTable(operation.ScanTable)
+	case *metadatapb.Query_WaitForHold:
+		pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, operation.WaitForHold))
+		q.answer.Waiting, q.answer.Index = pin.GetState() == metadatapb.PinState_PIN_STATE_QUEUED, pin.GetIndex()
+	case *metadatapb.Query_WaitForMutation:
+		writer := getRow[metadatapb.Writer](&q.rowReader, makeKey(tableWriter, operation.WaitForMutation.GetWriter(), ""))
+		position, open := findSequence(writer, operation.WaitForMutation.GetSequence())
+		q.answer.Waiting = open && writer.States[position] == sequenceDeferred
+	default:
+		q.rejectQuery("query has no operation")
+	}
+}
+
+func (q *queryRun) rejectQuery(format string, arguments ...any) {
+	q.answer = &metadatapb.Answer{Code: metadatapb.Code_CODE_INVALID, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (q *queryRun) getFencedGeneration(bucketID uint64) uint64 {
+	return getRow[metadatapb.BucketState](&q.rowReader, makeKey(tableBucket, bucketID, "")).GetFencedGeneration()
+}
+
+// checkBucket rejects the query if bucket is fenced.
+func (q *queryRun) checkBucket(bucket *metadatapb.BucketRef) bool {
+	if bucket.GetGeneration() <= q.getFencedGeneration(bucket.GetId()) {
+		q.answer.Code = metadatapb.Code_CODE_STALE_BUCKET
+		return false
+	}
+	return true
+}
+
+func (q *queryRun) isPageFull() bool {
+	limit := int(q.query.Limit)
+	if limit == 0 || limit > MaxPageRowCount {
+		limit = MaxPageRowCount
+	}
+	return q.rowCount >= limit || q.pageSize >= maxPageSize
+}
+
+func (q *queryRun) countRow(size int) {
+	q.rowCount++
+	q.pageSize += size
+}
+
+// scanPage visits one page of [lower, upper), from the query's cursor, and sets the answer's cursor.
+func (q *queryRun) scanPage(lower, upper []byte, visit func(key, value []byte)) {
+	q.answer.Cursor = q.scanRange(selectLaterKey(lower, q.query.Cursor), upper, func(key, value []byte) bool {
+		if q.isPageFull() {
+			return false
+		}
+		q.countRow(len(value))
+		visit(key, value)
+		return true
+	})
+}
+
+func (q *queryRun) scanPrefixPage(prefix []byte, visit func(key, value []byte)) {
+	q.scanPage(prefix, computePrefixEnd(prefix), visit)
+}
+
+// getObjects needs no database snapshot: fences only rise, and it reads them after the objects.
+func (q *queryRun) getObjects(keys []*metadatapb.NamedKey) {
+	lookups := make([]metadatapb.Lookup, len(keys))
+	q.answer.Lookups = make([]*metadatapb.Lookup, len(keys))
+	for position, key := range keys {
+		lookups[position].Object = getRow[metadatapb.Object](&q.rowReader, makeKey(tableObject, key.Bucket.GetId(), key.Key))
+		q.answer.Lookups[position] = &lookups[position]
+	}
+	var fencedGeneration uint64
+	for position, key := range keys {
+		if position == 0 || key.Bucket.GetId() != keys[position-1].Bucket.GetId() {
+			fencedGeneration = q.getFencedGeneration(key.Bucket.GetId())
+		}
+		if lookup := &lookups[position]; key.Bucket.GetGeneration() <= fencedGeneration {
+			lookup.Code, lookup.Object = metadatapb.Code_CODE_STALE_BUCKET, nil
+		} else if lookup.Object == nil {
+			lookup.Code = metadatapb.Code_CODE_NO_SUCH_KEY
+		}
+	}
+}
+
+// getUpload answers with the upload and its parts, or with the object of its completion.
+func (q *queryRun) getUpload(request *metadatapb.GetUpload) {
+	if !q.checkBucket(request.Bucket) {
+		return
+	}
+	makeRowKey := func(table byte) []byte {
+		return makeUploadKey(table, request.Bucket.Id, request.Upload.GetKey(), request.Upload.GetId())
+	}
+	if upload := getRow[metadatapb.Upload](&q.rowReader, makeRowKey(tableUpload)); upload != nil {
+		q.answer.Uploads = []*metadatapb.BucketUpload{{BucketId: request.Bucket.Id, Upload: upload}}
+		if request.WithParts {
+			q.scanPrefix(makeRowKey(tablePart), func(key, value []byte) {
+				q.answer.Parts = append(q.answer.Parts, decodeRow[metadatapb.Part](&q.rowReader, key, value))
+			})
+		}
+	} else if completed := getRow[metadatapb.Object](&q.rowReader, makeRowKey(tableCompletion)); completed != nil {
+		q.answer.Objects = []*metadatapb.Object{completed}
+	} else {
+		q.answer.Code = metadatapb.Code_CODE_NO_SUCH_UPLOAD
+	}
+}
+
+func (q *queryRun) getJob(id string) {
+	if job := getRow[metadatapb.Job](&q.rowReader, makeNameKey(tableJob, id)); job != nil {
+		q.answer.Jobs = []*metadatapb.Job{job}
+	} else {
+		q.answer.Code = metadatapb.Code_CODE_NO_SUCH_JOB
+	}
+}

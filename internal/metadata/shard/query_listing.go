@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// listObjects answers with keys and common prefixes in order. It seeks over the keys of a common prefix.
+func (q *queryRun) listObjects(request *metadatapb.ListObjects) {
+	if !q.checkBucket(request.Bucket) {
+		return
+	}
+	prefix, delimiter := makeKey(tableObject, request.Bucket.Id, request.Prefix), []byte(request.Delimiter)
+	lower := selectLaterKey(prefix, q.query.Cursor)
+	if request.StartAfter != "" {
+		lower = selectLaterKey(lower, makeKey(tableObject, request.Bucket.Id, request.StartAfter+"\x00"))
+	}
+	q.withIterator(lower, computePrefixEnd(prefix), func(iterator *pebble.Iterator) {
+		for valid := iterator.First(); valid && q.err == nil; {
+			key := iterator.Key()
+			if q.isPageFull() {
+				q.answer.Cursor = bytes.Clone(key)
+				return
+			}
+			if offset := bytes.Index(key[len(prefix):], delimiter); len(delimiter) > 0 && offset >= 0 {
+				commonPrefix := key[:len(prefix)+offset+len(delimiter)]
+				if name := string(commonPrefix[numberKeySize:]); name > request.StartAfter {
+					q.answer.Objects = append(q.answer.Objects, &metadatapb.Object{Key: name})
+					q.countRow(len(name))
+				}
+				valid = iterator.SeekGE(computePrefixEnd(commonPrefix))
+				continue
+			}
+			object := decodeRow[metadatapb.Object](&q.rowReader, key, q.getIteratorValue(iterator))
+			if q.err != nil {
+				return
+			}
+			object.Blob.Copies, object.Attributes, object.PartRuns = nil, nil, nil
+			q.answer.Objects = append(q.answer.Objects, object)
+			q.countRow(len(key))
+			valid = iterator.Next()
+		}
+	})
+}
+
+func (q *queryRun) listUploads(request *metadatapb.ListUploads) {
+	if !q.checkBucket(request.Bucket) {
+		return
+	}
+	prefix := makeKey(tableUpload, request.Bucket.Id, escapeString(request.Prefix))
+	skipped := makeKey(tableUpload, request.Bucket.Id, escapeString(request.After.GetKey())+stringTerminator)
+	if request.After.GetId() != "" {
+		skipped = makeUploadKey(tableUpload, request.Bucket.Id, request.After.Key, request.After.Id)
+	}
+	q.scanPage(selectLaterKey(prefix, computePrefixEnd(skipped)), computePrefixEnd(prefix), q.addUpload)
+}
+
+func (q *queryRun) addUpload(key, value []byte) {
+	upload := decodeRow[metadatapb.Upload](&q.rowReader, key, value)
+	q.answer.Uploads = append(q.answer.Uploads, &metadatapb.BucketUpload{BucketId: parseNumber(key), Upload: upload})
+}
+
+func (q *queryRun) listJobs(request *metadatapb.ListJobs) {
+	table := byte(tableJob)
+	if request.ActiveOnly {
+		table = tableActiveJob
+	}
+	q.scanPrefixPage([]byte{table}, func(key, value []byte) {
+		var job *metadatapb.Job
+		if request.ActiveOnly {
+			job = getReferencedRow[metadatapb.Job](&q.rowReader, makeNameKey(tableJob, string(key[1:])))
+			q.pageSize += len(job.Body)
+		} else {
+			job = decodeRow[metadatapb.Job](&q.rowReader, key, value)
+		}
+		if request.OwnerId == 0 || job.OwnerId == request.OwnerId {
+			q.answer.Jobs = append(q.answer.Jobs, job)
+		}
+	})
+}
+
+func (q *queryRun) scanResults(request *metadatapb.ScanResults) {
+	// Outputs mostly sort as their tasks do, and a forward seek is cheaper than a point lookup.
+	q.withTableIterator(tableObject, func(objects *pebble.Iterator) {
+		q.scanPrefixPage(makeResultKey(request.JobId, request.Phase, nil), func(key, value []byte) {
+			result := decodeRow[metadatapb.TaskResult](&q.rowReader, key, value)
+			if request.WithOutputs && result.OutputBlobId != nil {
+				output := q.seekObject(objects, makeKey(tableObject, result.OutputBucketId, result.OutputKey))
+				if isSameWrite(output.GetBlob().GetId(), result.OutputBlobId) {
+					result.Output = output
+					q.pageSize += output.SizeVT()
+				}
+			}
+			q.answer.Results = append(q.answer.Results, result)
+		})
+	})
+}
+
+func (r *rowReader) withTableIterator(table byte, use func(*pebble.Iterator)) {
+	r.withIterator([]byte{table}, []byte{table + 1}, use)
+}
+
+// seekObject returns the object at key, or nil.
+func (r *rowReader) seekObject(objects *pebble.Iterator, key []byte) *metadatapb.Object {
+	if !r.seekRow(objects, key) || !bytes.Equal(objects.Key(), key) {
+		return nil
+	}
+	return decodeRow[metadatapb.Object](r, key, r.getIteratorValue(objects))
+}
+
+// seekRow records the error of a failed seek, which the next seek would clear.
+func (r *rowReader) seekRow(iterator *pebble.Iterator, key []byte) bool {
+	r.recordError(iterator.Error())
+	valid := iterator.SeekGE(key)
+	r.recordError(iterator.Error())
+	return valid
+}

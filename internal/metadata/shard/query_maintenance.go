@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// MakeCopyCursor returns the cursor at which a scan of node's copies resumes after the copy with this ID.
+func MakeCopyCursor(node uint32, after *blobpb.WriteID) []byte {
+	return append(makeCopyKey(tableCopy, &blobpb.Copy{Node: node, Id: after}), 0)
+}
+
+func (q *queryRun) scanCopies(node uint32) {
+	q.scanPrefixPage(makeNodeKey(tableCopy, node), func(key, ownerKey []byte) {
+		record, _ := q.getOwner(ownerKey)
+		record.Copy = parseCopyKey(q.query.Shard, key)
+		q.answer.Blobs = append(q.answer.Blobs, record)
+	})
+}
+
+func (q *queryRun) listGarbage(node uint32) {
+	q.scanPrefixPage(makeNodeKey(tableGarbage, node), func(key, _ []byte) {
+		q.answer.Copies = append(q.answer.Copies, parseCopyKey(q.query.Shard, key))
+	})
+}
+
+func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
+	type writerState struct {
+		writer  *metadatapb.Writer
+		expired bool
+	}
+	writers := map[uint64]writerState{}
+	for _, blobCopy := range copies {
+		id := blobCopy.Id
+		if id == nil || id.Shard != q.query.Shard {
+			q.rejectQuery("copy {%v} does not belong to shard %d", id, q.query.Shard)
+			return
+		}
+		state, cached := writers[id.Writer]
+		if !cached {
+			state.writer = getRow[metadatapb.Writer](&q.rowReader, makeKey(tableWriter, id.Writer, ""))
+			state.expired = q.hasRow(makeKey(tableExpiredWriter, id.Writer, ""))
+			writers[id.Writer] = state
+		}
+		_, open := findSequence(state.writer, id.Sequence)
+		status := metadatapb.CopyStatus_COPY_STATUS_UNDECIDED
+		if q.hasRow(makeCopyKey(tableCopy, blobCopy)) {
+			status = metadatapb.CopyStatus_COPY_STATUS_REFERENCED
+		} else if state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark() {
+			status = metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE
+		}
+		q.answer.CopyStatuses = append(q.answer.CopyStatuses, status)
+	}
+}
+
+func (q *queryRun) scanTable(table metadatapb.Table) {
+	switch table {
+	case metadatapb.Table_TABLE_BLOBS:
+		// A version only moves from tableObject to the later tableRetained, so a paged scan cannot miss it.
+		q.scanPage([]byte{tableObject}, []byte{tableRetained + 1}, func(key, value []byte) {
+			record, _ := q.decodeOwner(key, value)
+			q.answer.Blobs = append(q.answer.Blobs, record)
+		})
+	case metadatapb.Table_TABLE_GARBAGE_NODES:
+		q.withTableIterator(tableGarbage, func(iterator *pebble.Iterator) {
+			for valid := iterator.First(); valid; valid = iterator.SeekGE(computePrefixEnd(iterator.Key()[:nodeKeySize])) {
+				q.answer.Nodes = append(q.answer.Nodes, binary.BigEndian.Uint32(iterator.Key()[1:]))
+			}
+		})
+	case metadatapb.Table_TABLE_WRITERS:
+		q.answer.Writers = scanRows[metadatapb.Writer](q, tableWriter)
+	case metadatapb.Table_TABLE_PINS:
+		q.answer.Pins = scanRows[metadatapb.Pin](q, tablePin)
+	case metadatapb.Table_TABLE_BUCKETS:
+		q.answer.Buckets = scanRows[metadatapb.BucketState](q, tableBucket)
+	case metadatapb.Table_TABLE_UPLOADS:
+		q.scanPrefixPage([]byte{tableUpload}, q.addUpload)
+	default:
+		q.rejectQuery("table %d is unknown", table)
+	}
+}
+
+// scanRows returns one page of table.
+func scanRows[Row any, Pointer rowPointer[Row]](q *queryRun, table byte) (rows []*Row) {
+	q.scanPrefixPage([]byte{table}, func(key, value []byte) {
+		rows = append(rows, decodeRow[Row, Pointer](&q.rowReader, key, value))
+	})
+	return rows
+}

@@ -1,0 +1,210 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+func (q *queryRun) withPin(request *metadatapb.PinQuery, use func(*metadatapb.Pin)) {
+	pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, request.GetSnapshotId()))
+	if pin.GetIndex() == 0 || pin.Index != q.query.MinimumIndex {
+		q.answer.Code = metadatapb.Code_CODE_NO_SUCH_SNAPSHOT
+		return
+	}
+	use(pin)
+}
+
+// resolveVersion returns the version of a key that pin sees, given the key's current and retained versions.
+func (q *queryRun) resolveVersion(pin *metadatapb.Pin, current *metadatapb.Object, retained *metadatapb.RetainedList) *metadatapb.Object {
+	if current != nil && current.Index <= pin.Index {
+		return current
+	}
+	for _, blobID := range retained.GetBlobIds() {
+		version := getReferencedRow[metadatapb.RetainedVersion](&q.rowReader, makeRetainedKey(blobID))
+		if version.Object.GetIndex() <= pin.Index && pin.Index < version.SupersededIndex {
+			return version.Object
+		}
+	}
+	return nil
+}
+
+func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
+	for _, named := range keys {
+		bucketID := named.Bucket.GetId()
+		if !q.isPinned(pin, bucketID, named.Key) {
+			q.rejectQuery("key %q of bucket %d is not part of snapshot %s", named.Key, bucketID, pin.SnapshotId)
+			return
+		}
+		current := getRow[metadatapb.Object](&q.rowReader, makeKey(tableObject, bucketID, named.Key))
+		retained := getRow[metadatapb.RetainedList](&q.rowReader, makePinRowKey(tablePinRetained, pin.Number, bucketID, named.Key))
+		q.answer.Pinned = append(q.answer.Pinned, &metadatapb.PinnedObject{BucketId: bucketID, Key: named.Key, Object: q.resolveVersion(pin, current, retained)})
+	}
+}
+
+func (q *queryRun) scanPin(pin *metadatapb.Pin) {
+	selectors := slices.DeleteFunc(slices.Clone(pin.Selectors), (*metadatapb.Selector).GetLookupOnly)
+	examinedCount := 0
+	scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(selectors), withNamedKeys: true}
+	scan.visitKeys(q.query.Cursor, func(key []byte, pinned *metadatapb.PinnedObject) bool {
+		if examinedCount++; q.isPageFull() || examinedCount > maxExaminedRowCount {
+			q.answer.Cursor = bytes.Clone(key)
+			return false
+		}
+		if pinned != nil {
+			q.answer.Pinned = append(q.answer.Pinned, pinned)
+			q.countRow(len(key) + pinned.Object.SizeVT())
+		}
+		return true
+	})
+}
+
+// matchSelectors reports for each selector whether it matches an object of the pin.
+func (q *queryRun) matchSelectors(pin *metadatapb.Pin) {
+	q.answer.Matched = make([]bool, len(pin.Selectors))
+	for position := range pin.Selectors {
+		scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(pin.Selectors[position : position+1])}
+		scan.visitKeys(nil, func(_ []byte, pinned *metadatapb.PinnedObject) bool {
+			q.answer.Matched[position] = pinned != nil
+			return pinned == nil
+		})
+	}
+}
+
+// selectorRange is a prefix of tableObject and the selectors that lie within it.
+type selectorRange struct {
+	prefix    []byte
+	selectors []*metadatapb.Selector
+}
+
+// mergeSelectors returns disjoint ranges in order.
+func mergeSelectors(selectors []*metadatapb.Selector) []selectorRange {
+	var ranges, merged []selectorRange
+	for _, selector := range selectors {
+		ranges = append(ranges, selectorRange{makeKey(tableObject, selector.Bucket.Id, selector.Prefix), []*metadatapb.Selector{selector}})
+	}
+	slices.SortFunc(ranges, func(first, second selectorRange) int { return bytes.Compare(first.prefix, second.prefix) })
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && bytes.HasPrefix(next.prefix, merged[last].prefix) {
+			merged[last].selectors = append(merged[last].selectors, next.selectors...)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// pinScan merges three tables by object key: current objects, the pin's retained versions and its named keys.
+type pinScan struct {
+	*queryRun
+	pin           *metadatapb.Pin
+	ranges        []selectorRange
+	withNamedKeys bool
+
+	objects, retained, named *pebble.Iterator
+}
+
+// visitKeys visits each candidate from cursor on, by its key in tableObject, until
+// visit returns false. pinned is nil for a candidate that is not in the snapshot.
+func (s *pinScan) visitKeys(cursor []byte, visit func(key []byte, pinned *metadatapb.PinnedObject) bool) {
+	retainedPrefix, namedPrefix := makeKey(tablePinRetained, s.pin.Number, ""), makeKey(tablePinKey, s.pin.Number, "")
+	s.withTableIterator(tableObject, func(objects *pebble.Iterator) {
+		s.withIterator(retainedPrefix, computePrefixEnd(retainedPrefix), func(retained *pebble.Iterator) {
+			s.withIterator(namedPrefix, computePrefixEnd(namedPrefix), func(named *pebble.Iterator) {
+				s.objects, s.retained, s.named = objects, retained, named
+				cursor = selectLaterKey([]byte{tableObject}, cursor)
+				if s.withNamedKeys {
+					s.seekRow(named, slices.Concat(namedPrefix, cursor[1:]))
+				}
+				s.visitRanges(cursor, visit)
+			})
+		})
+	})
+}
+
+// visitRanges alternates between the named keys before a range, which need a seek each, and the range.
+func (s *pinScan) visitRanges(cursor []byte, visit func([]byte, *metadatapb.PinnedObject) bool) {
+	for _, current := range s.ranges {
+		lower, upper := selectLaterKey(current.prefix, cursor), computePrefixEnd(current.prefix)
+		if bytes.Compare(lower, upper) < 0 && (!s.visitNamedKeys(lower, visit) || !s.visitRange(lower, upper, current.selectors, visit)) {
+			return
+		}
+	}
+	s.visitNamedKeys([]byte{tableObject + 1}, visit)
+}
+
+func (s *pinScan) visitNamedKeys(upper []byte, visit func([]byte, *metadatapb.PinnedObject) bool) bool {
+	for s.named.Valid() && s.err == nil {
+		key := append([]byte{tableObject}, s.named.Key()[numberKeySize:]...)
+		if bytes.Compare(key, upper) >= 0 {
+			break
+		}
+		s.seekTables(key)
+		if !visit(key, s.consumeKey(key, nil)) {
+			return false
+		}
+	}
+	return s.err == nil
+}
+
+func (s *pinScan) visitRange(lower, upper []byte, selectors []*metadatapb.Selector, visit func([]byte, *metadatapb.PinnedObject) bool) bool {
+	s.seekTables(lower)
+	var key []byte
+	for s.err == nil {
+		key = append(key[:0], upper...)
+		if s.objects.Valid() && bytes.Compare(s.objects.Key(), key) < 0 {
+			key = append(key[:0], s.objects.Key()...)
+		}
+		for _, iterator := range [...]*pebble.Iterator{s.retained, s.named} {
+			if iterator.Valid() && (key[0] != tableObject || bytes.Compare(iterator.Key()[numberKeySize:], key[1:]) < 0) {
+				key = append(append(key[:0], tableObject), iterator.Key()[numberKeySize:]...)
+			}
+		}
+		if bytes.Equal(key, upper) {
+			return true
+		}
+		if !visit(key, s.consumeKey(key, selectors)) {
+			break
+		}
+	}
+	return false
+}
+
+func (s *pinScan) seekTables(key []byte) {
+	s.seekRow(s.objects, key)
+	s.seekRow(s.retained, makeKey(tablePinRetained, s.pin.Number, string(key[1:])))
+}
+
+// consumeKey advances the iterators that are at key, and returns the key's entry in the snapshot or nil.
+func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *metadatapb.PinnedObject {
+	bucketID, name := parseNumber(key), string(key[numberKeySize:])
+	isNamed := false
+	if s.named.Valid() && bytes.Equal(s.named.Key()[numberKeySize:], key[1:]) {
+		isNamed = bytes.Equal(s.getIteratorValue(s.named), []byte{namedForScan})
+		s.named.Next()
+	}
+	included := isNamed || matchAnySelector(selectors, bucketID, name)
+	var current *metadatapb.Object
+	if s.objects.Valid() && bytes.Equal(s.objects.Key(), key) {
+		if included {
+			current = decodeRow[metadatapb.Object](&s.rowReader, key, s.getIteratorValue(s.objects))
+		}
+		s.objects.Next()
+	}
+	var retained *metadatapb.RetainedList
+	if s.retained.Valid() && bytes.Equal(s.retained.Key()[numberKeySize:], key[1:]) {
+		retained = decodeRow[metadatapb.RetainedList](&s.rowReader, key, s.getIteratorValue(s.retained))
+		s.retained.Next()
+	}
+	if !included {
+		return nil
+	}
+	object := s.resolveVersion(s.pin, current, retained)
+	if object == nil && !isNamed {
+		return nil
+	}
+	return &metadatapb.PinnedObject{BucketId: bucketID, Key: name, Object: object}
+}

@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// CompletionLifetime is how long a completed upload answers a repeated completion.
+	CompletionLifetime = 24 * time.Hour
+	// maxExpiredCompletionsPerCommand bounds the work that a command does besides its mutations.
+	maxExpiredCompletionsPerCommand = 64
+)
+
+func (m *Machine) createUpload(bucketID uint64, upload *metadatapb.Upload) {
+	key := makeUploadKey(tableUpload, bucketID, upload.Key, upload.Id)
+	if !m.hasRow(key) && !m.hasRow(makeUploadKey(tableCompletion, bucketID, upload.Key, upload.Id)) {
+		m.putRow(key, upload)
+	}
+}
+
+func (m *Machine) putPart(bucketID uint64, request *metadatapb.PutPart) *metadatapb.Outcome {
+	uploadKey := makeUploadKey(tableUpload, bucketID, request.Upload.GetKey(), request.Upload.GetId())
+	upload, part := getRow[metadatapb.Upload](&m.rowReader, uploadKey), request.Part
+	if upload == nil {
+		return newOutcome(metadatapb.Code_CODE_NO_SUCH_UPLOAD)
+	}
+	key := makePartKey(bucketID, upload.Key, upload.Id, part.Number)
+	if replaced := getRow[metadatapb.Part](&m.rowReader, key); replaced != nil {
+		m.unlinkPart(bucketID, replaced)
+	}
+	m.putRow(key, part)
+	m.linkCopies(part.Blob.Copies, key)
+	bucket := m.getBucket(bucketID, true)
+	bucket.PartCount++
+	bucket.PartBytes += part.Blob.Size
+	if len(part.Blob.Copies) > 0 {
+		upload.Nodes = nil
+		for _, blobCopy := range part.Blob.Copies {
+			upload.Nodes = append(upload.Nodes, blobCopy.Node)
+		}
+		m.putRow(uploadKey, upload)
+	}
+	return nil
+}
+
+func (m *Machine) unlinkPart(bucketID uint64, part *metadatapb.Part) {
+	m.unlinkCopies(part.Blob.GetCopies())
+	bucket := m.getBucket(bucketID, true)
+	bucket.PartCount--
+	bucket.PartBytes -= part.Blob.GetSize()
+}
+
+// removeUpload deletes an upload and unlinks its parts.
+func (m *Machine) removeUpload(bucketID uint64, key, uploadID string) (partCount int) {
+	m.scanPrefix(makeUploadKey(tablePart, bucketID, key, uploadID), func(partKey, value []byte) {
+		m.unlinkPart(bucketID, decodeRow[metadatapb.Part](&m.rowReader, partKey, value))
+		m.deleteRow(partKey)
+		partCount++
+	})
+	m.deleteRow(makeUploadKey(tableUpload, bucketID, key, uploadID))
+	return partCount
+}
+
+func (m *Machine) abortUpload(bucketID uint64, name *metadatapb.UploadName) *metadatapb.Outcome {
+	if !m.hasRow(makeUploadKey(tableUpload, bucketID, name.Key, name.Id)) {
+		return newOutcome(metadatapb.Code_CODE_NO_SUCH_UPLOAD)
+	}
+	m.removeUpload(bucketID, name.Key, name.Id)
+	return nil
+}
+
+func (m *Machine) completeUpload(bucketID uint64, request *metadatapb.CompleteUpload) *metadatapb.Outcome {
+	object := request.Object
+	completionKey := makeUploadKey(tableCompletion, bucketID, object.Key, request.UploadId)
+	if earlier := getRow[metadatapb.Object](&m.rowReader, completionKey); earlier != nil {
+		m.queueGarbage(object.Blob.Copies)
+		return &metadatapb.Outcome{Object: earlier}
+	}
+	if !m.hasRow(makeUploadKey(tableUpload, bucketID, object.Key, request.UploadId)) {
+		return newOutcome(metadatapb.Code_CODE_NO_SUCH_UPLOAD)
+	}
+	for _, expected := range request.Parts {
+		part := getRow[metadatapb.Part](&m.rowReader, makePartKey(bucketID, object.Key, request.UploadId, expected.Number))
+		if part == nil || !isSameWrite(part.Blob.GetId(), expected.BlobId) {
+			return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
+		}
+	}
+	if rejection := m.putObject(bucketID, object, request.Condition); rejection != nil {
+		return rejection
+	}
+	m.removeUpload(bucketID, object.Key, request.UploadId)
+	m.putRow(completionKey, object)
+	completedMs := max(m.unixMs, 0)
+	m.putValue(makeKey(tableCompletionExpiry, uint64(completedMs), string(completionKey)), nil)
+	m.oldestCompletionMs = min(m.oldestCompletionMs, completedMs)
+	return &metadatapb.Outcome{Object: object}
+}
+
+// scanCompletions visits the completions, oldest first, until visit returns false. That one is then the oldest.
+func (m *Machine) scanCompletions(fromMs int64, visit func(key []byte) bool) {
+	m.oldestCompletionMs = math.MaxInt64
+	stopKey := m.scanRange(makeKey(tableCompletionExpiry, uint64(fromMs), ""), []byte{tableCompletionExpiry + 1},
+		func(key, _ []byte) bool { return visit(key) })
+	if stopKey != nil {
+		m.oldestCompletionMs = int64(parseNumber(stopKey))
+	}
+}
+
+func (m *Machine) loadOldestCompletion() { m.scanCompletions(0, func([]byte) bool { return false }) }
+
+// expireCompletions deletes completion records. They own no blob, so a wrong clock loses no data.
+func (m *Machine) expireCompletions() {
+	cutoffMs := m.unixMs - CompletionLifetime.Milliseconds()
+	if m.oldestCompletionMs >= cutoffMs {
+		return
+	}
+	expiredCount := 0
+	m.scanCompletions(m.oldestCompletionMs, func(key []byte) bool {
+		if int64(parseNumber(key)) >= cutoffMs || expiredCount == maxExpiredCompletionsPerCommand {
+			return false
+		}
+		m.deleteRow(key[numberKeySize:])
+		m.deleteRow(key)
+		expiredCount++
+		return true
+	})
+}

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// The states of an open sequence, stored in Writer.states.
+const (
+	sequenceUndecided = iota
+	sequenceDeferred
+	// sequenceSucceeded needs no row of its own, so the common write costs no put and no delete.
+	sequenceSucceeded
+	// sequenceHasOutcome has a row in tableOutcome.
+	sequenceHasOutcome
+)
+
+// getWriter returns a row with ID 0 for a writer that is unknown or expired.
+func (m *Machine) getWriter(id uint64, forUpdate bool) *metadatapb.Writer {
+	return getCachedRow[metadatapb.Writer](m, makeKey(tableWriter, id, ""), forUpdate)
+}
+
+// findSequence returns the position of sequence in writer.States, if the writer has reported it as open.
+func findSequence(writer *metadatapb.Writer, sequence uint64) (position int, open bool) {
+	progress := writer.GetProgress()
+	if sequence >= progress.GetMark() {
+		return 0, false
+	}
+	return slices.BinarySearch(progress.OpenDistances, progress.Mark-sequence)
+}
+
+// recordProgress closes the sequences that command reports as closed. It returns false if the writer has expired.
+func (m *Machine) recordProgress(command *metadatapb.Command) bool {
+	if m.getWriter(command.Writer, false).Id == 0 && m.hasRow(makeKey(tableExpiredWriter, command.Writer, "")) {
+		return false
+	}
+	writer := m.getWriter(command.Writer, true)
+	writer.Id, writer.Node = command.Writer, command.Node
+	writer.LastActiveUnixMs = max(writer.LastActiveUnixMs, command.UnixMs)
+	previous, next := writer.Progress, command.Progress
+	if next.GetRevision() <= previous.GetRevision() {
+		return true
+	}
+	states := make([]byte, len(next.OpenDistances))
+	position := 0
+	for previousPosition, distance := range previous.GetOpenDistances() {
+		sequence, state := previous.Mark-distance, writer.States[previousPosition]
+		for position < len(states) && next.Mark-next.OpenDistances[position] > sequence {
+			position++
+		}
+		if position < len(states) && next.Mark-next.OpenDistances[position] == sequence {
+			states[position] = state
+		} else if state == sequenceHasOutcome {
+			m.deleteRow(makeSequenceKey(tableOutcome, writer.Id, sequence))
+		}
+	}
+	writer.Progress, writer.States = next, states
+	return true
+}
+
+// setSequenceState does nothing if the mutation has expired its own writer.
+func (m *Machine) setSequenceState(mutation *metadatapb.Mutation, state byte) bool {
+	position, open := findSequence(m.getWriter(mutation.Writer, false), mutation.Sequence)
+	if open {
+		m.getWriter(mutation.Writer, true).States[position] = state
+	}
+	return open
+}
+
+// recordOutcome makes outcome the answer to every later delivery of mutation.
+func (m *Machine) recordOutcome(mutation *metadatapb.Mutation, outcome *metadatapb.Outcome) {
+	if outcome == nil {
+		m.setSequenceState(mutation, sequenceSucceeded)
+	} else if m.setSequenceState(mutation, sequenceHasOutcome) {
+		m.putRow(makeSequenceKey(tableOutcome, mutation.Writer, mutation.Sequence), outcome)
+	}
+}
+
+// expireWriter closes all of a writer's sequences for good, whether or not the shard has heard from it.
+func (m *Machine) expireWriter(id uint64) {
+	m.scanPrefix(makeKey(tableOutcome, id, ""), func(key, _ []byte) { m.deleteRow(key) })
+	m.deleteCachedRow(makeKey(tableWriter, id, ""))
+	m.putValue(makeKey(tableExpiredWriter, id, ""), nil)
+}
