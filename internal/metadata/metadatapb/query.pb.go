@@ -1150,29 +1150,31 @@ type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=mobula.metadata.Code" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// A minimum_index for later pages, whose state is then at least as new. For wait_for_hold, the pin's index.
-	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// A minimum_index for later pages, or zero if the replica does not know one.
+	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Set if the scan has more rows. A page with a cursor may be empty.
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The awaited hold or mutation is still waiting. It never leaves the server.
 	Waiting bool      `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Lookups []*Lookup `protobuf:"bytes,6,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	// In a listing, an Object without a blob is a common prefix.
-	Objects       []*Object       `protobuf:"bytes,7,rep,name=objects,proto3" json:"objects,omitempty"`
-	Uploads       []*BucketUpload `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	Parts         []*Part         `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
-	Pinned        []*PinnedObject `protobuf:"bytes,10,rep,name=pinned,proto3" json:"pinned,omitempty"`
-	Matched       []bool          `protobuf:"varint,11,rep,packed,name=matched,proto3" json:"matched,omitempty"`
-	Jobs          []*Job          `protobuf:"bytes,12,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Counts        []*PhaseCount   `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
-	Results       []*TaskResult   `protobuf:"bytes,14,rep,name=results,proto3" json:"results,omitempty"`
-	Blobs         []*BlobRecord   `protobuf:"bytes,15,rep,name=blobs,proto3" json:"blobs,omitempty"`
-	Copies        []*blobpb.Copy  `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
-	CopyStatuses  []CopyStatus    `protobuf:"varint,17,rep,packed,name=copy_statuses,json=copyStatuses,proto3,enum=mobula.metadata.CopyStatus" json:"copy_statuses,omitempty"`
-	Nodes         []uint32        `protobuf:"fixed32,18,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	Writers       []*Writer       `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
-	Pins          []*Pin          `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
-	Buckets       []*BucketState  `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Objects      []*Object       `protobuf:"bytes,7,rep,name=objects,proto3" json:"objects,omitempty"`
+	Uploads      []*BucketUpload `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	Parts        []*Part         `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
+	Pinned       []*PinnedObject `protobuf:"bytes,10,rep,name=pinned,proto3" json:"pinned,omitempty"`
+	Matched      []bool          `protobuf:"varint,11,rep,packed,name=matched,proto3" json:"matched,omitempty"`
+	Jobs         []*Job          `protobuf:"bytes,12,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Counts       []*PhaseCount   `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
+	Results      []*TaskResult   `protobuf:"bytes,14,rep,name=results,proto3" json:"results,omitempty"`
+	Blobs        []*BlobRecord   `protobuf:"bytes,15,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	Copies       []*blobpb.Copy  `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
+	CopyStatuses []CopyStatus    `protobuf:"varint,17,rep,packed,name=copy_statuses,json=copyStatuses,proto3,enum=mobula.metadata.CopyStatus" json:"copy_statuses,omitempty"`
+	Nodes        []uint32        `protobuf:"fixed32,18,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Writers      []*Writer       `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
+	Pins         []*Pin          `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
+	Buckets      []*BucketState  `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// wait_for_hold: zero if the hold was never granted.
+	PinIndex      uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,9 +1223,9 @@ func (x *Answer) GetMessage() string {
 	return ""
 }
 
-func (x *Answer) GetIndex() uint64 {
+func (x *Answer) GetAppliedIndex() uint64 {
 	if x != nil {
-		return x.Index
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -1354,6 +1356,13 @@ func (x *Answer) GetBuckets() []*BucketState {
 	return nil
 }
 
+func (x *Answer) GetPinIndex() uint64 {
+	if x != nil {
+		return x.PinIndex
+	}
+	return 0
+}
+
 var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
@@ -1432,11 +1441,11 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04copy\x18\a \x01(\v2\x11.mobula.blob.CopyR\x04copy\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\x93\a\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xbf\a\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x18\n" +
 	"\awaiting\x18\x05 \x01(\bR\awaiting\x121\n" +
 	"\alookups\x18\x06 \x03(\v2\x17.mobula.metadata.LookupR\alookups\x121\n" +
@@ -1455,7 +1464,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x05nodes\x18\x12 \x03(\aR\x05nodes\x121\n" +
 	"\awriters\x18\x13 \x03(\v2\x17.mobula.metadata.WriterR\awriters\x12(\n" +
 	"\x04pins\x18\x14 \x03(\v2\x14.mobula.metadata.PinR\x04pins\x126\n" +
-	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets*\x91\x01\n" +
+	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets\x12\x1b\n" +
+	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex*\x91\x01\n" +
 	"\x05Table\x12\x15\n" +
 	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTABLE_BLOBS\x10\x01\x12\x17\n" +

@@ -75,7 +75,7 @@ func (q *queryRun) dispatchQuery() {
 		q.scanTable(operation.ScanTable)
 	case *metadatapb.Query_WaitForHold:
 		pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, operation.WaitForHold))
-		q.answer.Waiting, q.answer.Index = pin.GetState() == metadatapb.PinState_PIN_STATE_QUEUED, pin.GetIndex()
+		q.answer.Waiting, q.answer.PinIndex = pin.GetState() == metadatapb.PinState_PIN_STATE_QUEUED, pin.GetIndex()
 	case *metadatapb.Query_WaitForMutation:
 		writer := getRow[metadatapb.Writer](&q.rowReader, makeKey(tableWriter, operation.WaitForMutation.GetWriter(), ""))
 		position, open := findSequence(writer, operation.WaitForMutation.GetSequence())

@@ -1,0 +1,125 @@
+package metadata
+
+import (
+	"context"
+	"sync"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// maxBatchesInFlight bounds one client's concurrent batches of one kind to one shard.
+	maxBatchesInFlight = 16
+	// maxQueuedBatchCount bounds the full batches that wait behind them.
+	maxQueuedBatchCount = 256
+	// A batch is full at maxBatchItemCount items or maxBatchSize bytes.
+	maxBatchItemCount = 256
+	maxBatchSize      = 256 << 10
+)
+
+// batcher sends the items that have queued as one request. It has no timer: an item
+// waits only while maxBatchesInFlight requests are unanswered.
+type batcher[Item, Response any] struct {
+	// ctx ends with the client.
+	ctx  context.Context
+	send func(ctx context.Context, items []Item, recordFailure func(error)) (Response, error)
+
+	mutex       sync.Mutex
+	queue       []*batch[Item, Response]
+	senderCount int
+	// cause is the most telling failure of an attempt since the last success.
+	cause error
+}
+
+type batch[Item, Response any] struct {
+	items []Item
+	size  int
+	// The request is cancelled when its last caller has left. cancel is set once it is sent.
+	callerCount int
+	cancel      context.CancelFunc
+
+	done     chan struct{}
+	response Response
+	err      error
+}
+
+// submitItem returns the response to the batch that carried item, and item's position in it.
+func (b *batcher[Item, Response]) submitItem(ctx context.Context, item Item, size int) (response Response, position int, err error) {
+	b.mutex.Lock()
+	if last := len(b.queue) - 1; last < 0 || len(b.queue[last].items) == maxBatchItemCount || b.queue[last].size+size > maxBatchSize {
+		if len(b.queue) == maxQueuedBatchCount {
+			b.mutex.Unlock()
+			return response, 0, b.explainFailure(rpc.Errorf(rpc.Overloaded, "%d batches wait for one metadata shard", maxQueuedBatchCount))
+		}
+		b.queue = append(b.queue, &batch[Item, Response]{done: make(chan struct{})})
+		if b.senderCount < maxBatchesInFlight {
+			b.senderCount++
+			go b.sendBatches()
+		}
+	}
+	current := b.queue[len(b.queue)-1]
+	position = len(current.items)
+	current.items = append(current.items, item)
+	current.size += size
+	current.callerCount++
+	b.mutex.Unlock()
+
+	select {
+	case <-current.done:
+		return current.response, position, current.err
+	case <-ctx.Done():
+	}
+	b.mutex.Lock()
+	if current.callerCount--; current.callerCount == 0 && current.cancel != nil {
+		current.cancel()
+	}
+	b.mutex.Unlock()
+	return response, 0, b.explainFailure(rpc.Errorf(rpc.Unreachable, "metadata shard did not answer: %w", ctx.Err()))
+}
+
+func (b *batcher[Item, Response]) sendBatches() {
+	b.mutex.Lock()
+	for len(b.queue) > 0 {
+		current := b.queue[0]
+		b.queue[0], b.queue = nil, b.queue[1:]
+		if current.callerCount == 0 {
+			continue
+		}
+		ctx, cancel := context.WithCancel(b.ctx)
+		current.cancel = cancel
+		b.mutex.Unlock()
+
+		current.response, current.err = b.send(ctx, current.items, b.recordFailure)
+		close(current.done)
+		cancel()
+
+		b.mutex.Lock()
+		if current.err == nil {
+			b.cause = nil
+		}
+	}
+	b.senderCount--
+	b.mutex.Unlock()
+}
+
+// recordFailure keeps a replica's explanation for callers that leave before their batch has ended.
+func (b *batcher[Item, Response]) recordFailure(err error) {
+	code := rpc.GetCode(err)
+	if !rpc.IsTransient(err) || code == rpc.Unreachable {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.cause == nil || code != rpc.NotReady {
+		b.cause = err
+	}
+}
+
+func (b *batcher[Item, Response]) explainFailure(fallback error) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.cause != nil {
+		return b.cause
+	}
+	return fallback
+}

@@ -1,0 +1,271 @@
+// Package metadata is the sharded record store: the server that hosts the replicas of package
+// shard's state machine, and the client that every other package uses.
+//
+// Each mutation has a ticket, (writer incarnation, shard, sequence), and each command lists the
+// tickets that its writer still has open. A shard remembers outcomes for those only, and
+// refuses all earlier ones. So a request can be resent or hedged freely, and a stored copy whose
+// ticket is closed and that no record references is provably an orphan.
+package metadata
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// WriterHeartbeatInterval is the longest silence of a live writer toward a shard that it has used.
+	WriterHeartbeatInterval = 2 * time.Minute
+	// progressInterval is the tick at which an idle writer reports its closed tickets.
+	progressInterval = 500 * time.Millisecond
+	// backgroundTimeout bounds the requests that no caller waits for.
+	backgroundTimeout = 10 * time.Second
+	// MaxMutationSize bounds one encoded mutation, such as a job record or a completion with its parts.
+	MaxMutationSize = 16 << 20
+)
+
+// Client is one writer incarnation. It batches concurrent requests by shard, and resends through
+// failovers until ctx ends. Mutations apply at most once and are durable in both sites on success.
+// Reads are linearizable. A transient error (rpc.IsTransient) leaves the outcome unknown.
+type Client struct {
+	transport *rpc.Transport
+	router    *consensus.Router
+	logger    *slog.Logger
+	shards    []shardClient
+
+	// ctx ends at Close. mutex orders the start of a background goroutine with that.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	mutex      sync.Mutex
+	goroutines sync.WaitGroup
+}
+
+type shardClient struct {
+	writer    writer
+	mutations batcher[[]byte, *metadatapb.Reply]
+	lookups   batcher[*metadatapb.NamedKey, *metadatapb.Answer]
+	// reporting is set while the progress reporter has a command in flight.
+	reporting atomic.Bool
+}
+
+// NewClient returns a client with a new incarnation. It does no I/O.
+func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
+	c := &Client{
+		transport: member.GetTransport(), router: member.GetRouter(), logger: logger,
+		shards: make([]shardClient, member.GetMap().GetShardCount()),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	writerID := generateWriterID()
+	for position := range c.shards {
+		shardID, state := uint32(position), &c.shards[position]
+		state.writer.id = writerID
+		state.mutations.ctx, state.lookups.ctx = c.ctx, c.ctx
+		state.mutations.send = func(ctx context.Context, mutations [][]byte, recordFailure func(error)) (*metadatapb.Reply, error) {
+			return c.sendCommand(ctx, shardID, mutations, consensus.AllSites, recordFailure)
+		}
+		state.lookups.send = func(ctx context.Context, keys []*metadatapb.NamedKey, recordFailure func(error)) (*metadatapb.Answer, error) {
+			query := &metadatapb.Query{Shard: shardID, Operation: &metadatapb.Query_GetObjects{GetObjects: &metadatapb.KeyList{Keys: keys}}}
+			return callShard(ctx, c, shardID, lookupMethod, query, recordFailure)
+		}
+	}
+	c.goroutines.Go(c.reportIdleProgress)
+	return c
+}
+
+// Close ends the client's background work and fails its batched requests. The shards keep its
+// open tickets until ExpireWriter.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+}
+
+// GetShardCount returns the number of shards. They are numbered from 0.
+func (c *Client) GetShardCount() uint32 { return uint32(len(c.shards)) }
+
+// ComputeShard hashes the bucket ID and the whole key. The function is part of the stored format.
+func (c *Client) ComputeShard(bucketID uint64, key string) uint32 {
+	var input [16]byte
+	binary.BigEndian.PutUint64(input[:], bucketID)
+	binary.BigEndian.PutUint64(input[8:], xxhash.Sum64String(key))
+	return uint32(xxhash.Sum64(input[:]) % uint64(len(c.shards)))
+}
+
+// ReportProgress tells every shard of the closed tickets now, instead of within a second.
+func (c *Client) ReportProgress(ctx context.Context) error {
+	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority, nil)
+		return err
+	})
+}
+
+func (c *Client) reportIdleProgress() {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for shardID := range c.GetShardCount() {
+			if state := &c.shards[shardID]; state.writer.recordTick() && state.reporting.CompareAndSwap(false, true) {
+				c.runInBackground("report write progress", func(ctx context.Context) error {
+					defer state.reporting.Store(false)
+					_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority, nil)
+					return err
+				})
+			}
+		}
+	}
+}
+
+// runInBackground runs work whose failure costs only time or space.
+func (c *Client) runInBackground(description string, work func(context.Context) error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, backgroundTimeout)
+		defer cancel()
+		if err := work(ctx); err != nil && c.ctx.Err() == nil {
+			c.logger.Debug("background metadata request failed", "request", description, "error", err)
+		}
+	})
+}
+
+// callShard routes an idempotent request. recordFailure, unless nil, receives the error of each attempt.
+func callShard[Request, Response any](ctx context.Context, c *Client, shardID uint32, method *rpc.Method[Request, Response],
+	request *Request, recordFailure func(error),
+) (*Response, error) {
+	if c.ctx.Err() != nil {
+		return nil, errClientClosed
+	}
+	return consensus.Route(ctx, c.router, cluster.GetShardGroup(shardID), func(ctx context.Context, node rpc.NodeID) (*Response, error) {
+		response, err := method.Call(ctx, c.transport, node, request)
+		if err != nil && recordFailure != nil {
+			recordFailure(err)
+		}
+		return response, err
+	})
+}
+
+// sendCommand proposes mutations together with the writer's current progress.
+func (c *Client) sendCommand(ctx context.Context, shardID uint32, mutations [][]byte, durability consensus.Durability, recordFailure func(error)) (*metadatapb.Reply, error) {
+	w := &c.shards[shardID].writer
+	command := &metadatapb.Command{Version: shard.FormatVersion, Node: uint32(c.transport.Self().ID), UnixMs: time.Now().UnixMilli(), Mutations: mutations}
+	command.Writer, command.Progress = w.getProgress()
+	request := &metadatapb.ProposeRequest{Shard: shardID, Command: command, Majority: durability == consensus.Majority}
+	response, err := callShard(ctx, c, shardID, proposeMethod, request, recordFailure)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(metadatapb.Reply)
+	if err := reply.UnmarshalVTUnsafe(response.Reply); err != nil {
+		return nil, fmt.Errorf("decode the reply of shard %d: %w", shardID, err)
+	}
+	w.recordReply(command, reply)
+	return reply, nil
+}
+
+// delivery is the way in which a mutation reaches its shard.
+type delivery uint8
+
+const (
+	// batched is for users' mutations. It is durable in both sites.
+	batched delivery = iota
+	// direct does not queue behind them, and is durable in both sites.
+	direct
+	// directMajority is for bookkeeping that must go on while a site is unreachable.
+	directMajority
+)
+
+// applyMutation sends mutation under ticket and waits out any hold. The outcome is nil for
+// plain success, and accompanies the error of a rejection.
+func (c *Client) applyMutation(ctx context.Context, ticket *Ticket, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
+	id := ticket.ID
+	mutation.Writer, mutation.Sequence = id.Writer, id.Sequence
+	encoded, err := mutation.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	if len(encoded) > MaxMutationSize {
+		return nil, rpc.Errorf(rpc.Invalid, "metadata record has %d bytes, the limit is %d", len(encoded), MaxMutationSize)
+	}
+	for {
+		var reply *metadatapb.Reply
+		var position int
+		switch mode {
+		case batched:
+			reply, position, err = c.shards[id.Shard].mutations.submitItem(ctx, encoded, len(encoded))
+		case direct:
+			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.AllSites, nil)
+		case directMajority:
+			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.Majority, nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+		outcomePosition, found := slices.BinarySearch(reply.Positions, uint32(position))
+		if !found {
+			return nil, nil
+		}
+		outcome := reply.Outcomes[outcomePosition]
+		if outcome.Code != metadatapb.Code_CODE_DEFERRED {
+			return outcome, convertCode(outcome.Code, outcome.Message)
+		}
+		// The resend fetches the outcome and confirms that both sites hold the entry that decided it.
+		wait := &metadatapb.Query{Shard: id.Shard, MinimumIndex: outcome.Index, Operation: &metadatapb.Query_WaitForMutation{WaitForMutation: id}}
+		if _, err := c.runQuery(ctx, lookupMethod, wait); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// applyToKey is applyMutation for a caller's ticket, which must belong to the key's shard.
+func (c *Client) applyToKey(ctx context.Context, ticket *Ticket, bucketID uint64, key string, mutation *metadatapb.Mutation) (*metadatapb.Outcome, error) {
+	if shardID := c.ComputeShard(bucketID, key); ticket.ID.Shard != shardID {
+		return nil, rpc.Errorf(rpc.Invalid, "ticket belongs to shard %d, but key %q to shard %d", ticket.ID.Shard, key, shardID)
+	}
+	return c.applyMutation(ctx, ticket, mutation, batched)
+}
+
+// applyToShard is applyMutation under a ticket of its own.
+func (c *Client) applyToShard(ctx context.Context, shardID uint32, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
+	ticket := c.OpenTicket(shardID)
+	defer ticket.Close()
+	return c.applyMutation(ctx, ticket, mutation, mode)
+}
+
+// applyToAllShards returns each shard's outcome.
+func (c *Client) applyToAllShards(ctx context.Context, mutation *metadatapb.Mutation, mode delivery) ([]*metadatapb.Outcome, error) {
+	outcomes := make([]*metadatapb.Outcome, len(c.shards))
+	return outcomes, c.forEachShard(ctx, func(ctx context.Context, shardID uint32) (err error) {
+		outcomes[shardID], err = c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: mutation.Operation}, mode)
+		return err
+	})
+}
+
+func (c *Client) runQuery(ctx context.Context, method *rpc.Method[metadatapb.Query, metadatapb.Answer], query *metadatapb.Query) (*metadatapb.Answer, error) {
+	answer, err := callShard(ctx, c, query.Shard, method, query, nil)
+	if err != nil {
+		return nil, err
+	}
+	return answer, convertCode(answer.Code, answer.Message)
+}

@@ -1,0 +1,65 @@
+package metadata
+
+import (
+	"errors"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// Definitive rejections: the request was not applied and never will be.
+var (
+	// ErrStaleBucket leaves the ticket usable for a retry with a newer generation.
+	ErrStaleBucket        = errors.New("bucket generation is fenced")
+	ErrNoSuchKey          = errors.New("key does not exist")
+	ErrPreconditionFailed = errors.New("precondition failed")
+	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
+	ErrPartChanged        = errors.New("part was replaced during completion")
+	ErrNoSuchSnapshot     = errors.New("snapshot does not exist")
+	ErrNoSuchJob          = errors.New("job does not exist")
+	ErrJobRevision        = errors.New("job revision does not match")
+	ErrJobClosed          = errors.New("job is not open")
+	ErrResultExists       = errors.New("task already has a result")
+	ErrBlobChanged        = errors.New("blob was unlinked or its copies have changed")
+)
+
+// ErrTicketExpired is transient, and the mutation's outcome is unknown. The ticket is closed or its
+// writer has expired, so sending it again cannot succeed; a new write needs a new ticket and new copies.
+var ErrTicketExpired = rpc.Errorf(rpc.NotReady, "write ticket is closed or its writer has expired")
+
+var (
+	errHoldLapsed      = errors.New("snapshot hold has lapsed")
+	errTooManyDeferred = rpc.Errorf(rpc.Overloaded, "too many writes wait for job snapshots")
+	errClientClosed    = rpc.Errorf(rpc.NotReady, "metadata client is closed")
+)
+
+var errorsByCode = map[metadatapb.Code]error{
+	metadatapb.Code_CODE_STALE_BUCKET:        ErrStaleBucket,
+	metadatapb.Code_CODE_OVERLOADED:          errTooManyDeferred,
+	metadatapb.Code_CODE_SEQUENCE_CLOSED:     ErrTicketExpired,
+	metadatapb.Code_CODE_WRITER_EXPIRED:      ErrTicketExpired,
+	metadatapb.Code_CODE_NO_SUCH_KEY:         ErrNoSuchKey,
+	metadatapb.Code_CODE_PRECONDITION_FAILED: ErrPreconditionFailed,
+	metadatapb.Code_CODE_NO_SUCH_UPLOAD:      ErrNoSuchUpload,
+	metadatapb.Code_CODE_PART_CHANGED:        ErrPartChanged,
+	metadatapb.Code_CODE_NO_SUCH_SNAPSHOT:    ErrNoSuchSnapshot,
+	metadatapb.Code_CODE_HOLD_LAPSED:         errHoldLapsed,
+	metadatapb.Code_CODE_NO_SUCH_JOB:         ErrNoSuchJob,
+	metadatapb.Code_CODE_JOB_REVISION:        ErrJobRevision,
+	metadatapb.Code_CODE_JOB_CLOSED:          ErrJobClosed,
+	metadatapb.Code_CODE_RESULT_EXISTS:       ErrResultExists,
+	metadatapb.Code_CODE_BLOB_CHANGED:        ErrBlobChanged,
+}
+
+func convertCode(code metadatapb.Code, message string) error {
+	switch code {
+	case metadatapb.Code_CODE_OK:
+		return nil
+	case metadatapb.Code_CODE_INVALID:
+		return rpc.Errorf(rpc.Invalid, "%s", message)
+	}
+	if err := errorsByCode[code]; err != nil {
+		return err
+	}
+	return rpc.Errorf(rpc.Internal, "shard answered with unexpected code %v", code)
+}

@@ -1,0 +1,126 @@
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// resultPageRowCount is the size of the pages that ScanResults visits.
+const resultPageRowCount = 8192
+
+// jobBucketID stands for the bucket in the hash of a job's ID. No bucket has it.
+const jobBucketID = 0
+
+// PutJob creates the job if job.Revision is 0, and otherwise replaces that revision. It returns the new revision or ErrJobRevision.
+func (c *Client) PutJob(ctx context.Context, job *metadatapb.Job) (uint64, error) {
+	mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_PutJob{PutJob: job}}
+	if _, err := c.applyToShard(ctx, c.ComputeShard(jobBucketID, job.Id), mutation, direct); err != nil {
+		return 0, err
+	}
+	return job.Revision + 1, nil
+}
+
+// GetJob returns the job's record or ErrNoSuchJob.
+func (c *Client) GetJob(ctx context.Context, id string) (*metadatapb.Job, error) {
+	answer, err := c.runQuery(ctx, lookupMethod, &metadatapb.Query{Shard: c.ComputeShard(jobBucketID, id), Operation: &metadatapb.Query_GetJob{GetJob: id}})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Jobs[0], nil
+}
+
+// ListJobs returns the jobs of ownerID, or of all users if it is 0, in order of ID.
+func (c *Client) ListJobs(ctx context.Context, ownerID uint64, activeOnly bool) ([]*metadatapb.Job, error) {
+	query := &metadatapb.Query{Operation: &metadatapb.Query_ListJobs{ListJobs: &metadatapb.ListJobs{OwnerId: ownerID, ActiveOnly: activeOnly}}}
+	jobsByShard, err := collectAllShards(ctx, c, query, (*metadatapb.Answer).GetJobs)
+	jobs := slices.Concat(jobsByShard...)
+	slices.SortFunc(jobs, func(first, second *metadatapb.Job) int { return cmp.Compare(first.Id, second.Id) })
+	return jobs, err
+}
+
+// DeleteJob removes the job's result rows from every shard and then its record. The job stays closed.
+func (c *Client) DeleteJob(ctx context.Context, id string) error {
+	if _, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteResults{DeleteResults: id}}, direct); err != nil {
+		return err
+	}
+	return c.applyWithoutBlob(ctx, id, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteJob{DeleteJob: id}})
+}
+
+// OpenJob lets every shard accept the job's results. A closed job stays closed.
+func (c *Client) OpenJob(ctx context.Context, id string) error {
+	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: id}}, direct)
+	return err
+}
+
+// PhaseCounts counts the result rows of one phase.
+type PhaseCounts struct{ Succeeded, Failed int64 }
+
+func addPhaseCounts(totals map[uint32]PhaseCounts, counts []*metadatapb.PhaseCount) {
+	for _, count := range counts {
+		total := totals[count.Phase]
+		totals[count.Phase] = PhaseCounts{total.Succeeded + count.Succeeded, total.Failed + count.Failed}
+	}
+}
+
+// CloseJob makes every shard reject further results, and returns the final counts by phase. It is idempotent.
+func (c *Client) CloseJob(ctx context.Context, id string) (map[uint32]PhaseCounts, error) {
+	outcomes, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_CloseJob{CloseJob: id}}, direct)
+	if err != nil {
+		return nil, err
+	}
+	totals := map[uint32]PhaseCounts{}
+	for _, outcome := range outcomes {
+		addPhaseCounts(totals, outcome.GetCounts())
+	}
+	return totals, nil
+}
+
+// CountResults returns the current counts by phase, without a scan.
+func (c *Client) CountResults(ctx context.Context, id string) (map[uint32]PhaseCounts, error) {
+	counts, err := collectAllShards(ctx, c, &metadatapb.Query{Operation: &metadatapb.Query_CountResults{CountResults: id}}, (*metadatapb.Answer).GetCounts)
+	if err != nil {
+		return nil, err
+	}
+	totals := map[uint32]PhaseCounts{}
+	addPhaseCounts(totals, slices.Concat(counts...))
+	return totals, nil
+}
+
+// CommitResult writes result and, unless output is nil, the output's record in one entry. If the error is
+// ErrResultExists or ErrJobClosed, the shard queues the output's deletion. With ErrResultExists it returns the winning row.
+// Without an output, the bucket's fence does not apply, and ticket may be nil.
+func (c *Client) CommitResult(ctx context.Context, ticket *Ticket, bucket *metadatapb.BucketRef, result *metadatapb.TaskResult, output *metadatapb.Object) (winner *metadatapb.TaskResult, err error) {
+	if output == nil {
+		bucket = nil
+		if ticket == nil {
+			ticket = c.OpenTicket(c.ComputeShard(result.OutputBucketId, result.OutputKey))
+			defer ticket.Close()
+		}
+	}
+	outcome, err := c.applyToKey(ctx, ticket, result.OutputBucketId, result.OutputKey, &metadatapb.Mutation{
+		Bucket: bucket, Operation: &metadatapb.Mutation_CommitResult{CommitResult: &metadatapb.CommitResult{Result: result, Output: output}},
+	})
+	return outcome.GetWinner(), err
+}
+
+// ScanResults streams a phase's rows in task order, merged over all shards, in bounded memory.
+func (c *Client) ScanResults(ctx context.Context, jobID string, phase uint32, withOutputs bool, visit func(page []*metadatapb.TaskResult) error) error {
+	query := &metadatapb.Query{Operation: &metadatapb.Query_ScanResults{
+		ScanResults: &metadatapb.ScanResults{JobId: jobID, Phase: phase, WithOutputs: withOutputs},
+	}}
+	// Rows of one task under different output keys would be a caller's bug; they must stay visible.
+	m := newMerger(c, query, (*metadatapb.Answer).GetResults, func(first, second *metadatapb.TaskResult) int {
+		if order := bytes.Compare(first.Task, second.Task); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(first.OutputBucketId, second.OutputBucketId), cmp.Compare(first.OutputKey, second.OutputKey))
+	})
+	return visitPages(ctx, visit, func(ctx context.Context) ([]*metadatapb.TaskResult, bool, error) {
+		page, err := m.readRows(ctx, resultPageRowCount)
+		return page, len(page) == resultPageRowCount, err
+	})
+}

@@ -1,0 +1,130 @@
+package metadata
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// NewUnfencedBucketRef returns a reference that no fence rejects, for cleaning up after a deleted bucket.
+func NewUnfencedBucketRef(bucketID uint64) *metadatapb.BucketRef {
+	return &metadatapb.BucketRef{Id: bucketID, Generation: math.MaxUint64}
+}
+
+// PutObject makes object the key's current version. If the condition fails, the shard queues the
+// blob's deletion and the error is ErrPreconditionFailed, or ErrNoSuchKey for If-Match on an absent key.
+func (c *Client) PutObject(ctx context.Context, ticket *Ticket, bucket *metadatapb.BucketRef, object *metadatapb.Object, condition *metadatapb.Condition) error {
+	_, err := c.applyToKey(ctx, ticket, bucket.Id, object.Key, &metadatapb.Mutation{
+		Bucket: bucket, Operation: &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object, Condition: condition}},
+	})
+	return err
+}
+
+// DeleteObject succeeds for an absent key unless condition names an ETag.
+func (c *Client) DeleteObject(ctx context.Context, bucket *metadatapb.BucketRef, key string, condition *metadatapb.Condition) error {
+	return c.applyWithoutBlob(ctx, key, &metadatapb.Mutation{
+		Bucket: bucket, Operation: &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: key, Condition: condition}},
+	})
+}
+
+// SetObjectTags replaces the tags of the key's current version, or fails with ErrNoSuchKey.
+func (c *Client) SetObjectTags(ctx context.Context, bucket *metadatapb.BucketRef, key string, tags []*metadatapb.Pair) error {
+	return c.applyWithoutBlob(ctx, key, &metadatapb.Mutation{
+		Bucket: bucket, Operation: &metadatapb.Mutation_SetTags{SetTags: &metadatapb.SetTags{Key: key, Tags: tags}},
+	})
+}
+
+func (c *Client) applyWithoutBlob(ctx context.Context, key string, mutation *metadatapb.Mutation) error {
+	_, err := c.applyToShard(ctx, c.ComputeShard(mutation.Bucket.GetId(), key), mutation, batched)
+	return err
+}
+
+// GetObject returns the key's current version or ErrNoSuchKey.
+func (c *Client) GetObject(ctx context.Context, bucket *metadatapb.BucketRef, key string) (*metadatapb.Object, error) {
+	answer, position, err := c.shards[c.ComputeShard(bucket.Id, key)].lookups.submitItem(ctx, &metadatapb.NamedKey{Bucket: bucket, Key: key}, len(key))
+	if err != nil {
+		return nil, err
+	}
+	lookup := answer.Lookups[position]
+	return lookup.Object, convertCode(lookup.Code, "")
+}
+
+// ListOptions select one page of a listing. As in S3, a common prefix counts toward
+// Limit, and one that is not greater than StartAfter is left out.
+type ListOptions struct {
+	Prefix, Delimiter, StartAfter string
+	Limit                         int
+}
+
+// Listing is one page, merged over all shards. Objects have no copies and no attributes.
+type Listing struct {
+	Objects        []*metadatapb.Object
+	CommonPrefixes []string
+	Truncated      bool
+	// NextStartAfter is the last key or common prefix of the page.
+	NextStartAfter string
+}
+
+// ListObjects reflects every write that was confirmed before the call. It fails unless every shard answers.
+func (c *Client) ListObjects(ctx context.Context, bucket *metadatapb.BucketRef, options ListOptions) (*Listing, error) {
+	query := &metadatapb.Query{Operation: &metadatapb.Query_ListObjects{ListObjects: &metadatapb.ListObjects{
+		Bucket: bucket, Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
+	}}}
+	compareKeys := func(first, second *metadatapb.Object) int { return strings.Compare(first.Key, second.Key) }
+	entries, truncated, err := readTruncatedPage(ctx, newMerger(c, query, (*metadatapb.Answer).GetObjects, compareKeys), options.Limit)
+	if err != nil {
+		return nil, err
+	}
+	listing := &Listing{Truncated: truncated}
+	for _, entry := range entries {
+		if listing.NextStartAfter = entry.Key; entry.Blob == nil {
+			listing.CommonPrefixes = append(listing.CommonPrefixes, entry.Key)
+		} else {
+			listing.Objects = append(listing.Objects, entry)
+		}
+	}
+	return listing, nil
+}
+
+// readTruncatedPage reads one row beyond limit. As in S3, a page of limit 0 is not truncated.
+func readTruncatedPage[Row any](ctx context.Context, m *merger[Row], limit int) (rows []Row, truncated bool, err error) {
+	limit = min(max(limit, 0), math.MaxInt32)
+	if rows, err = m.readRows(ctx, limit+1); len(rows) > limit {
+		return rows[:limit], limit > 0, nil
+	}
+	return rows, false, err
+}
+
+// FenceBucket makes every shard reject bucket.Generation and older ones, and reports whether all shards hold no object of it.
+func (c *Client) FenceBucket(ctx context.Context, bucket *metadatapb.BucketRef) (empty bool, err error) {
+	fence := &metadatapb.Mutation{Operation: &metadatapb.Mutation_FenceBucket{FenceBucket: &metadatapb.FenceBucket{Bucket: bucket}}}
+	outcomes, err := c.applyToAllShards(ctx, fence, batched)
+	return err == nil && !slices.ContainsFunc(outcomes, (*metadatapb.Outcome).GetMore), err
+}
+
+// DeletePrefix deletes every object and upload under prefix in all shards, in bounded entries. It ignores fences.
+func (c *Client) DeletePrefix(ctx context.Context, bucketID uint64, prefix string) error {
+	return c.applyInSteps(ctx, func(cursor []byte) *metadatapb.Mutation {
+		return &metadatapb.Mutation{
+			Bucket:    NewUnfencedBucketRef(bucketID),
+			Operation: &metadatapb.Mutation_DeletePrefix{DeletePrefix: &metadatapb.DeletePrefix{Prefix: prefix, Cursor: cursor}},
+		}
+	})
+}
+
+// applyInSteps repeats a bounded mutation in each shard until no rows remain.
+func (c *Client) applyInSteps(ctx context.Context, newStep func(cursor []byte) *metadatapb.Mutation) error {
+	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		var cursor []byte
+		for {
+			outcome, err := c.applyToShard(ctx, shardID, newStep(cursor), direct)
+			if err != nil || !outcome.GetMore() {
+				return err
+			}
+			cursor = outcome.Cursor
+		}
+	})
+}

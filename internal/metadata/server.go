@@ -1,0 +1,270 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+var (
+	proposeMethod = rpc.NewMethod[metadatapb.ProposeRequest, metadatapb.ProposeResponse]("metadata.Propose", rpc.Control)
+	// Both methods run any query. Pages travel apart from the small messages.
+	lookupMethod = rpc.NewMethod[metadatapb.Query, metadatapb.Answer]("metadata.Lookup", rpc.Control)
+	scanMethod   = rpc.NewMethod[metadatapb.Query, metadatapb.Answer]("metadata.Scan", rpc.Data)
+)
+
+const (
+	// reconcileInterval separates the checks of the replicas' assignment between changes of the map.
+	reconcileInterval = time.Second
+	// holdCheckInterval separates the checks for expired holds while there are holds.
+	holdCheckInterval = 50 * time.Millisecond
+)
+
+// Server runs the shard replicas that the cluster map assigns to this node.
+type Server struct {
+	host   *consensus.Host
+	member *cluster.Member
+	logger *slog.Logger
+	self   rpc.NodeID
+	// replicas is indexed by shard; an element is nil without a local replica.
+	replicas []atomic.Pointer[replica]
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+type replica struct {
+	group   *consensus.Group
+	machine *shard.Machine
+	cancel  context.CancelFunc
+}
+
+// NewServer starts the assigned replicas and follows the map. It does not wait for peers.
+func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger) (*Server, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	transport := member.GetTransport()
+	s := &Server{
+		host: host, member: member, logger: logger, self: transport.Self().ID, cancel: cancel,
+		replicas: make([]atomic.Pointer[replica], member.GetMap().GetShardCount()),
+	}
+	changed := member.WatchChanges()
+	if err := s.reconcileReplicas(ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
+	proposeMethod.Handle(transport, s.handlePropose)
+	lookupMethod.Handle(transport, s.handleQuery)
+	scanMethod.Handle(transport, s.handleQuery)
+	s.goroutines.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			case <-time.After(reconcileInterval):
+			}
+			changed = member.WatchChanges()
+			if err := s.reconcileReplicas(ctx); err != nil {
+				logger.Error("shard replicas do not match the cluster map", "error", err)
+			}
+		}
+	})
+	return s, nil
+}
+
+// Close stops the server's goroutines. The replicas stop with their Host.
+func (s *Server) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+}
+
+// GetStatus returns the status of each local replica, by shard.
+func (s *Server) GetStatus() map[uint32]consensus.Status {
+	statuses := map[uint32]consensus.Status{}
+	for shardID := range s.replicas {
+		if local := s.replicas[shardID].Load(); local != nil {
+			statuses[uint32(shardID)] = local.group.GetStatus()
+		}
+	}
+	return statuses
+}
+
+// reconcileReplicas keeps an unassigned replica until its group has removed it, because the change may need its vote.
+func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
+	for position := range s.replicas {
+		shardID := uint32(position)
+		groupID := cluster.GetShardGroup(shardID)
+		assigned := slices.Contains(s.member.GetMap().GetReplicas(groupID), s.self)
+		local := s.replicas[shardID].Load()
+		if assigned && local == nil {
+			err = errors.Join(err, s.startReplica(ctx, shardID))
+		} else if !assigned && local != nil {
+			if voters := local.group.GetStatus().Voters; len(voters) > 0 && !slices.Contains(voters, s.self) {
+				s.replicas[shardID].Store(nil)
+				local.cancel()
+				err = errors.Join(err, s.host.RemoveGroup(groupID))
+			}
+		}
+	}
+	return err
+}
+
+func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
+	groupID, machine := cluster.GetShardGroup(shardID), shard.NewMachine(shardID)
+	group, err := s.host.StartGroup(consensus.GroupConfig{
+		ID:            groupID,
+		InitialVoters: s.member.GetMap().GetInitialVoters(groupID),
+		GetReplicas:   func() []rpc.NodeID { return s.member.GetMap().GetReplicas(groupID) },
+		StateMachine:  machine,
+	})
+	if err != nil {
+		return fmt.Errorf("start shard %d: %w", shardID, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	local := &replica{group: group, machine: machine, cancel: cancel}
+	s.replicas[shardID].Store(local)
+	s.goroutines.Go(func() { s.expireHolds(ctx, local) })
+	return nil
+}
+
+func (s *Server) getReplica(shardID uint32) (*replica, error) {
+	if int(shardID) >= len(s.replicas) {
+		return nil, rpc.Errorf(rpc.Invalid, "shard %d does not exist; the cluster has %d", shardID, len(s.replicas))
+	}
+	if local := s.replicas[shardID].Load(); local != nil {
+		return local, nil
+	}
+	return nil, rpc.Errorf(rpc.NotReady, "node %s has no replica of shard %d", s.member.GetTransport().Self().Name, shardID)
+}
+
+func (s *Server) handlePropose(ctx context.Context, _ rpc.NodeID, request *metadatapb.ProposeRequest) (*metadatapb.ProposeResponse, error) {
+	local, err := s.getReplica(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	// A replica cannot apply a command of another version, so none may enter the log.
+	if version := request.Command.GetVersion(); version != shard.FormatVersion {
+		return nil, rpc.Errorf(rpc.Invalid, "command has version %d, expected %d", version, shard.FormatVersion)
+	}
+	durability := consensus.AllSites
+	if request.Majority {
+		durability = consensus.Majority
+	}
+	reply, err := local.proposeCommand(ctx, request.Command, durability)
+	if err != nil {
+		return nil, err
+	}
+	return &metadatapb.ProposeResponse{Reply: reply}, nil
+}
+
+func (r *replica) proposeCommand(ctx context.Context, command *metadatapb.Command, durability consensus.Durability) ([]byte, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return r.group.Propose(ctx, encoded, durability)
+}
+
+func (s *Server) handleQuery(ctx context.Context, _ rpc.NodeID, query *metadatapb.Query) (*metadatapb.Answer, error) {
+	local, err := s.getReplica(query.Shard)
+	if err != nil {
+		return nil, err
+	}
+	var answer *metadatapb.Answer
+	var published shard.Published
+	view := func(database *pebble.DB) (err error) {
+		published = local.machine.GetPublished()
+		answer, err = shard.RunQuery(database, query)
+		return err
+	}
+	for {
+		if query.MinimumIndex == 0 {
+			err = local.group.Read(ctx, view)
+		} else {
+			err = local.group.View(ctx, query.MinimumIndex, view)
+		}
+		if err != nil {
+			return nil, s.convertQueryError(query.Shard, err)
+		}
+		if !answer.Waiting {
+			answer.AppliedIndex = published.AppliedIndex
+			return answer, nil
+		}
+		select {
+		case <-published.HoldsChanged:
+		case <-time.After(reconcileInterval): // The replica may have stopped.
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// convertQueryError makes the client try another replica if this one cannot read its database.
+func (s *Server) convertQueryError(shardID uint32, err error) error {
+	if rpc.IsTransient(err) {
+		return err
+	}
+	s.logger.Error("shard replica cannot read its database", "shard", shardID, "error", err)
+	return rpc.Errorf(rpc.NotReady, "replica of shard %d is damaged: %w", shardID, err)
+}
+
+// expireHolds ends the holds of barriers that have stalled. Every replica times a hold from when
+// it first sees it, which is after the client sent it; PinSnapshot relies on that lower bound.
+func (s *Server) expireHolds(ctx context.Context, local *replica) {
+	firstSeen := map[shard.Hold]time.Time{}
+	for ctx.Err() == nil {
+		published := local.machine.GetPublished()
+		previous := firstSeen
+		firstSeen = map[shard.Hold]time.Time{}
+		var expired []shard.Hold
+		for _, hold := range published.Holds {
+			seen, found := previous[hold]
+			if !found {
+				seen = time.Now()
+			}
+			if firstSeen[hold] = seen; time.Since(seen) > hold.Timeout {
+				expired = append(expired, hold)
+			}
+		}
+		if len(expired) > 0 && local.group.GetStatus().Leader == s.self {
+			if err := local.proposeExpiry(ctx, expired); err != nil {
+				s.logger.Warn("snapshot holds did not expire", "error", err)
+			}
+		}
+		var nextCheck <-chan time.Time
+		if len(published.Holds) > 0 {
+			nextCheck = time.After(holdCheckInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-published.HoldsChanged:
+		case <-nextCheck:
+		}
+	}
+}
+
+func (r *replica) proposeExpiry(ctx context.Context, holds []shard.Hold) error {
+	command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli()}
+	for _, hold := range holds {
+		encoded, err := newEndHold(hold.SnapshotID, hold.Attempt, true).MarshalVT()
+		if err != nil {
+			return err
+		}
+		command.Mutations = append(command.Mutations, encoded)
+	}
+	_, err := r.proposeCommand(ctx, command, consensus.Majority)
+	return err
+}

@@ -1,0 +1,224 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// The timeout of a barrier's holds doubles with each attempt. It is the longest that a stalled barrier delays writes.
+	minHoldTimeout = time.Second
+	maxHoldTimeout = 8 * time.Second
+	// maxPinKeysPerEntry bounds the named keys in one log entry.
+	maxPinKeysPerEntry = 1024
+	// firstSnapshotPageRowCount is small, so that the first tasks start early.
+	firstSnapshotPageRowCount = 512
+)
+
+// SnapshotRequest describes a snapshot. The ID is new for each call. Keys may number millions.
+type SnapshotRequest struct {
+	ID        string
+	Selectors []*metadatapb.Selector
+	Keys      []*metadatapb.NamedKey
+	// OpenJobID, if set, is opened in every shard by the same entries.
+	OpenJobID string
+}
+
+// Snapshot is a set of pins, one in each shard.
+type Snapshot struct {
+	ID string
+	// Indexes holds each shard's pinned log index.
+	Indexes []uint64
+	// SelectorMatched reports for each selector whether it matches any object. Only PinSnapshot sets it.
+	SelectorMatched []bool
+}
+
+// PinSnapshot pins the selected objects as they stood at one instant during the call.
+// After an error it releases the pins in the background; ListSnapshots shows any that remain.
+func (c *Client) PinSnapshot(ctx context.Context, request SnapshotRequest) (*Snapshot, error) {
+	if err := shard.ValidateSelectors(request.Selectors); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	}
+	snapshot, err := c.runBarrier(ctx, request)
+	if err == nil && len(request.Selectors) > 0 {
+		snapshot.SelectorMatched, err = c.matchSelectors(ctx, snapshot, len(request.Selectors))
+	}
+	if err != nil {
+		c.runInBackground("release a failed snapshot", func(ctx context.Context) error { return c.ReleaseSnapshot(ctx, request.ID) })
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// runBarrier repeats the barrier until there was an instant at which every shard held its writes.
+func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snapshot, error) {
+	holdKeys, err := c.addPinKeys(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{ID: request.ID, Indexes: make([]uint64, len(c.shards))}
+	priority := time.Now().UnixNano()
+	for attempt, timeout := uint32(1), minHoldTimeout; ; attempt, timeout = attempt+1, min(2*timeout, maxHoldTimeout) {
+		start, startErr := readLeaseClock()
+		var anyQueued atomic.Bool
+		err := c.forEachShard(ctx, func(ctx context.Context, shardID uint32) (err error) {
+			snapshot.Indexes[shardID], err = c.beginHold(ctx, shardID, &anyQueued, &metadatapb.BeginHold{
+				SnapshotId: request.ID, Attempt: attempt, Priority: priority, TimeoutMs: uint32(timeout.Milliseconds()),
+				Selectors: request.Selectors, Keys: holdKeys[shardID], OpenJobId: request.OpenJobID,
+			})
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		// A hold is a lease that starts after start. If all were granted in half of its term, none had lapsed by then,
+		// and nobody needs to wait for the second phase. The grant of a queued hold is not yet durable in both sites.
+		if end, endErr := readLeaseClock(); errors.Join(startErr, endErr) == nil && end-start < timeout/2 && !anyQueued.Load() {
+			c.runInBackground("end snapshot holds", func(ctx context.Context) error { return c.endHolds(ctx, request.ID, attempt, directMajority) })
+			return snapshot, nil
+		}
+		if err := c.endHolds(ctx, request.ID, attempt, direct); !errors.Is(err, errHoldLapsed) {
+			return snapshot, err
+		}
+	}
+}
+
+// readLeaseClock reads the monotonic clock that counts suspended time.
+func readLeaseClock() (time.Duration, error) {
+	var now unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
+	return time.Duration(now.Nano()), err
+}
+
+// addPinKeys sends long lists of keys ahead of the barrier, and returns for each shard the keys that travel with its hold.
+func (c *Client) addPinKeys(ctx context.Context, request SnapshotRequest) ([][]*metadatapb.NamedKey, error) {
+	keysByShard := make([][]*metadatapb.NamedKey, len(c.shards))
+	for _, key := range request.Keys {
+		shardID := c.ComputeShard(key.Bucket.GetId(), key.Key)
+		keysByShard[shardID] = append(keysByShard[shardID], key)
+	}
+	return keysByShard, c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		keys := keysByShard[shardID]
+		if len(keys) <= maxPinKeysPerEntry {
+			return nil
+		}
+		keysByShard[shardID] = nil
+		// The hold comes later in the log, and makes these entries durable in both sites.
+		return forEachChunk(ctx, keys, maxPinKeysPerEntry, func(ctx context.Context, chunk []*metadatapb.NamedKey) error {
+			_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_AddPinKeys{
+				AddPinKeys: &metadatapb.AddPinKeys{SnapshotId: request.ID, Keys: chunk},
+			}}, directMajority)
+			return err
+		})
+	})
+}
+
+// beginHold returns the pin's index once the hold is granted, or 0 if it expired in the queue.
+func (c *Client) beginHold(ctx context.Context, shardID uint32, anyQueued *atomic.Bool, hold *metadatapb.BeginHold) (uint64, error) {
+	outcome, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_BeginHold{BeginHold: hold}}, direct)
+	if err != nil || outcome.Index != 0 {
+		return outcome.GetIndex(), err
+	}
+	anyQueued.Store(true)
+	answer, err := c.runQuery(ctx, lookupMethod, &metadatapb.Query{
+		Shard: shardID, MinimumIndex: outcome.QueuedIndex, Operation: &metadatapb.Query_WaitForHold{WaitForHold: hold.SnapshotId},
+	})
+	return answer.GetPinIndex(), err
+}
+
+func newEndHold(snapshotID string, attempt uint32, expired bool) *metadatapb.Mutation {
+	return &metadatapb.Mutation{Operation: &metadatapb.Mutation_EndHold{EndHold: &metadatapb.EndHold{SnapshotId: snapshotID, Attempt: attempt, Expired: expired}}}
+}
+
+// endHolds ends the hold in every shard, whatever the others answer.
+func (c *Client) endHolds(ctx context.Context, snapshotID string, attempt uint32, mode delivery) error {
+	var group errgroup.Group
+	for shardID := range c.GetShardCount() {
+		group.Go(func() error {
+			_, err := c.applyToShard(ctx, shardID, newEndHold(snapshotID, attempt, false), mode)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// matchSelectors asks the nearest replicas, which need no quorum, and returns as soon as every selector has a match.
+func (c *Client) matchSelectors(ctx context.Context, snapshot *Snapshot, selectorCount int) ([]bool, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	matched := make([]bool, selectorCount)
+	err := c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		answer, err := c.runQuery(ctx, lookupMethod, &metadatapb.Query{
+			Shard: shardID, MinimumIndex: snapshot.Indexes[shardID],
+			Operation: &metadatapb.Query_MatchSelectors{MatchSelectors: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		for position, hasMatch := range answer.GetMatched() {
+			matched[position] = matched[position] || hasMatch
+		}
+		if !slices.Contains(matched, false) {
+			cancel()
+		}
+		return err
+	})
+	if !slices.Contains(matched, false) {
+		return matched, nil
+	}
+	return matched, err
+}
+
+func (c *Client) checkSnapshot(snapshot *Snapshot) error {
+	if len(snapshot.Indexes) != len(c.shards) {
+		return rpc.Errorf(rpc.Invalid, "snapshot %s has %d indexes for %d shards", snapshot.ID, len(snapshot.Indexes), len(c.shards))
+	}
+	return nil
+}
+
+// ScanSnapshot streams one shard's pinned objects and absent named keys, each once, in (bucket ID, key) order.
+// It needs no quorum.
+func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, visit func(page []*metadatapb.PinnedObject) error) error {
+	if err := c.checkSnapshot(snapshot); err != nil {
+		return err
+	}
+	return scanShard(ctx, c, shard, &metadatapb.Query{
+		MinimumIndex: snapshot.Indexes[shard], Limit: firstSnapshotPageRowCount,
+		Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
+	}, (*metadatapb.Answer).GetPinned, visit)
+}
+
+// GetPinnedObjects returns one entry for each key, in order, with the locations of its copies as the nearest replica
+// has them now. It needs no quorum. A key that the snapshot neither names nor selects is an Invalid error.
+func (c *Client) GetPinnedObjects(ctx context.Context, snapshot *Snapshot, keys []*metadatapb.NamedKey) ([]*metadatapb.PinnedObject, error) {
+	if err := c.checkSnapshot(snapshot); err != nil {
+		return nil, err
+	}
+	return lookUpByShard(ctx, c, keys,
+		func(key *metadatapb.NamedKey) uint32 { return c.ComputeShard(key.Bucket.GetId(), key.Key) },
+		func(ctx context.Context, shardID uint32, chunk []*metadatapb.NamedKey) ([]*metadatapb.PinnedObject, error) {
+			answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{
+				Shard: shardID, MinimumIndex: snapshot.Indexes[shardID],
+				Operation: &metadatapb.Query_GetPinned{GetPinned: &metadatapb.PinQuery{SnapshotId: snapshot.ID, Keys: chunk}},
+			})
+			return answer.GetPinned(), err
+		}, maxBatchItemCount)
+}
+
+// ReleaseSnapshot removes the pins and unlinks the versions that only they retained. It is idempotent.
+func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
+	return c.applyInSteps(ctx, func([]byte) *metadatapb.Mutation {
+		return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleasePin{ReleasePin: id}}
+	})
+}
