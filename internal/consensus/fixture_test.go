@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -192,7 +195,7 @@ func (c *testCluster) crash(names ...string) {
 	for _, name := range names {
 		node := c.nodes[name]
 		// No handover is possible, so the host should not wait for one.
-		node.host.loop.call(func() { node.group.Load().replica.stop(errStopped) })
+		node.inspect(func(r *replica) { r.stop(errStopped) })
 		_ = node.host.Close()
 		node.host = nil
 	}
@@ -235,7 +238,7 @@ func (c *testCluster) waitForPreferredLeader(names ...string) (leader *testNode)
 	c.t.Helper()
 	c.waitUntil("the preferred replica leads", func() (isPreferred bool) {
 		leader = c.waitForLeader(names...)
-		leader.host.loop.call(func() { isPreferred = leader.group.Load().replica.rankVoters()[0] == leader.id })
+		leader.inspect(func(r *replica) { isPreferred = r.rankVoters()[0] == leader.id })
 		return isPreferred
 	})
 	return leader
@@ -312,5 +315,87 @@ func (c *testCluster) waitForCompaction(names ...string) {
 			host.loop.call(func() { isCompacted = host.loop.logs[testGroup].countBytesAfter(0) <= 2*host.config.RetainedLogBytes })
 			return isCompacted
 		})
+	}
+}
+
+// inspect runs visit on the node's event loop.
+func (n *testNode) inspect(visit func(r *replica)) {
+	n.host.loop.call(func() { visit(n.group.Load().replica) })
+}
+
+func isLogSync(operation errorfs.Op) bool {
+	return operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, "/log/")
+}
+
+// hashDatabase returns a checksum of the state machine's rows, as of a linearizable read.
+func hashDatabase(t *testing.T, node *testNode) (checksum uint32) {
+	require.NoError(t, node.group.Load().Read(t.Context(), func(database *pebble.DB) error {
+		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{ReservedKeyPrefix + 1}})
+		if err != nil {
+			return err
+		}
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			checksum = crc32.Update(checksum, crc32.IEEETable, slices.Concat(iterator.Key(), iterator.Value()))
+		}
+		return iterator.Close()
+	}))
+	return checksum
+}
+
+// startLoad increments and reads one counter on each of names, and checks that the history is
+// linearizable: no answer is below one that completed earlier, no two writes have the same
+// result, and the counter never exceeds the number of proposals.
+func (c *testCluster) startLoad(names []string) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var mutex sync.Mutex
+	var highestCount, proposalCount uint64
+	results := map[uint64]bool{}
+	runOperation := func(node *testNode, isWrite bool) {
+		mutex.Lock()
+		minimumCount := highestCount
+		if isWrite {
+			proposalCount++
+			minimumCount++
+		}
+		mutex.Unlock()
+		var count uint64
+		var err error
+		if isWrite {
+			count, err = node.increment(ctx, "load="+strings.Repeat("x", 500), AllSites)
+		} else {
+			count, err = node.readCounter(ctx, "load")
+		}
+		if err != nil {
+			assert.True(c.t, rpc.IsTransient(err), "%v", err)
+			time.Sleep(20 * time.Millisecond)
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		assert.GreaterOrEqual(c.t, count, minimumCount, "stale answer from %s", node.name)
+		assert.LessOrEqual(c.t, count, proposalCount, "a command was applied twice")
+		if isWrite {
+			assert.False(c.t, results[count], "two writes returned %d", count)
+			results[count] = true
+		}
+		highestCount = max(highestCount, count)
+	}
+	var clients sync.WaitGroup
+	for _, name := range names {
+		for _, isWrite := range []bool{true, true, false} {
+			node := c.nodes[name]
+			clients.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					runOperation(node, isWrite)
+				}
+			})
+		}
+	}
+	c.t.Cleanup(clients.Wait)
+	return func() {
+		cancel()
+		clients.Wait()
+		require.NotEmpty(c.t, results)
+		require.GreaterOrEqual(c.t, c.read(names[0], "load"), highestCount)
 	}
 }

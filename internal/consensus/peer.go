@@ -165,8 +165,11 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 		r.extendLeaderDeadline()
 	}
 	switch messageType {
-	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return r.mayVote(message.Term, id)
+	case raftpb.MsgPreVote:
+		// The rejection of an old term is how a candidate learns the current one.
+		return !id.isBehind(r.surveyEntry)
+	case raftpb.MsgVote:
+		return !id.isBehind(r.surveyEntry) && message.Term > r.surveyTerm
 	case raftpb.MsgVoteResp:
 		if !isCurrentEpoch || message.Term == r.abandonedTerm {
 			return false

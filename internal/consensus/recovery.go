@@ -129,10 +129,6 @@ func (r *replica) isBehindSurvey() bool {
 	return r.isIsolated || r.log.getLastID().isBehind(r.surveyEntry)
 }
 
-func (r *replica) mayVote(term uint64, candidateLog entryID) bool {
-	return term > r.surveyTerm && !candidateLog.isBehind(r.surveyEntry)
-}
-
 func (r *replica) startSurvey() {
 	r.isIsolated, r.survey = true, survey{}
 	r.sendSurveyRequests()

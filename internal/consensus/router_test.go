@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/rpc/rpctest"
+)
+
+// errBlock makes an attempt of routeByName wait until its context ends.
+var errBlock = rpc.Errorf(rpc.Unreachable, "no reply")
+
+func newTestRouter(t *testing.T) *Router {
+	network := rpctest.NewNetwork(t)
+	for _, name := range threeVoters {
+		network.AddNode(name, (&testNode{name: name}).getSite())
+	}
+	return NewRouter(network.AddNode("gateway", "west"), func(GroupID) []rpc.NodeID { return computeIDs(threeVoters) })
+}
+
+// routeByName fails the attempts on the nodes in errs, and returns the winner and the first node tried.
+func routeByName(ctx context.Context, router *Router, errs map[string]error) (winner, first string, err error) {
+	var once sync.Once
+	winner, err = Route(ctx, router, testGroup, func(ctx context.Context, replica rpc.NodeID) (string, error) {
+		peer, _ := router.transport.GetPeer(replica)
+		once.Do(func() { first = peer.Name })
+		if errs[peer.Name] == errBlock { //nolint:errorlint // A sentinel of this test.
+			<-ctx.Done()
+		}
+		return peer.Name, errs[peer.Name]
+	})
+	return winner, first, err
+}
+
+func TestRouteFallsBackAndReturnsToOwnSite(t *testing.T) {
+	t.Parallel()
+	router := newTestRouter(t)
+	winner, first, err := routeByName(t.Context(), router, map[string]error{"west-1": errBlock, "east-1": rpc.Errorf(rpc.NoMajority, "cut")})
+	require.NoError(t, err)
+	require.Equal(t, []string{"west-1", "witness-1"}, []string{first, winner})
+
+	_, first, _ = routeByName(t.Context(), router, nil)
+	require.Equal(t, "witness-1", first)
+	time.Sleep(preferenceLifetime)
+	_, first, _ = routeByName(t.Context(), router, nil)
+	require.Equal(t, "west-1", first)
+}
+
+func TestRouteReturnsDefinitiveError(t *testing.T) {
+	_, _, err := routeByName(t.Context(), newTestRouter(t), map[string]error{"west-1": rpc.Errorf(rpc.Conflict, "exists")})
+	require.Equal(t, rpc.Conflict, rpc.GetCode(err))
+}
+
+func TestRouteNamesCauseWhenContextEnds(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, _, err := routeByName(ctx, newTestRouter(t), map[string]error{
+		"west-1": rpc.Errorf(rpc.NoMajority, "cut"), "witness-1": rpc.Errorf(rpc.SiteUnreachable, "west is silent"), "east-1": errBlock,
+	})
+	require.Equal(t, rpc.SiteUnreachable, rpc.GetCode(err))
+}
