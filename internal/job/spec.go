@@ -1,7 +1,6 @@
 package job
 
 import (
-	"path"
 	"strings"
 	"unicode/utf8"
 
@@ -231,8 +230,8 @@ func (p *parsedSpec) parseAssets(spec *api.JobSpec) error {
 		if err != nil {
 			return err
 		}
-		_, name := path.Split(parsed.key)
-		if name != GetFileName(parsed.key) {
+		name := GetFileName(parsed.key)
+		if name == "" || name == "." || name == ".." || len(name) > maxFileNameSize {
 			return rpc.Errorf(rpc.Invalid, "the base name of asset %s is not a valid file name", asset.URL)
 		}
 		if other, exists := urlByName[name]; exists {

@@ -100,11 +100,3 @@ func TestRowKeysSortByBucketAndThenKey(t *testing.T) {
 	require.True(t, slices.IsSortedFunc(rowKeys, bytes.Compare))
 	require.Equal(t, "s3://run-2/a", parseInputRowKey(rowKeys[2]).String())
 }
-
-func TestFileNamesAreAlwaysValid(t *testing.T) {
-	for key, expected := range map[string]string{
-		"a/b.bam": "b.bam", "a/": "input", "a/..": "input", strings.Repeat("x", 300) + ".bam": strings.Repeat("x", 251) + ".bam",
-	} {
-		require.Equal(t, expected, GetFileName(key))
-	}
-}

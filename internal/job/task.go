@@ -27,13 +27,10 @@ func NewFailure(code api.TaskErrorCode, format string, arguments ...any) *jobpb.
 	return &jobpb.Failure{Code: string(code), Message: fmt.Sprintf(format, arguments...)}
 }
 
-// GetFileName returns the name under which a task sees the object key: its base name, where that is a valid file name.
+// GetFileName returns the base name of key, under which a task sees the object. It is empty if key ends in a slash.
 func GetFileName(key string) string {
 	_, name := path.Split(key)
-	if name == "" || name == "." || name == ".." || strings.ContainsRune(name, 0) {
-		return "input"
-	}
-	return name[max(0, len(name)-maxFileNameSize):]
+	return name
 }
 
 func getBucket(plan *jobpb.Plan, id uint64) *clusterpb.Bucket {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,7 +92,7 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 		extent.Length = min(extent.Length, 1)
 		return nil, job.CopyExtent(e.ctx, e.agent.config.Objects, extent, io.Discard)
 	}
-	input, err := e.openPinned(task.Input, !e.attempt.isRemote)
+	input, err := e.openPinned(task.Input)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 	}
 	first := sandbox.Task{Input: &input, InputURL: job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key)}
 	for _, pinned := range task.Sidecars {
-		sidecar, err := e.openPinned(pinned, !e.attempt.isRemote && pinned.Object.Blob.GetSize() > maxCopiedSidecarSize)
+		sidecar, err := e.openPinned(pinned)
 		if err != nil {
 			return nil, err
 		}
@@ -166,7 +167,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			e.agent.sandboxes.put(j, box)
 		}
 	}()
-	inputName := job.GetFileName(e.attempt.task.Input.GetKey())
+	inputName := cmp.Or(job.GetFileName(e.attempt.task.Input.GetKey()), "input")
 	for index, command := range stage.Commands {
 		var intermediate *spool
 		next.Command, next.Stdout = command, output

@@ -20,8 +20,6 @@ import (
 const (
 	verifyChunkSize    = 8 << 20
 	verifyPollInterval = 10 * time.Millisecond
-	// Sidecars up to maxCopiedSidecarSize are copied, which makes an index newer than the file that it indexes.
-	maxCopiedSidecarSize = 256 << 20
 )
 
 // errUnreadable means that this node's copy failed, which says nothing of the other copies.
@@ -36,14 +34,14 @@ func (a *Agent) findLocalCopy(source *blobpb.Blob) *blobpb.WriteID {
 	return source.Copies[index].Id
 }
 
-// openPinned presents a pinned object as a task's file. With useLocalCopy it opens this node's copy in place, if there is one.
-func (e *execution) openPinned(pinned *metadatapb.PinnedObject, useLocalCopy bool) (sandbox.File, error) {
+// openPinned presents a pinned object as a task's file. It opens this node's copy in place, if there is one.
+func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, error) {
 	source, name, store := pinned.Object.Blob, job.GetFileName(pinned.Key), e.agent.config.Store
 	id := e.agent.findLocalCopy(source)
 	switch {
 	case source.GetSize() == 0:
 		return sandbox.File{Name: name}, nil
-	case id == nil || !useLocalCopy:
+	case id == nil || e.attempt.isRemote:
 		file := e.newSpool()
 		if err := job.CopyExtent(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, pinned), file); err != nil {
 			return sandbox.File{}, err
