@@ -1,0 +1,175 @@
+package client_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/client"
+)
+
+func TestFailsOver(t *testing.T) {
+	t.Parallel()
+	_, bucket := newBucket(t)
+	// The kernel accepts connections for a paused process, which then reads nothing.
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer paused.Close()
+
+	for name, endpoint := range map[string]string{
+		"paused":      "http://" + paused.Addr().String(),
+		"crashing":    startServer(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
+		"unavailable": startServer(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }),
+	} {
+		for _, size := range []int{100, 8 << 20} {
+			c, data := newClient(t, client.Config{}, endpoint, testCluster.WestURL), generateBytes(1, size)
+			_, err := c.PutObject(t.Context(), bucket, name, data, client.PutOptions{})
+			require.NoError(t, err, name)
+			stored, _, err := c.GetObject(t.Context(), bucket, name)
+			require.NoError(t, err, name)
+			require.True(t, bytes.Equal(data, stored), name)
+		}
+	}
+}
+
+func TestWaitsForGatewayThatHoldsRequest(t *testing.T) {
+	t.Parallel()
+	_, bucket := newBucket(t)
+	holding := startProxy(t, func(response *http.Response) {
+		if response.Request.Method == http.MethodPut {
+			time.Sleep(1500 * time.Millisecond)
+		}
+	})
+	c := newClient(t, client.Config{DisableRetries: true}, holding, testCluster.WestURL)
+	_, err := c.PutObject(t.Context(), bucket, "key", nil, client.PutOptions{})
+	require.NoError(t, err)
+}
+
+func TestAvoidsFailedEndpointUntilItIsReady(t *testing.T) {
+	t.Parallel()
+	var listCount atomic.Int64
+	recovering := startProxy(t, func(response *http.Response) {
+		if response.Request.URL.Path == "/" && listCount.Add(1) == 1 {
+			response.StatusCode = http.StatusServiceUnavailable
+		}
+	})
+	c := newClient(t, client.Config{DisableRetries: true}, recovering, testCluster.WestURL)
+	_, err := c.ListBuckets(t.Context())
+	require.True(t, client.IsTransient(err), err)
+	_, err = c.ListBuckets(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, listCount.Load())
+	require.Eventually(t, func() bool {
+		_, err := c.ListBuckets(t.Context())
+		return err == nil && listCount.Load() > 1
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestRejectionAfterLostReplyIsNotDefinitive(t *testing.T) {
+	t.Parallel()
+	direct, bucket := newBucket(t)
+	losing := startProxy(t, func(*http.Response) { panic(http.ErrAbortHandler) })
+	createOnly := client.PutOptions{IfAbsent: true}
+
+	_, err := newClient(t, client.Config{}, losing, testCluster.WestURL).PutObject(t.Context(), bucket, "key", nil, createOnly)
+	require.Equal(t, "PreconditionFailed", client.GetErrorCode(err))
+	assert.False(t, client.IsRejected(err))
+	_, err = direct.PutObject(t.Context(), bucket, "key", nil, createOnly)
+	assert.True(t, client.IsRejected(err))
+
+	assert.NoError(t, newClient(t, client.Config{}, losing, testCluster.WestURL).CreateBucket(t.Context(), bucket+"-2"))
+	assert.NoError(t, newClient(t, client.Config{}, losing, testCluster.WestURL).DeleteBucket(t.Context(), bucket+"-2"))
+}
+
+func TestResumesCutDownload(t *testing.T) {
+	t.Parallel()
+	direct, bucket := newBucket(t)
+	data := generateBytes(2, 100_000)
+	_, err := direct.PutObject(t.Context(), bucket, "key", data, client.PutOptions{})
+	require.NoError(t, err)
+	c := newClient(t, client.Config{}, startProxy(t, func(response *http.Response) { cutBody(response, 9_999) }))
+
+	received, _, err := c.GetObject(t.Context(), bucket, "key")
+	require.NoError(t, err)
+	assert.Equal(t, data, received)
+
+	reader, err := c.OpenObject(t.Context(), bucket, "key", client.GetOptions{Offset: 5, Length: 30_000})
+	require.NoError(t, err)
+	defer reader.Close()
+	received, err = io.ReadAll(reader)
+	require.NoError(t, err)
+	assert.Equal(t, data[5:30_005], received)
+
+	reader, err = c.OpenObject(t.Context(), bucket, "key", client.GetOptions{})
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = direct.PutObject(t.Context(), bucket, "key", generateBytes(3, len(data)), client.PutOptions{})
+	require.NoError(t, err)
+	received, err = io.ReadAll(reader)
+	assert.ErrorIs(t, err, client.ErrChanged)
+	assert.Equal(t, data[:len(received)], received)
+}
+
+func TestResumesDownloadFromGatewayPausedMidway(t *testing.T) {
+	t.Parallel()
+	direct, bucket := newBucket(t)
+	data := generateBytes(4, 100_000)
+	_, err := direct.PutObject(t.Context(), bucket, "key", data, client.PutOptions{})
+	require.NoError(t, err)
+	pausing := startProxy(t, func(response *http.Response) {
+		body, ended := takeBody(response), response.Request.Context().Done()
+		if len(body) != len(data) {
+			<-ended // A health check.
+		}
+		reader, writer := io.Pipe()
+		response.Body = reader
+		go func() {
+			_, _ = writer.Write(body[:len(body)/2])
+			<-ended
+			writer.Close()
+		}()
+	})
+	received, _, err := newClient(t, client.Config{}, pausing, testCluster.WestURL).GetObject(t.Context(), bucket, "key")
+	require.NoError(t, err)
+	assert.Equal(t, data, received)
+}
+
+func TestDetectsDamagedDownload(t *testing.T) {
+	t.Parallel()
+	direct, bucket := newBucket(t)
+	_, err := direct.PutObject(t.Context(), bucket, "single", []byte("GATTACA"), client.PutOptions{})
+	require.NoError(t, err)
+	upload, err := direct.CreateMultipartUpload(t.Context(), bucket, "multipart", client.PutOptions{})
+	require.NoError(t, err)
+	part, err := direct.UploadPart(t.Context(), upload, 1, []byte("GATTACA"))
+	require.NoError(t, err)
+	_, err = direct.CompleteMultipartUpload(t.Context(), upload, []client.Part{part}, client.PutOptions{})
+	require.NoError(t, err)
+
+	for _, key := range []string{"single", "multipart"} {
+		for _, hasChecksumHeader := range []bool{true, false} {
+			for _, isDamaged := range []bool{true, false} {
+				c := newClient(t, client.Config{}, startProxy(t, func(response *http.Response) {
+					if !hasChecksumHeader {
+						response.Header.Del("X-Amz-Checksum-Crc64nvme")
+					}
+					if isDamaged && response.Header.Get("ETag") != "" {
+						flipBit(response)
+					}
+				}))
+				if data, _, err := c.GetObject(t.Context(), bucket, key); isDamaged {
+					assert.ErrorIs(t, err, client.ErrChecksum, key)
+				} else {
+					assert.Equal(t, "GATTACA", string(data), "%s: %v", key, err)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package api_test
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+func TestRejectsBadRequests(t *testing.T) {
+	cluster := nodetest.New(t, nodetest.Options{})
+	const user = `{"name":"alice"}`
+	for _, test := range []struct {
+		method, path, body string
+		// signedBody replaces body in the signature.
+		signedBody     string
+		unsigned       bool
+		expectedStatus int
+		expectedText   string
+	}{
+		{method: "POST", path: "admin/users", body: user, unsigned: true, expectedStatus: 403},
+		{method: "POST", path: "admin/users", body: user, signedBody: `{"name":"bobby"}`, expectedStatus: 400},
+		{method: "POST", path: "admin/users", body: `{"name":"alice","admin":true}`, expectedStatus: 400, expectedText: `unknown field "admin"`},
+		{method: "POST", path: "admin/users", body: user + user, expectedStatus: 400, expectedText: "data follows"},
+		{method: "POST", path: "admin/users", body: user + strings.Repeat(" ", 70_000), expectedStatus: 400, expectedText: "exceeds the limit"},
+		{method: "POST", path: "admin/users", body: `{"name":""}`, expectedStatus: 400},
+		{method: "POST", path: "jobs", body: `{"token":`, expectedStatus: 400, expectedText: "invalid request body"},
+		{method: "GET", path: "jobs/x?wait_ms=60001", expectedStatus: 400, expectedText: "wait_ms"},
+		{method: "GET", path: "jobs/x/outputs?offset=-1", expectedStatus: 400, expectedText: "offset"},
+		{method: "GET", path: "jobs/x/results?failed=yes", expectedStatus: 400, expectedText: "failed"},
+		{method: "GET", path: "jobs/x/results", expectedStatus: 404},
+		{method: "GET", path: "jobs/x/outputs", expectedStatus: 404},
+		{method: "GET", path: "stat?bucket=absent&key=k", expectedStatus: 404, expectedText: "bucket"},
+		{method: "PATCH", path: "jobs", expectedStatus: 404, expectedText: "no operation"},
+	} {
+		request, err := http.NewRequest(test.method, cluster.EastURL+api.PathPrefix+test.path, strings.NewReader(test.body))
+		require.NoError(t, err)
+		if !test.unsigned {
+			hash := fmt.Sprintf("%x", sha256.Sum256([]byte(cmp.Or(test.signedBody, test.body))))
+			request.Header.Set("X-Amz-Content-Sha256", hash)
+			credentials := aws.Credentials{AccessKeyID: cluster.AccessKey, SecretAccessKey: cluster.SecretKey}
+			require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, hash, "s3", "any", time.Now()))
+		}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		var reply api.Error
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&reply))
+		response.Body.Close()
+		assert.Equal(t, test.expectedStatus, response.StatusCode, "%s %s: %v", test.method, test.path, reply)
+		assert.Contains(t, reply.Message, test.expectedText)
+	}
+	clusterMap, err := cluster.GetGateway(clustertest.East).Member.RefreshMap(t.Context())
+	require.NoError(t, err)
+	assert.Len(t, clusterMap.ListUsers(), 1, "a rejected request created a user")
+}
