@@ -3,8 +3,6 @@ package blob
 import (
 	"cmp"
 	"context"
-	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -38,7 +36,7 @@ func (t segmentState) getGarbageRatio() float64 {
 func (s *Store) listSegments() []segmentState {
 	s.mutex.RLock()
 	states := make([]segmentState, 0, len(s.segments))
-	for g := range maps.Values(s.segments) {
+	for _, g := range s.segments {
 		states = append(states, segmentState{g, g.size, g.liveBytes, g.sealed})
 	}
 	s.mutex.RUnlock()
@@ -89,7 +87,7 @@ func (s *Store) maintainSegments() bool {
 }
 
 // Compact reclaims the space of all deleted small copies now, without throttling.
-// A segment that holds a corrupt copy remains until that copy is deleted, and makes Compact return Corrupt.
+// A segment that holds a corrupt copy remains until that copy is deleted.
 func (s *Store) Compact(ctx context.Context) error {
 	if err := s.beginOperation(); err != nil {
 		return err
@@ -100,11 +98,14 @@ func (s *Store) Compact(ctx context.Context) error {
 	s.appender.sealActiveSegment()
 	var err error
 	for _, state := range s.listSegments() {
-		if state.sealed && state.liveBytes < state.size {
-			err = errors.Join(err, s.compactSegment(ctx, state.segment, false))
+		if !state.sealed || state.liveBytes == state.size {
+			continue
+		}
+		if segmentError := s.compactSegment(ctx, state.segment, false); rpc.GetCode(segmentError) != rpc.Corrupt {
+			err = cmp.Or(err, segmentError)
 		}
 	}
-	err = errors.Join(err, classifyWriteError(s.flushSegments()))
+	err = cmp.Or(err, classifyWriteError(s.flushSegments()))
 	s.space.refresh()
 	return err
 }

@@ -129,7 +129,10 @@ func releaseAll(copies []*largeCopy) {
 
 func (s *Store) removeLargeFiles(path string) {
 	s.removeBlockFile(path)
-	s.removePaths(path + partsSuffix)
+	// The rename keeps a crash from leaving a composed copy that lacks some parts.
+	if renamed := s.makeIncomingPath(); s.fs.Rename(path+partsSuffix, renamed) == nil {
+		s.removePaths(renamed)
+	}
 }
 
 // getExtentPath returns the block file of e. The caller holds layoutMutex.

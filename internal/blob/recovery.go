@@ -123,7 +123,12 @@ func (s *Store) recoverSegments() error {
 func (s *Store) recoverSegment(g *segment) error {
 	indexContent, err := readFile(s.fs, g.path+indexSuffix)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.logger.Warn("index file is unreadable", "error", err)
+		// If the file became readable again, its deletions could contradict this recovery's choice among duplicates.
+		s.logger.Warn("removing an unreadable index file", "error", err)
+		if err := errors.Join(s.fs.Remove(g.path+indexSuffix), syncDirectory(s.fs, s.segmentDirectory)); err != nil {
+			return err
+		}
+		indexContent = nil
 	}
 	stored := decodeSegmentIndex(indexContent, g.number, g.salt)
 	g.sealed, g.indexFileSize = true, int64(stored.validSize)

@@ -10,8 +10,12 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// commitTimeout bounds the final fsync, which has at most a window of chunks to write.
-const commitTimeout = 30 * time.Second
+const (
+	// commitTimeout bounds the final fsync, which has at most a window of chunks to write.
+	commitTimeout = 30 * time.Second
+	// suspectTimeout replaces Client.progressTimeout for a node that does not answer pings either.
+	suspectTimeout = 3 * time.Second
+)
 
 var errWriterClosed = rpc.Errorf(rpc.Invalid, "writer has been committed or aborted")
 
@@ -96,16 +100,24 @@ func (w *Writer) isWindowFull() bool {
 		count >= minWindowChunks && (w.congested.Load() || w.client.writeWindowBytes.Load() >= sharedWindowBytes)
 }
 
-// waitForOldestChunk returns when that chunk is acknowledged, ctx has ended or a timeout has passed.
+// waitForOldestChunk returns when that chunk is acknowledged, a later one shows progress, or ctx has ended.
 func (w *Writer) waitForOldestChunk() {
-	progressCount := w.progressCount.Load()
-	select {
-	case <-w.acknowledgements[0]:
-		w.acknowledgements = w.acknowledgements[1:]
-	case <-w.ctx.Done():
-	case <-time.After(w.client.progressTimeout):
-		if w.progressCount.Load() == progressCount {
-			w.cancel(rpc.Errorf(rpc.Unreachable, "no chunk was acknowledged in %v", w.client.progressTimeout))
+	progressCount, startTime := w.progressCount.Load(), time.Now()
+	for w.progressCount.Load() == progressCount {
+		select {
+		case <-w.acknowledgements[0]:
+			w.acknowledgements = w.acknowledgements[1:]
+			return
+		case <-w.ctx.Done():
+			return
+		case <-time.After(w.client.progressTimeout / 8):
+		}
+		timeout := w.client.progressTimeout
+		if w.client.transport.IsSuspect(w.lease.node) {
+			timeout = min(timeout, suspectTimeout)
+		}
+		if time.Since(startTime) >= timeout && w.progressCount.Load() == progressCount {
+			w.cancel(rpc.Errorf(rpc.Unreachable, "no chunk was acknowledged in %v", timeout))
 		}
 	}
 }
