@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/xml"
+	"errors"
 	"hash"
 	"io"
 	"net/http"
@@ -38,7 +39,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	controller := http.NewResponseController(b.response)
 	_ = controller.SetReadDeadline(time.Now().Add(idleTimeout))
 	count, err := b.payload.Read(buffer)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		// The server keeps reading to detect a disconnect; a deadline would cancel the request.
 		_ = controller.SetReadDeadline(time.Time{})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	listEntryBytes = 1 << 10
 	// maxMarkerBytes leaves room for clients that append a high code point to a key to skip past it.
 	maxMarkerBytes = 2 * maxKeyBytes
+	// continuationTokenPrefix versions the token, and keeps arbitrary text from passing as one and skipping keys.
+	continuationTokenPrefix = "v1:"
 )
 
 // parseLimit parses a count, and caps it at maximum, which is also the default.
@@ -41,8 +44,8 @@ func (e *exchange) parseListRequest(limitName, startAfter string) (request listR
 	if max(len(request.Prefix), len(request.Delimiter), len(startAfter)) > maxMarkerBytes {
 		return request, newBadRequest("InvalidArgument", "the prefix, delimiter or marker exceeds %d bytes", maxMarkerBytes)
 	}
-	if !utf8.ValidString(request.Prefix) || !utf8.ValidString(request.Delimiter) {
-		return request, newBadRequest("InvalidArgument", "prefix %q or delimiter %q is not valid UTF-8", request.Prefix, request.Delimiter)
+	if !utf8.ValidString(request.Prefix) || !utf8.ValidString(request.Delimiter) || !utf8.ValidString(startAfter) {
+		return request, newBadRequest("InvalidArgument", "prefix %q, delimiter %q or marker %q is not valid UTF-8", request.Prefix, request.Delimiter, startAfter)
 	}
 	encoding := e.query.Get("encoding-type")
 	if request.encodeKeys = encoding == "url"; !request.encodeKeys && encoding != "" {
@@ -66,8 +69,8 @@ func newListDocument(root string, request listRequest) *document {
 	return result
 }
 
-// listPage fetches one page, and starts its document with the elements that both versions have.
-func (e *exchange) listPage(startAfter string) (*metadata.Listing, *document, error) {
+// listPage fetches one page, and starts its document with the elements that all object listings have.
+func (e *exchange) listPage(root, startAfter string) (*metadata.Listing, *document, error) {
 	request, err := e.parseListRequest("max-keys", startAfter)
 	if err != nil {
 		return nil, nil, err
@@ -82,7 +85,7 @@ func (e *exchange) listPage(startAfter string) (*metadata.Listing, *document, er
 	if request.Limit == 0 {
 		listing = new(metadata.Listing)
 	}
-	result := newListDocument("ListBucketResult", request)
+	result := newListDocument(root, request)
 	result.addText("Name", e.bucketName)
 	result.addInteger("MaxKeys", int64(request.Limit))
 	result.addBoolean("IsTruncated", listing.Truncated)
@@ -91,11 +94,11 @@ func (e *exchange) listPage(startAfter string) (*metadata.Listing, *document, er
 
 func (e *exchange) listObjectsV1() error {
 	marker := e.query.Get("marker")
-	listing, result, err := e.listPage(marker)
+	listing, result, err := e.listPage("ListBucketResult", marker)
 	if err != nil {
 		return err
 	}
-	result.addKey("Marker", strings.ToValidUTF8(marker, "\ufffd"))
+	result.addKey("Marker", marker)
 	if listing.Truncated {
 		result.addKey("NextMarker", listing.NextStartAfter)
 	}
@@ -118,12 +121,12 @@ func (e *exchange) listObjectsV2() error {
 			return newBadRequest("InvalidArgument", "continuation-token %.80q did not come from a listing", token)
 		}
 	}
-	listing, result, err := e.listPage(startAfter)
+	listing, result, err := e.listPage("ListBucketResult", startAfter)
 	if err != nil {
 		return err
 	}
 	result.addInteger("KeyCount", int64(len(listing.Objects)+len(listing.CommonPrefixes)))
-	result.addOptionalKey("StartAfter", strings.ToValidUTF8(e.query.Get("start-after"), "\ufffd"))
+	result.addOptionalKey("StartAfter", e.query.Get("start-after"))
 	if hasToken {
 		result.addText("ContinuationToken", token)
 	}
@@ -139,21 +142,53 @@ func (e *exchange) listObjectsV2() error {
 	return nil
 }
 
-// continuationTokenPrefix versions the token, and keeps arbitrary text from passing as one and skipping keys.
-const continuationTokenPrefix = "v1:"
+// listObjectVersions lists each key's one version, for tools that empty a bucket in this way.
+func (e *exchange) listObjectVersions() error {
+	marker, versionMarker := e.query.Get("key-marker"), e.query.Get("version-id-marker")
+	if versionMarker != "" {
+		if err := checkVersionID(versionMarker); err != nil {
+			return err
+		}
+	}
+	listing, result, err := e.listPage("ListVersionsResult", marker)
+	if err != nil {
+		return err
+	}
+	result.addKey("KeyMarker", marker)
+	result.addText("VersionIdMarker", versionMarker)
+	if listing.Truncated {
+		result.addKey("NextKeyMarker", listing.NextStartAfter)
+		result.addText("NextVersionIdMarker", nullVersionID)
+	}
+	owner := e.getBucketOwner()
+	for _, version := range listing.Objects {
+		result.openElement("Version")
+		result.addListedObject(version, owner)
+		result.addText("VersionId", nullVersionID)
+		result.addBoolean("IsLatest", true)
+		result.closeElement("Version")
+	}
+	result.addCommonPrefixes(listing.CommonPrefixes)
+	e.writeDocument(http.StatusOK, result)
+	return nil
+}
 
 func (d *document) addListing(listing *metadata.Listing, owner *clusterpb.User) {
 	for _, version := range listing.Objects {
 		d.openElement("Contents")
-		d.addKey("Key", version.Key)
-		d.addTime("LastModified", version.ModifiedUnixMs)
-		d.addETag(version.Md5, version.PartCount)
-		d.addInteger("Size", version.Blob.GetSize())
-		d.addUser("Owner", owner)
-		d.addText("StorageClass", storageClass)
+		d.addListedObject(version, owner)
 		d.closeElement("Contents")
 	}
 	d.addCommonPrefixes(listing.CommonPrefixes)
+}
+
+func (d *document) addListedObject(version *metadatapb.Object, owner *clusterpb.User) {
+	d.addKey("Key", version.Key)
+	d.addTime("LastModified", version.ModifiedUnixMs)
+	d.addETag(version.Md5, version.PartCount)
+	d.addInteger("Size", version.Blob.GetSize())
+	d.addUser("Owner", owner)
+	d.addText("StorageClass", storageClass)
 }
 
 func (d *document) addCommonPrefixes(prefixes []string) {

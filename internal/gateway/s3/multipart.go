@@ -271,7 +271,7 @@ func (e *exchange) listMultipartUploads() error {
 	}
 	result := newListDocument("ListMultipartUploadsResult", request)
 	result.addText("Bucket", e.bucketName)
-	result.addKey("KeyMarker", strings.ToValidUTF8(request.StartAfter, "\ufffd"))
+	result.addKey("KeyMarker", request.StartAfter)
 	result.addText("UploadIdMarker", replaceInvalidXML(afterID))
 	if page.truncated {
 		result.addKey("NextKeyMarker", page.nextKey)

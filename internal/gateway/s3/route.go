@@ -44,6 +44,8 @@ var bucketOperations = []operation{
 		parameters: []string{"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner"}},
 	{name: "ListMultipartUploads", method: http.MethodGet, subresource: "uploads", access: accessRead, run: (*exchange).listMultipartUploads,
 		parameters: []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}},
+	{name: "ListObjectVersions", method: http.MethodGet, subresource: "versions", access: accessRead, run: (*exchange).listObjectVersions,
+		parameters: []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}},
 	{name: "GetBucketLocation", method: http.MethodGet, subresource: "location", run: (*exchange).getBucketLocation},
 	{name: "GetBucketVersioning", method: http.MethodGet, subresource: "versioning", run: (*exchange).getBucketVersioning},
 	{name: "DeleteObjects", method: http.MethodPost, subresource: "delete", access: accessWrite, run: (*exchange).deleteObjects},
@@ -122,9 +124,11 @@ func hasAmzPrefix(name string) bool {
 	return len(name) > len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
 }
 
-// checkVersionID accepts the one version that an unversioned bucket has.
+// nullVersionID names the one version that a key has in an unversioned bucket.
+const nullVersionID = "null"
+
 func checkVersionID(version string) error {
-	if version != "null" {
+	if version != nullVersionID {
 		return newNotImplemented("versioning (version ID %q)", version)
 	}
 	return nil
