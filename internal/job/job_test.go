@@ -1,0 +1,338 @@
+package job_test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+func TestJobsOnAHealthyCluster(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 2)
+	for name, test := range map[string]func(*fixture){
+		"map": testMap, "phase combinations": testPhaseCombinations, "large objects": testLargeObjects, "selectors": testSelectors,
+		"snapshot": testSnapshot, "failure and retry": testFailureAndRetry, "partial reduce": testPartialReduce, "sidecars": testSidecars,
+		"assets and init": testAssetsAndInit, "cancel": testCancel, "token": testToken, "rights": testRights, "long key": testLongKey,
+		"changed output": testChangedOutput, "retention": testRetention, "abandoned submission": testAbandonedSubmission,
+		"deleted output bucket": testDeletedOutputBucket,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(newFixture(t, running))
+		})
+	}
+}
+
+func testMap(f *fixture) {
+	expected := f.putNumbers(100)
+	spec := f.newSpec(mapPhase("cat"))
+	spec.OutputSuffix = ".txt"
+	id := f.submitJob(spec)
+	status, results := f.waitForEnd(id, api.JobSucceeded)
+	require.EqualValues(f, 100, status.InputCount)
+	require.Equal(f, expected, f.readOutputs(id))
+	key := "out/" + id + "/" + f.bucket.Name + "/in/007.txt"
+	require.Equal(f, &api.TaskResult{
+		Input: f.getURL("in/007"), InputETag: fmt.Sprintf("%x", md5.Sum([]byte("007\n"))), Status: "succeeded", Output: f.getURL(key), Node: results[7].Node,
+	}, results[7])
+	require.Len(f, f.listKeys(f.bucket, "out/"), 100)
+	provenance := f.getObject(key).Attributes.Provenance
+	require.Equal(f, []string{id, f.getURL("in/007"), f.getObject("in/007").FormatVersion()}, []string{provenance.JobId, provenance.InputUrl, provenance.InputVersion})
+	var tail bytes.Buffer
+	require.NoError(f, f.jobs.WriteOutputs(f.Context(), f.user, id, 201, &tail))
+	require.Equal(f, expected[201:], tail.String())
+	record := f.getRecord(id)
+	f.waitUntil("the pins are released", func() bool { return !f.isPinned(record) })
+}
+
+func testPhaseCombinations(f *fixture) {
+	f.putObjects(map[string]string{"in/a": "x\t1\ny\t2\n", "in/b": "", "in/c": "x\t3\nz\t4", "in/d": "\ny\t5\n"})
+	concatenation := "x\t1\ny\t2\nx\t3\nz\t4\ny\t5\n"
+	const groupValues = `awk 'NF {values[$1] = values[$1] $2} END {for (key in values) print key, values[key]}'`
+	for _, test := range []struct {
+		expected string
+		phases   []api.Phase
+	}{
+		{concatenation, []api.Phase{reducePhase("cat", 1)}},
+		{concatenation, []api.Phase{mapPhase("cat"), reducePhase("cat", 1)}},
+		{"x\t1\n", []api.Phase{mapPhase("cat"), reducePhase("head -1", 1)}},
+		{"a 2\nb 0\nc 1\nd 1\n", []api.Phase{mapPhase("grep -v z"), mapPhase(`echo $(basename $MOBULA_INPUT) $(grep -c . $MOBULA_INPUT_FILE)`)}},
+		{"x 13\ny 25\nz 4\n", []api.Phase{mapPhase("cat"), reducePhase(groupValues, 3), reducePhase("sort", 1)}},
+		{"X 13\nY 25\nZ 4\n", []api.Phase{reducePhase(groupValues, 4), mapPhase("tr a-z A-Z"), reducePhase("sort", 1)}},
+		{strings.Repeat("ran\n", 9), []api.Phase{mapPhase("true"), reducePhase("echo ran", 9)}},
+	} {
+		id := f.submitJob(f.newSpec(test.phases...))
+		f.waitForEnd(id, api.JobSucceeded)
+		require.Equal(f, test.expected, f.readOutputs(id), "%v", test.phases)
+		f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
+	}
+}
+
+func testLargeObjects(f *fixture) {
+	var large strings.Builder
+	for index := range 400_000 {
+		fmt.Fprintf(&large, "%07d\n", index)
+	}
+	f.putObjects(map[string]string{"in/a": "first\n", "in/b": large.String(), "in/c": "last\n"})
+	expected := "first\n" + large.String() + "last\n"
+	require.True(f, expected == f.runJob(f.newSpec(mapPhase("cat"), mapPhase(`cat "$MOBULA_INPUT_FILE"`))))
+	require.Equal(f, fmt.Sprintf("%x  -\n", md5.Sum([]byte(expected))), f.runJob(f.newSpec(mapPhase("cat"), reducePhase("md5sum", 1))))
+	require.Equal(f, "400002\n", f.runJob(f.newSpec(reducePhase("cat", 2), reducePhase("sort -u | wc -l", 1))))
+	require.Equal(f, "first\n", f.runJob(f.newSpec(reducePhase("head -1", 1))))
+}
+
+func testSelectors(f *fixture) {
+	f.putObjects(map[string]string{"a/1.vcf": "12", "a/b/2.vcf": "345", "a/3.txt": "6", "a/directory/": "", "odd [name]*$(id)": "7"})
+	spec := api.JobSpec{
+		Phases:        []api.Phase{mapPhase(`echo "$MOBULA_INPUT"`)},
+		Inputs:        []string{f.getURL("a/**/*.vcf"), f.getURL("a/b/"), f.getURL("a/1.vcf"), f.getURL("missing")},
+		LiteralInputs: []string{f.getURL("odd [name]*$(id)")},
+	}
+	description, err := f.jobs.DryRunJob(f.Context(), f.user, &spec)
+	require.NoError(f, err)
+	require.Equal(f, &api.DryRun{InputCount: 4, InputBytes: 6, Missing: []string{f.getURL("missing")}}, description)
+	id := f.submitJob(spec)
+	status, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(f, api.InputNotFound, results[2].Error.Code)
+	require.Equal(f, f.getURL("a/1.vcf\n")+f.getURL("a/b/2.vcf\n")+f.getURL("odd [name]*$(id)\n"), f.readOutputs(id))
+	require.Equal(f, fmt.Sprintf("s3://mobula-user-%d/jobs/%s/", f.user.Id, id), status.Output)
+
+	for expected, change := range map[string]func(*api.JobSpec){
+		"a/directory/ matches no object": func(spec *api.JobSpec) { spec.Inputs = []string{f.getURL("a/"), f.getURL("a/directory/")} },
+		"missing does not exist":         func(spec *api.JobSpec) { spec.Assets = []api.Asset{{URL: f.getURL("missing")}} },
+		"fit on no node":                 func(spec *api.JobSpec) { spec.Limits.CPU = 3 },
+		"bucket absent does not exist":   func(spec *api.JobSpec) { spec.Output = "s3://absent/" },
+	} {
+		request := &api.SubmitRequest{Spec: spec}
+		change(&request.Spec)
+		_, err = f.jobs.SubmitJob(f.Context(), f.user, request)
+		require.ErrorContains(f, err, expected)
+	}
+	statuses, err := f.jobs.ListJobs(f.Context(), f.user)
+	require.NoError(f, err)
+	require.Equal(f, []*api.JobStatus{status}, statuses)
+}
+
+// Failure case 35.
+func testSnapshot(f *fixture) {
+	expected := f.putNumbers(30)
+	spec := f.newSpec(mapPhase("cat"))
+	spec.Init = "sleep 1"
+	id := f.submitJob(spec)
+	f.putObjects(map[string]string{"in/028": "overwritten\n", "in/new": "new\n"})
+	require.NoError(f, f.objects.DeleteObject(f.Context(), f.bucket, "in/029", nil))
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Equal(f, expected, f.readOutputs(id))
+}
+
+// Failure cases 33 and 34. The first job's timeout fails one input; the retry has a longer one.
+func testFailureAndRetry(f *fixture) {
+	f.putNumbers(12)
+	spec := f.newSpec(mapPhase(`read n; if [ $n = 005 ]; then sleep 3; fi; echo $n $MOBULA_JOB_ID`), reducePhase("cat", 1))
+	spec.Limits.TimeoutSeconds = 2
+	id := f.submitJob(spec)
+	status, results := f.waitForEnd(id, api.JobFailed)
+	require.EqualValues(f, 1, status.FailedCount)
+	require.Equal(f, api.Timeout, results[5].Error.Code)
+	require.Equal(f, []any{1, 0, api.UpstreamFailed}, []any{*results[12].Phase, *results[12].Reducer, results[12].Error.Code})
+	require.Empty(f, f.readOutputs(id))
+
+	f.putObjects(map[string]string{"in/005": "overwritten\n"})
+	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{Limits: api.Limits{TimeoutSeconds: 60}})
+	require.NoError(f, err)
+	record := f.getRecord(id)
+	f.waitForStatus(retryID, func(status *api.JobStatus) bool { return status.SucceededCount >= 11 })
+	require.NoError(f, f.jobs.RemoveJob(f.Context(), f.user, id))
+	f.waitForEnd(retryID, api.JobSucceeded)
+	var expected strings.Builder
+	for index := range 12 {
+		fmt.Fprintf(&expected, "%03d %s\n", index, map[bool]string{false: id, true: retryID}[index == 5])
+	}
+	require.Equal(f, expected.String(), f.readOutputs(retryID))
+	f.waitUntil("the shared pins are released", func() bool { return !f.isPinned(record) })
+	require.False(f, f.hasIntermediates(id))
+	_, err = f.jobs.GetStatus(f.Context(), f.user, id, 0)
+	require.Equal(f, rpc.Absent, rpc.GetCode(err))
+}
+
+// Failure case 34.
+func testPartialReduce(f *fixture) {
+	f.putNumbers(3)
+	spec := f.newSpec(mapPhase(`read n; echo $n; if [ $n = 001 ]; then echo bad sample >&2; exit 2; fi`), reducePhase("cat", 1))
+	spec.AllowPartial = true
+	id := f.submitJob(spec)
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(f, []any{api.NonZeroExit, 2, "bad sample\n"}, []any{results[1].Error.Code, results[1].Error.ExitCode, results[1].Error.Stderr})
+	require.Equal(f, "000\n002\n", f.readOutputs(id))
+}
+
+// Failure case 30.
+func testSidecars(f *fixture) {
+	f.putObjects(map[string]string{"in/a_R1.fq": "a1 ", "in/a_R2.fq": "a2 ", "in/a_R1.fq.idx": "index\n", "in/b_R1.fq": "b1", "in/b_R1.fq.idx": ""})
+	spec := f.newSpec(mapPhase(`cat - "${MOBULA_INPUT_FILE%1.fq}2.fq" "$MOBULA_INPUT_FILE.idx"`))
+	spec.Sidecars = []string{"_R1.fq=_R2.fq", ".idx"}
+	for _, inputs := range [][]string{{f.getURL("in/*_R1.fq")}, {f.getURL("in/a_R1.fq"), f.getURL("in/b_R1.fq")}} {
+		spec.Inputs = inputs
+		description, err := f.jobs.DryRunJob(f.Context(), f.user, &spec)
+		require.NoError(f, err)
+		require.Equal(f, []string{f.getURL("in/b_R2.fq")}, description.Missing)
+		id := f.submitJob(spec)
+		_, results := f.waitForEnd(id, api.JobFailed)
+		require.Len(f, results, 2)
+		require.Equal(f, api.InputNotFound, results[1].Error.Code)
+		require.Contains(f, results[1].Error.Message, "b_R2.fq")
+		require.Equal(f, "a1 a2 index\n", f.readOutputs(id))
+	}
+}
+
+func testAssetsAndInit(f *fixture) {
+	f.putNumbers(2)
+	spec := f.newSpec(mapPhase("./run.sh"))
+	spec.Assets, spec.Init = []api.Asset{{URL: f.getURL("tools/run.sh")}, {URL: f.getURL("tools/empty")}}, "echo unpacked > reference"
+	for _, version := range []string{"old", "new"} {
+		f.putObjects(map[string]string{"tools/run.sh": "#!/bin/sh\necho " + version + " $(cat - reference empty)\n", "tools/empty": ""})
+		require.Equal(f, version+" 000 unpacked\n"+version+" 001 unpacked\n", f.runJob(spec))
+	}
+}
+
+func testCancel(f *fixture) {
+	f.putNumbers(50)
+	spec := f.newSpec(mapPhase(`read n; if [ $n != 000 ]; then sleep 1000; fi`), reducePhase("cat", 2))
+	spec.Limits.CPU = 0.01
+	id := f.submitJob(spec)
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 && status.RunningCount > 0 })
+	require.Equal(f, rpc.Conflict, rpc.GetCode(f.jobs.RemoveJob(f.Context(), f.user, id)))
+	require.NoError(f, f.jobs.CancelJob(f.Context(), f.user, id))
+	_, results := f.waitForEnd(id, api.JobCancelled)
+	require.Len(f, results, 52)
+	for _, result := range results[1:] {
+		require.Equal(f, api.Cancelled, result.Error.Code)
+	}
+	f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
+}
+
+func testToken(f *fixture) {
+	expected := f.putNumbers(5)
+	request := &api.SubmitRequest{Token: "token", Spec: f.newSpec(mapPhase("cat"))}
+	ids := make([]string, 8)
+	var group sync.WaitGroup
+	for index := range ids {
+		group.Go(func() {
+			var err error
+			ids[index], err = f.jobs.SubmitJob(f.Context(), f.user, request)
+			assert.NoError(f, err)
+		})
+	}
+	group.Wait()
+	require.Len(f, slices.Compact(ids), 1)
+	f.waitForEnd(ids[0], api.JobSucceeded)
+	resentID, err := f.jobs.SubmitJob(f.Context(), f.user, request)
+	require.NoError(f, err)
+	require.Equal(f, expected, f.readOutputs(resentID))
+	require.Len(f, f.listKeys(f.bucket, "out/"), 5)
+	request.Spec.Phases[0].Command = "wc"
+	_, err = f.jobs.SubmitJob(f.Context(), f.user, request)
+	require.Equal(f, rpc.Conflict, rpc.GetCode(err))
+}
+
+func testRights(f *fixture) {
+	other := newFixture(f.T, f.cluster)
+	f.putNumbers(1)
+	other.putNumbers(1)
+	for _, change := range []func(*api.JobSpec){
+		func(spec *api.JobSpec) { spec.Inputs = []string{other.getURL("in/")} },
+		func(spec *api.JobSpec) { spec.LiteralInputs = []string{other.getURL("in/000")} },
+		func(spec *api.JobSpec) { spec.Assets = []api.Asset{{URL: other.getURL("in/000")}} },
+		func(spec *api.JobSpec) { spec.Output = other.getURL("out/") },
+	} {
+		request := &api.SubmitRequest{Spec: f.newSpec(mapPhase("cat"))}
+		change(&request.Spec)
+		_, err := f.jobs.SubmitJob(f.Context(), f.user, request)
+		require.Equal(f, rpc.Denied, rpc.GetCode(err))
+	}
+	id := f.submitJob(f.newSpec(mapPhase("cat")))
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Equal(f, rpc.Absent, rpc.GetCode(f.jobs.WriteOutputs(f.Context(), other.user, id, 0, io.Discard)))
+	require.Equal(f, rpc.Absent, rpc.GetCode(f.jobs.RemoveJob(f.Context(), other.user, id)))
+}
+
+func testLongKey(f *fixture) {
+	f.putObjects(map[string]string{"in/" + strings.Repeat("k", 1021): "long\n", "in/short": "short\n"})
+	_, results := f.waitForEnd(f.submitJob(f.newSpec(mapPhase("cat"))), api.JobFailed)
+	require.Equal(f, api.OutputKeyTooLong, results[0].Error.Code)
+	require.Nil(f, results[1].Error)
+	require.Equal(f, "long\nshort\n", f.runJob(f.newSpec(mapPhase("cat"), reducePhase("cat", 1))))
+}
+
+func testChangedOutput(f *fixture) {
+	f.putNumbers(3)
+	spec := f.newSpec(mapPhase("cat; echo $MOBULA_JOB_ID"))
+	spec.LiteralInputs = []string{f.getURL("missing")}
+	id := f.submitJob(spec)
+	f.waitForEnd(id, api.JobFailed)
+	f.putObjects(map[string]string{"out/" + id + "/" + f.bucket.Name + "/in/001": "overwritten\n"})
+	require.ErrorContains(f, f.jobs.WriteOutputs(f.Context(), f.user, id, 0, io.Discard), "in/001 was overwritten or deleted")
+	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{})
+	require.NoError(f, err)
+	f.waitForEnd(retryID, api.JobFailed)
+	require.Equal(f, "000\n"+id+"\n001\n"+retryID+"\n002\n"+id+"\n", f.readOutputs(retryID))
+}
+
+func testRetention(f *fixture) {
+	f.putNumbers(2)
+	id := f.submitJob(f.newSpec(mapPhase("cat"), reducePhase("false", 1)))
+	f.waitForEnd(id, api.JobFailed)
+	require.NoError(f, job.CleanUp(f.Context(), f.objects.Metadata, f.getRecord(id), time.Now().Add(6*24*time.Hour)))
+	require.True(f, f.isPinned(f.getRecord(id)) && f.hasIntermediates(id))
+	require.NoError(f, job.CleanUp(f.Context(), f.objects.Metadata, f.getRecord(id), time.Now().Add(8*24*time.Hour)))
+	require.False(f, f.isPinned(f.getRecord(id)) || f.hasIntermediates(id))
+	_, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{})
+	require.ErrorContains(f, err, "no longer pinned")
+	f.waitForEnd(id, api.JobFailed)
+}
+
+// The record and the pin are what a gateway leaves if it dies before it starts the job.
+func testAbandonedSubmission(f *fixture) {
+	records := f.objects.Metadata
+	record := &jobpb.Record{Plan: &jobpb.Plan{Id: "abandoned", OwnerId: f.user.Id, SnapshotId: "abandoned.1"}, OwnedSnapshotIds: []string{"abandoned.1"}, SubmittedUnixMs: time.Now().UnixMilli()}
+	require.NoError(f, job.PutRecord(f.Context(), records, record))
+	selectors := []*metadatapb.Selector{{Bucket: metadatapb.NewBucketRef(f.bucket)}}
+	snapshot, err := records.PinSnapshot(f.Context(), metadata.SnapshotRequest{ID: "abandoned.1", Selectors: selectors, OpenJobID: "abandoned"})
+	require.NoError(f, err)
+	record.Plan.SnapshotIndexes = snapshot.Indexes
+	for hourCount := range time.Duration(3) {
+		require.True(f, f.isPinned(record))
+		require.NoError(f, job.CleanUp(f.Context(), records, f.getRecord("abandoned"), time.Now().Add(hourCount*time.Hour)))
+	}
+	require.False(f, f.isPinned(record))
+	_, err = records.GetJob(f.Context(), "abandoned")
+	require.ErrorIs(f, err, metadata.ErrNoSuchJob)
+}
+
+func testDeletedOutputBucket(f *fixture) {
+	f.putNumbers(1)
+	bucket, err := f.objects.CreateBucket(f.Context(), f.bucket.Name+"-outputs", f.user.Id)
+	require.NoError(f, err)
+	spec := f.newSpec(mapPhase("sleep 3"))
+	spec.Output = "s3://" + bucket.Name
+	id := f.submitJob(spec)
+	require.NoError(f, f.objects.DeleteBucket(f.Context(), bucket))
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(f, api.AccessDenied, results[0].Error.Code)
+}
