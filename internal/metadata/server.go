@@ -127,7 +127,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	group, err := s.host.StartGroup(consensus.GroupConfig{
 		ID:            groupID,
 		InitialVoters: s.member.GetMap().GetInitialVoters(groupID),
-		GetReplicas:   func() []rpc.NodeID { return s.member.GetMap().GetReplicas(groupID) },
+		GetReplicas:   func() []rpc.NodeID { return s.member.GetAssignedReplicas(groupID) },
 		StateMachine:  machine,
 	})
 	if err != nil {
