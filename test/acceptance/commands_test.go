@@ -35,7 +35,7 @@ func TestBenchmarksVerifyTheirAnswers(t *testing.T) {
 		"read --objects 50 --rate 50 --duration 1s --operation range",
 		"transfer --size 40000000",
 	} {
-		output := c.RunCommand(devcluster.East, harness.Binary, append([]string{"bench", "--json", "--dir", c.Options.Directory}, strings.Fields(arguments)...)...)
+		output := c.RunCommand(devcluster.East, harness.Binary, append(strings.Fields("bench "+arguments), "--json", "--dir", c.Options.Directory)...)
 		var report bench.Report
 		require.NoError(t, json.Unmarshal([]byte(output), &report), arguments)
 		require.Positive(t, len(report.Figures)+len(report.Operations), arguments)
