@@ -75,7 +75,7 @@ func benchmarkXargs(b *testing.B, command string, inputs [][]byte) {
 	reportCPU(b, "task-cpu-µs/op", getCPUTime(unix.RUSAGE_CHILDREN)-before)
 }
 
-// benchmarkSandboxes times the sandboxes' creation too.
+// benchmarkSandboxes includes the sandboxes' creation in the wall time and the node's CPU time.
 func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]byte, expected []string) {
 	f := newFixture(b, config)
 	if !config.DisableCgroups && !f.manager.UsesCgroups() {
@@ -88,6 +88,15 @@ func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			s := f.newSandbox(Spec{})
+			addTicks := func(sign int64) {
+				stat, _ := s.runTask(Task{Command: "cut -d ' ' -f 14-17 /proc/1/stat"})
+				var ticks [4]int64
+				fmt.Sscan(stat, &ticks[0], &ticks[1], &ticks[2], &ticks[3])
+				runnerTicks.Add(sign * (ticks[0] + ticks[1]))
+				taskTicks.Add(sign * (ticks[2] + ticks[3]))
+			}
+			addTicks(-1)
+			defer addTicks(1)
 			var stdout bytes.Buffer
 			for index := int(nextIndex.Add(1)); index <= b.N; index = int(nextIndex.Add(1)) {
 				task := newTask(command, inputs[index%len(inputs)])
@@ -98,11 +107,6 @@ func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]
 					return
 				}
 			}
-			stat, _ := s.runTask(Task{Command: "cut -d ' ' -f 14-17 /proc/1/stat"})
-			var ticks [4]int64
-			fmt.Sscan(stat, &ticks[0], &ticks[1], &ticks[2], &ticks[3])
-			runnerTicks.Add(ticks[0] + ticks[1])
-			taskTicks.Add(ticks[2] + ticks[3])
 		})
 	}
 	group.Wait()

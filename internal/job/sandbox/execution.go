@@ -149,7 +149,10 @@ func (e *execution) waitForProcesses() error {
 			{Fd: int32(e.stdoutPipe[0]), Events: unix.POLLIN},
 			{Fd: int32(e.stderrPipe[0]), Events: unix.POLLIN},
 		}
-		pollDescriptors(descriptors[:], timeout)
+		remaining := unix.NsecToTimespec(int64(max(timeout, 0)))
+		if _, err := unix.Ppoll(descriptors[:], &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {
+			return err
+		}
 		if descriptors[1].Revents != 0 {
 			if err := e.readStdout(); err != nil {
 				return err

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -19,9 +18,9 @@ const (
 	replySocket   = 1
 )
 
-// maxRawWait bounds a wait that the Go scheduler is not told of. Telling it costs
-// several thread wakeups, and not telling it keeps its monitor thread polling.
-const maxRawWait = 30 * time.Millisecond
+// monitorTimerSlack is how late the Go runtime's monitor thread may wake. The runner has one goroutine,
+// so that thread has nothing to do, yet it would poll every 20 µs to 10 ms and hand the runner's P back and forth.
+const monitorTimerSlack = time.Second
 
 // runner is the state of a sandbox's PID 1. All of it belongs to the main thread.
 type runner struct {
@@ -44,7 +43,6 @@ type runner struct {
 func serveTasks() {
 	r := &runner{replies: frameWriter{socket: replySocket}, oomFile: -1}
 	r.requests.receive = func(data, control []byte) (int, int, error) {
-		pollDescriptors([]unix.PollFd{{Fd: requestSocket, Events: unix.POLLIN}}, maxRawWait)
 		return receiveMessage(requestSocket, data, control)
 	}
 	err := r.setUp()
@@ -72,6 +70,7 @@ func (r *runner) setUp() error {
 	if err := enterRoot(r.setup); err != nil {
 		return err
 	}
+	slowMonitorThread()
 	if r.nullDevice, err = unix.Open(os.DevNull, unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
 		return err
 	}
@@ -113,13 +112,7 @@ func (r *runner) serveRequest() error {
 	return r.inputs.withdraw(request)
 }
 
-// pollDescriptors leaves Revents zero on a timeout.
-func pollDescriptors(descriptors []unix.PollFd, timeout time.Duration) {
-	remaining := unix.NsecToTimespec(int64(max(timeout, 0)))
-	if timeout > maxRawWait {
-		_, _ = unix.Ppoll(descriptors, &remaining, nil)
-		return
-	}
-	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL,
-		uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&remaining)), 0, 0, 0)
+// slowMonitorThread is an optimization, so it ignores errors. The monitor is the runtime's first new thread.
+func slowMonitorThread() {
+	_ = os.WriteFile("/proc/2/timerslack_ns", fmt.Append(nil, monitorTimerSlack.Nanoseconds()), 0)
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// The interval between checks is a tenth of the task's age, within these bounds. It is
-	// stretched to checkCostFactor times a check's CPU time if the task has very many files or processes.
+	// The interval between checks is a tenth of the task's age, within these bounds, and the upper one with cgroups.
+	// It is stretched to checkCostFactor times a check's CPU time if the task has very many files or processes.
 	minCheckInterval = 25 * time.Millisecond
 	maxCheckInterval = 100 * time.Millisecond
 	checkCostFactor  = 10
@@ -30,6 +30,7 @@ const (
 type watchdog struct {
 	runner           *runner
 	start, nextCheck time.Time
+	minInterval      time.Duration
 
 	// cpuDebt is the CPU time used beyond the limit's rate, as of lastCheck.
 	cpuDebt   time.Duration
@@ -40,10 +41,11 @@ type watchdog struct {
 
 func newWatchdog(r *runner) watchdog {
 	now := time.Now()
-	w := watchdog{runner: r, start: now, lastCheck: now, nextCheck: now.Add(min(minCheckInterval, time.Duration(r.setup.TimeoutNanoseconds)))}
+	w := watchdog{runner: r, start: now, lastCheck: now, minInterval: maxCheckInterval}
 	if r.oomFile < 0 {
-		w.cpuTime = getCPUTime(unix.RUSAGE_CHILDREN)
+		w.cpuTime, w.minInterval = getCPUTime(unix.RUSAGE_CHILDREN), minCheckInterval
 	}
+	w.nextCheck = now.Add(min(w.minInterval, time.Duration(r.setup.TimeoutNanoseconds)))
 	return w
 }
 
@@ -61,7 +63,7 @@ func (w *watchdog) check() (failure *sandboxpb.Failure, err error) {
 		return err
 	})
 	age := time.Since(w.start)
-	interval := max(min(max(age/10, minCheckInterval), maxCheckInterval), checkCostFactor*(getCPUTime(unix.RUSAGE_THREAD)-costBefore))
+	interval := max(min(max(age/10, w.minInterval), maxCheckInterval), checkCostFactor*(getCPUTime(unix.RUSAGE_THREAD)-costBefore))
 	if remaining := time.Duration(w.runner.setup.TimeoutNanoseconds) - age; remaining > 0 {
 		interval = min(interval, remaining)
 	}
