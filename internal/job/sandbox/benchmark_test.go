@@ -91,7 +91,8 @@ func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]
 			addTicks := func(sign int64) {
 				stat, _ := s.runTask(Task{Command: "cut -d ' ' -f 14-17 /proc/1/stat"})
 				var ticks [4]int64
-				fmt.Sscan(stat, &ticks[0], &ticks[1], &ticks[2], &ticks[3])
+				_, err := fmt.Sscan(stat, &ticks[0], &ticks[1], &ticks[2], &ticks[3])
+				require.NoError(b, err)
 				runnerTicks.Add(sign * (ticks[0] + ticks[1]))
 				taskTicks.Add(sign * (ticks[2] + ticks[3]))
 			}

@@ -165,7 +165,7 @@ func generateReads(seed uint64, lineCount int) []byte {
 func compress(data []byte) []byte {
 	var compressed bytes.Buffer
 	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
-	writer.Write(data)
+	_, _ = writer.Write(data)
 	writer.Close()
 	return compressed.Bytes()
 }

@@ -102,7 +102,7 @@ func TestEverythingDiesWithTheNode(t *testing.T) {
 	stdout, err := node.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, node.Start())
-	defer node.Process.Kill()
+	t.Cleanup(func() { _ = node.Process.Kill() })
 	lines := bufio.NewScanner(stdout)
 	require.True(t, lines.Scan())
 	cgroupDirectory := lines.Text()

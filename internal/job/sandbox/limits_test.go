@@ -38,6 +38,14 @@ func TestInputAndOutputDoNotCountAsMemoryOrDisk(t *testing.T) {
 	})
 }
 
+func TestForkedMemoryCountsOnce(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{MemoryBytes: 64 << 20}})
+		s.requirePrograms("perl")
+		s.requireOutput(`perl -e '$data = "x"; $data x= 20e6; fork for 1..3; select undef, undef, undef, 0.3'`, "")
+	})
+}
+
 func TestSortSpillsToDisk(t *testing.T) {
 	reads := generateReads(1, 800_000)
 	runInBothModes(t, func(f *fixture) {

@@ -13,6 +13,7 @@ const clockTick = 10 * time.Millisecond
 
 // Indexes of the fields that follow the command name in /proc/PID/stat.
 const (
+	statParentField    = 1
 	statFirstTimeField = 11
 	statLastTimeField  = 14
 	statThreadsField   = 17
@@ -43,7 +44,7 @@ func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
 			continue
 		}
 		directory := "/proc/" + name
-		usage.addStat(directory)
+		usage.addStat(name)
 		descriptors, _ := listPath(directory + "/fd")
 		for _, descriptor := range descriptors {
 			var stat unix.Stat_t
@@ -62,7 +63,8 @@ func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
 	return usage, nil
 }
 
-func (u *processUsage) addStat(directory string) {
+func (u *processUsage) addStat(name string) {
+	directory := "/proc/" + name
 	var buffer procBuffer
 	stat := buffer.read(directory + "/stat")
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
@@ -77,8 +79,17 @@ func (u *processUsage) addStat(directory string) {
 		u.cpuTime += time.Duration(getField(index)) * clockTick
 	}
 	u.threadCount += getField(statThreadsField)
-	u.residentBytes += getField(statResidentField) * pageBytes
-	u.directories = append(u.directories, directory)
+	// Until its execve, a child of vfork or of the runner shows its parent's memory as its own.
+	if pid, _ := strconv.ParseInt(name, 10, 64); !sharesMemory(pid, getField(statParentField)) {
+		u.residentBytes += getField(statResidentField) * pageBytes
+		u.directories = append(u.directories, directory)
+	}
+}
+
+func sharesMemory(pid, otherPID int64) bool {
+	const kcmpVM = 1
+	order, _, errno := unix.RawSyscall(unix.SYS_KCMP, uintptr(pid), uintptr(otherPID), kcmpVM)
+	return errno == 0 && order == 0
 }
 
 // exceedsMemory refines a cheap overestimate in two steps, each only if the last was above the limit.

@@ -126,7 +126,7 @@ func (w word) expand(variables Variables) (string, bool) {
 
 // compilePipeline returns nil unless the file is one pipeline of external programs with simple words.
 func compilePipeline(source string, file *syntax.File) []stageTemplate {
-	// The parser and bash treat a carriage return differently. Line continuations inside words are rare.
+	// The parser and bash treat a carriage return differently.
 	if len(file.Stmts) != 1 || strings.Contains(source, "\r") {
 		return nil
 	}

@@ -58,6 +58,10 @@ func Parse(command string) (*Command, error) {
 	if index := strings.Index(command, "\r\n"); index >= 0 {
 		return nil, fmt.Errorf(`command has a CRLF line ending at offset %d: use LF, and $'\r' for a carriage return`, index)
 	}
+	// A backslash that ends the text is literal. Quoted, it stays so when the script continues after it.
+	if (len(command)-len(strings.TrimRight(command, `\`)))%2 == 1 {
+		command += `\`
+	}
 	file, err := parseFile(command)
 	if err != nil {
 		return nil, fmt.Errorf("command has a syntax error: %w", err)

@@ -1,0 +1,96 @@
+package shell
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestValidate(t *testing.T) {
+	for command, expected := range map[string]string{
+		"":                                     "empty",
+		" # comment\n":                         "empty",
+		"cat |":                                "syntax error: 1:5",
+		"echo 'open":                           "syntax error",
+		"a\x00b":                               "NUL byte at offset 1",
+		"cat\r\n":                              "CRLF",
+		strings.Repeat("a", MaxCommandBytes+1): "limit is 65536",
+		strings.Repeat("a;", 10_000):           "too many statements",
+	} {
+		require.ErrorContains(t, Validate(command), expected)
+	}
+	require.NoError(t, Validate("awk '{print $1}' | sort > >(gzip)\n"))
+}
+
+func TestExpandPipeline(t *testing.T) {
+	command, err := Parse(`TZ=UTC zcat <"$MOBULA_INPUT_FILE" 2>&1 | awk -v "url=${MOBULA_INPUT}" \$1'>2' $MOBULA_JOB_ID 2>&1 >/dev/null`)
+	require.NoError(t, err)
+	require.Equal(t, []Stage{
+		{Arguments: []string{"zcat"}, Assignments: []string{"TZ=UTC"}, Streams: [3]Stream{InputFile, StageStdout, StageStdout}},
+		{Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Streams: [3]Stream{StageStdin, NullDevice, StageStdout}},
+	}, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", JobID: "job"}))
+}
+
+func TestComplexCommandsNeedBash(t *testing.T) {
+	for _, text := range []string{
+		"a; b", "a && b", "a &", "! a", "a |& b", "time a", "(a)", "echo a", "a | true", "a=1", "PATH=. a", "$MOBULA_JOB_ID",
+		"a *", "a [b]", "a {b,c}", "a ~", "a $HOME", "a $(b)", "a $'b'", `a "${MOBULA_INPUT_FILE%.gz}"`, "a $MOBULA_INPUT",
+		"a >file", "a <file", "a 3>/dev/null", "a <<<b", "a <<EOF\nb\nEOF",
+	} {
+		command, err := Parse(text)
+		require.NoError(t, err, text)
+		require.Nil(t, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "two words", JobID: "job"}), text)
+	}
+}
+
+// TestScriptKeepsBashSemantics compares the script with the unchanged command, where no stage needs the exceptions.
+func TestScriptKeepsBashSemantics(t *testing.T) {
+	for _, text := range []string{
+		"echo a | cat; echo $? ${PIPESTATUS[@]} $LINENO $#",
+		"! true; echo $? | cat; ! true; { echo $?; } | cat",
+		"echo a |\n  cat # comment\necho \\\n  b;",
+		"x=1; y=$((x + 1)) && echo $y | (cat; echo $-)",
+		"f() { echo $1; return 3; }; f a || echo $?; f b | cat || echo $?",
+		"cat <<A | cat - <(echo c)\na\nA\ncat <<-'B' && echo d | cat\n\t$b\n\tB",
+		"while read -r x; do echo $x; done <<EOF | cat\na\nEOF\necho b",
+		"if true; then echo a; fi | for i in 1; do cat; done | case a in a) cat;; esac",
+		"[[ a ]] | ((1)) | declare x=1 | echo `echo é`",
+		"exec 3>&1; >&3 echo a | 2>/dev/null cat",
+		"set -- a b; shift; eval 'g() { echo $1; }'; g $1 | cat",
+		"shopt -s lastpipe; echo a | read -r x; echo $x",
+		"trap 'echo exit' EXIT; echo a | cat & wait; (exit 0)",
+		"time -p echo a | { cat; }",
+		"echo 'a\nb' | 'ca\\\nt' 2>/dev/null || echo $LINENO",
+		"(true; exit 3) && echo no | cat; echo $?; exit 4",
+		"! false && echo a | cat", "echo a && ! false | false", "echo a \\\n", `echo a\`, `echo a\\`, `echo a\ `, `echo a | cat #\`,
+	} {
+		command, err := Parse(text)
+		require.NoError(t, err, text)
+		arguments := command.BashArguments()
+		actual := exec.Command(arguments[0], arguments[1:]...)
+		expected := exec.Command("bash", "-e", "-o", "pipefail", "-c", text)
+		actualOutput, _ := actual.Output()
+		expectedOutput, _ := expected.Output()
+		require.NotEmpty(t, expectedOutput, text)
+		require.Equal(t, string(expectedOutput), string(actualOutput), text)
+		require.Equal(t, expected.ProcessState.ExitCode(), actual.ProcessState.ExitCode(), text)
+	}
+}
+
+func TestParseWrapper(t *testing.T) {
+	const header = "#!/bin/sh\n# comment\ncmd=${0##*/}\nusage=\"Usage: $0\nmore\"\ncase $1 in\n--help|-h) echo \"$usage\"; exit;;\nesac\n"
+	wrapper := ParseWrapper(header + `exec gzip -cd "$@"`)
+	require.Equal(t, []string{"gzip", "-cd", "a b", "-h"}, wrapper.Unwrap([]string{"zcat", "a b", "-h"}))
+	require.Nil(t, wrapper.Unwrap([]string{"zcat", "-h"}))
+
+	for _, ending := range []string{
+		"", `gzip "$@"`, `exec gzip $@`, `exec gzip "$@" -c`, `exec gzip "$@" 2>/dev/null`, `exec $cmd "$@"`, `exec -a name gzip "$@"`,
+		`GZIP=-9 exec gzip "$@"`, "PATH=\"/opt\"\nexec gzip \"$@\"", "x=\"$(date)\"\nexec gzip \"$@\"", "echo warning >&2\nexec gzip \"$@\"",
+		"case $1 in -*) exit;; esac\nexec gzip \"$@\"", "case $2 in a) exit;; esac\nexec gzip \"$@\"",
+	} {
+		require.Nil(t, ParseWrapper(header+ending), ending)
+	}
+	require.Nil(t, ParseWrapper("#!/bin/zsh\nexec gzip \"$@\""))
+}
