@@ -34,7 +34,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.checkOpenFileLimit()
-	n.logger.Info("node started", "site", config.Site, "roles", config.Roles, "address", n.transport.Self().Address)
+	var roleNames []string
+	for _, role := range config.Roles {
+		roleNames = append(roleNames, clusterpb.FormatRole(role))
+	}
+	n.logger.Info("node started", "site", config.Site, "roles", roleNames, "address", n.transport.Self().Address)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
