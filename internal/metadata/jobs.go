@@ -42,9 +42,15 @@ func (c *Client) ListJobs(ctx context.Context, ownerID uint64, activeOnly bool) 
 	return jobs, err
 }
 
+// DeleteResults closes the job for good, and removes its result rows from every shard.
+func (c *Client) DeleteResults(ctx context.Context, id string) error {
+	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteResults{DeleteResults: id}}, direct)
+	return err
+}
+
 // DeleteJob removes the job's result rows from every shard and then its record. The job stays closed.
 func (c *Client) DeleteJob(ctx context.Context, id string) error {
-	if _, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteResults{DeleteResults: id}}, direct); err != nil {
+	if err := c.DeleteResults(ctx, id); err != nil {
 		return err
 	}
 	return c.applyWithoutBlob(ctx, id, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteJob{DeleteJob: id}})
