@@ -216,6 +216,15 @@ func (c *Client) GetPinnedObjects(ctx context.Context, snapshot *Snapshot, keys 
 		}, maxBatchItemCount)
 }
 
+// LocatePinnedObject is GetPinnedObjects for one key with a linearizable read, so it never lists a copy that repair has replaced.
+func (c *Client) LocatePinnedObject(ctx context.Context, snapshotID string, key *metadatapb.NamedKey) (*metadatapb.PinnedObject, error) {
+	pinned, err := c.GetPinnedObjects(ctx, &Snapshot{ID: snapshotID, Indexes: make([]uint64, len(c.shards))}, []*metadatapb.NamedKey{key})
+	if err != nil {
+		return nil, err
+	}
+	return pinned[0], nil
+}
+
 // ReleaseSnapshot removes the pins and unlinks the versions that only they retained. It is idempotent.
 func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
 	return c.applyInSteps(ctx, func([]byte) *metadatapb.Mutation {

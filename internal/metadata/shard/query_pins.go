@@ -11,7 +11,7 @@ import (
 
 func (q *queryRun) withPin(request *metadatapb.PinQuery, use func(*metadatapb.Pin)) {
 	pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, request.GetSnapshotId()))
-	if pin.GetIndex() == 0 || pin.Index != q.query.MinimumIndex {
+	if pin.GetIndex() == 0 || q.query.MinimumIndex != 0 && pin.Index != q.query.MinimumIndex {
 		q.answer.Code = metadatapb.Code_CODE_NO_SUCH_SNAPSHOT
 		return
 	}
