@@ -13,8 +13,8 @@ import (
 const (
 	// pinRetention is how long a failed or cancelled job can be retried.
 	pinRetention = 7 * 24 * time.Hour
-	// abandonTimeout is the age at which an unfinished submission is rejected, and the time for which a
-	// rejected record remains. It exceeds the timeout of every submission. The rejection is a
+	// abandonTimeout is the age at which an unfinished submission is rejected, and the delay from a
+	// rejection to its cleanup. It exceeds the timeout of every submission. The rejection is a
 	// compare-and-swap, so a wrong clock can fail a submission but never unpin a running job.
 	abandonTimeout = 10 * time.Minute
 )
@@ -72,7 +72,7 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 			return err
 		}
 		if isReleased && (record.Removed || record.State == jobpb.State_STATE_REJECTED) {
-			return records.DeleteJob(ctx, record.Plan.Id)
+			return deleteJob(ctx, records, record)
 		}
 		record.CleanedUp = isReleased
 	}
@@ -80,6 +80,21 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 		return PutRecord(ctx, records, record)
 	}
 	return nil
+}
+
+// deleteJob deletes the rows and reduces the record to a tombstone. The shards never reopen
+// a job's ID, so the tombstone has to refuse the token from which that ID derives.
+func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
+	if len(record.RequestDigest) == 0 {
+		return records.DeleteJob(ctx, record.Plan.Id) // A dry run has no token.
+	}
+	if err := records.DeleteResults(ctx, record.Plan.Id); err != nil {
+		return err
+	}
+	return PutRecord(ctx, records, &jobpb.Record{
+		Revision: record.Revision, Plan: &jobpb.Plan{Id: record.Plan.Id}, State: record.State, RequestDigest: record.RequestDigest,
+		Error: record.Error, Removed: record.Removed, PinsExpired: true, CleanedUp: true,
+	})
 }
 
 // releasePins releases the record's snapshots unless a retry still needs them.

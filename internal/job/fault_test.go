@@ -74,9 +74,8 @@ func TestDamagedCopyNeverGivesAWrongAnswer(t *testing.T) {
 	for _, phase := range []api.Phase{mapPhase("wc -l"), reducePhase("wc -l", 1)} {
 		id := f.submitJob(api.JobSpec{Phases: []api.Phase{phase}, Inputs: []string{f.getURL("lost")}})
 		_, results := f.waitForEnd(id, api.JobFailed)
-		require.True(t, slices.ContainsFunc(results, func(result *api.TaskResult) bool {
-			return result.Error != nil && result.Error.Code == api.InputUnavailable
-		}))
+		failure := results[slices.IndexFunc(results, func(result *api.TaskResult) bool { return result.Error != nil })].Error
+		require.Equal(t, api.InputUnavailable, failure.Code, failure.Message)
 		require.Empty(t, f.readOutputs(id))
 	}
 }
@@ -168,4 +167,23 @@ func TestInputWaitsForItsUnreachableCopies(t *testing.T) {
 	f.cluster.StartNode(f.getNodeName(copies[0]))
 	f.waitForEnd(id, api.JobSucceeded)
 	require.Equal(t, numbers, f.readOutputs(id))
+}
+
+func TestDeletedOutputBucketFailsTheTask(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(2)
+	bucket, err := f.objects.CreateBucket(t.Context(), "outputs", f.user.Id)
+	require.NoError(t, err)
+	// The first job reserves both nodes, which holds the second one back until the bucket is gone.
+	spec := f.newSpec(mapPhase("sleep 1000"))
+	spec.Limits.CPU = 2
+	blockingID := f.submitJob(spec)
+	f.waitForStatus(blockingID, func(status *api.JobStatus) bool { return status.RunningCount == 2 })
+	spec.Phases, spec.Output = []api.Phase{mapPhase("cat")}, "s3://outputs"
+	id := f.submitJob(spec)
+	require.NoError(t, f.objects.DeleteBucket(t.Context(), bucket))
+	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, blockingID))
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(t, api.AccessDenied, results[0].Error.Code)
 }

@@ -138,8 +138,10 @@ func (f *fixture) waitUntil(description string, isSatisfied func() bool) {
 }
 
 func (f *fixture) waitForStatus(id string, isSatisfied func(*api.JobStatus) bool) (status *api.JobStatus) {
+	var err error
+	defer func() { f.Logf("last status: %+v, error: %v", status, err) }()
 	f.waitUntil("the job has the expected status", func() bool {
-		status, _ = f.jobs.GetStatus(f.Context(), f.user, id, 0)
+		status, err = f.jobs.GetStatus(f.Context(), f.user, id, 0)
 		return status != nil && isSatisfied(status)
 	})
 	return status

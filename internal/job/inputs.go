@@ -17,8 +17,7 @@ func getSnapshot(plan *jobpb.Plan) *metadata.Snapshot {
 	return &metadata.Snapshot{ID: plan.SnapshotId, Indexes: plan.SnapshotIndexes}
 }
 
-// NewNamedKey returns the reference to a key in one of the plan's buckets.
-func NewNamedKey(plan *jobpb.Plan, bucketID uint64, key string) *metadatapb.NamedKey {
+func newNamedKey(plan *jobpb.Plan, bucketID uint64, key string) *metadatapb.NamedKey {
 	return &metadatapb.NamedKey{Bucket: metadatapb.NewBucketRef(getBucket(plan, bucketID)), Key: key}
 }
 
@@ -79,7 +78,7 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 			task.Failure = NewFailure(api.OutputKeyTooLong, "the output key would have %d bytes and the limit is %d; use a shorter output prefix or suffix", len(getFinalKey(plan, task)), maxKeySize)
 		default:
 			for _, key := range keys {
-				sidecarKeys = append(sidecarKeys, NewNamedKey(plan, input.BucketId, key))
+				sidecarKeys = append(sidecarKeys, newNamedKey(plan, input.BucketId, key))
 				sidecarTasks = append(sidecarTasks, task)
 			}
 		}

@@ -30,7 +30,6 @@ func TestJobsOnAHealthyCluster(t *testing.T) {
 		"snapshot": testSnapshot, "failure and retry": testFailureAndRetry, "partial reduce": testPartialReduce, "sidecars": testSidecars,
 		"assets and init": testAssetsAndInit, "cancel": testCancel, "token": testToken, "rights": testRights, "long key": testLongKey,
 		"changed output": testChangedOutput, "retention": testRetention, "abandoned submission": testAbandonedSubmission,
-		"deleted output bucket": testDeletedOutputBucket,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -246,9 +245,12 @@ func testToken(f *fixture) {
 	require.NoError(f, err)
 	require.Equal(f, expected, f.readOutputs(resentID))
 	require.Len(f, f.listKeys(f.bucket, "out/"), 5)
-	request.Spec.Phases[0].Command = "wc"
+	_, err = f.jobs.SubmitJob(f.Context(), f.user, &api.SubmitRequest{Token: request.Token, Spec: f.newSpec(mapPhase("wc"))})
+	require.ErrorContains(f, err, "with another request")
+	require.NoError(f, f.jobs.RemoveJob(f.Context(), f.user, resentID))
+	f.waitUntil("the record is a tombstone", func() bool { return f.getRecord(resentID).CleanedUp })
 	_, err = f.jobs.SubmitJob(f.Context(), f.user, request)
-	require.Equal(f, rpc.Conflict, rpc.GetCode(err))
+	require.ErrorContains(f, err, "has been removed")
 }
 
 func testRights(f *fixture) {
@@ -323,16 +325,4 @@ func testAbandonedSubmission(f *fixture) {
 	require.False(f, f.isPinned(record))
 	_, err = records.GetJob(f.Context(), "abandoned")
 	require.ErrorIs(f, err, metadata.ErrNoSuchJob)
-}
-
-func testDeletedOutputBucket(f *fixture) {
-	f.putNumbers(1)
-	bucket, err := f.objects.CreateBucket(f.Context(), f.bucket.Name+"-outputs", f.user.Id)
-	require.NoError(f, err)
-	spec := f.newSpec(mapPhase("sleep 3"))
-	spec.Output = "s3://" + bucket.Name
-	id := f.submitJob(spec)
-	require.NoError(f, f.objects.DeleteBucket(f.Context(), bucket))
-	_, results := f.waitForEnd(id, api.JobFailed)
-	require.Equal(f, api.AccessDenied, results[0].Error.Code)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -27,14 +28,16 @@ func NewPinnedExtent(plan *jobpb.Plan, pinned *metadatapb.PinnedObject) Extent {
 func (s pinnedSource) String() string { return FormatURL(s.plan, s.pinned.BucketId, s.pinned.Key) }
 
 func (s pinnedSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
-	current, err := GetPinnedObjects(ctx, objects.Metadata, s.plan, NewNamedKey(s.plan, s.pinned.BucketId, s.pinned.Key))
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	current, err := objects.Metadata.LocatePinnedObject(ctx, s.plan.SnapshotId, newNamedKey(s.plan, s.pinned.BucketId, s.pinned.Key))
 	if err != nil {
 		return nil, err
 	}
-	if !isSameWrite(current[0].Object.GetBlob().GetId(), s.pinned.Object.Blob.GetId()) {
+	if !isSameWrite(current.Object.GetBlob().GetId(), s.pinned.Object.Blob.GetId()) {
 		return nil, fmt.Errorf("snapshot %s returned another version of %s", s.plan.SnapshotId, s)
 	}
-	return current[0].Object.Blob, nil
+	return current.Object.Blob, nil
 }
 
 // outputSource is the committed output of a row.
@@ -71,6 +74,19 @@ func IsBucketDeleted(err error) bool {
 	return errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, object.ErrBucketReplaced)
 }
 
+// scanRows is metadata.Client.ScanResults with a timeout for each page. visit may take any time.
+func scanRows(ctx context.Context, records *metadata.Client, jobID string, stage uint32, withOutputs bool, visit func([]*metadatapb.TaskResult) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timeout := time.AfterFunc(requestTimeout, cancel)
+	defer timeout.Stop()
+	return records.ScanResults(ctx, jobID, stage, withOutputs, func(rows []*metadatapb.TaskResult) error {
+		timeout.Stop()
+		defer timeout.Reset(requestTimeout)
+		return visit(rows)
+	})
+}
+
 // StageRange selects bytes of a stage's committed outputs, concatenated in task order. Failed tasks contribute nothing.
 type StageRange struct {
 	Plan  *jobpb.Plan
@@ -88,7 +104,7 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 	return copyExtents(ctx, objects, func(ctx context.Context, emit func(Extent) error) error {
 		var rowCount int64
 		skipSize := selection.Offset
-		err := objects.Metadata.ScanResults(ctx, selection.Plan.Id, selection.Stage, true, func(rows []*metadatapb.TaskResult) error {
+		err := scanRows(ctx, objects.Metadata, selection.Plan.Id, selection.Stage, true, func(rows []*metadatapb.TaskResult) error {
 			rowCount += int64(len(rows))
 			extents, err := selection.listExtents(ctx, objects.Metadata, rows)
 			if err != nil {
@@ -152,7 +168,7 @@ func (s StageRange) listInputExtents(ctx context.Context, records *metadata.Clie
 	var keys []*metadatapb.NamedKey
 	for _, row := range rows {
 		if input := parseInputRowKey(row.Task); !row.Failed {
-			keys = append(keys, NewNamedKey(s.Plan, bucketIDs[input.bucket], input.key))
+			keys = append(keys, newNamedKey(s.Plan, bucketIDs[input.bucket], input.key))
 		}
 	}
 	inputs, err := GetPinnedObjects(ctx, records, s.Plan, keys...)

@@ -212,7 +212,7 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 	}
 	for stage := range uint32(len(record.Plan.Stages)) {
 		var rowCount int64
-		err := s.objects.Metadata.ScanResults(ctx, id, stage, false, func(rows []*metadatapb.TaskResult) error {
+		err := scanRows(ctx, s.objects.Metadata, id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			rowCount += int64(len(rows))
 			for _, row := range rows {
 				if failedOnly && !row.Failed {

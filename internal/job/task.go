@@ -132,10 +132,7 @@ func DecodeResult(row *metadatapb.TaskResult) (*jobpb.Result, error) {
 
 // CommitRow commits a row that has no output. It returns the task's committed row, which may be another attempt's.
 func CommitRow(ctx context.Context, records *metadata.Client, row *metadatapb.TaskResult) (*metadatapb.TaskResult, error) {
-	ticket := records.OpenTicket(records.ComputeShard(row.OutputBucketId, row.OutputKey))
-	defer ticket.Close()
-	// The intermediate bucket is never fenced, so the row commits even if the output bucket has been deleted.
-	winner, err := records.CommitResult(ctx, ticket, metadatapb.NewBucketRef(intermediateBucket), row, nil)
+	winner, err := records.CommitResult(ctx, nil, nil, row, nil)
 	if errors.Is(err, metadata.ErrResultExists) {
 		return winner, nil
 	}
