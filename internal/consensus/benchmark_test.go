@@ -107,7 +107,6 @@ func BenchmarkPropose(b *testing.B) {
 				}
 				requests.Wait()
 				b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(len(latencies)), "cpu-µs/command")
-				b.ReportMetric(float64(expPackets.Swap(0))/float64(len(latencies)), "packets")
 				var entryCount uint64
 				for _, replicas := range c.groups {
 					entryCount += replicas[0].GetStatus().AppliedIndex

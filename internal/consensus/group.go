@@ -198,7 +198,7 @@ func (g *Group) enqueueCommand(command []byte, durability Durability) (batch *pr
 	if batch == nil || len(batch.data)+len(command) > entryTargetBytes {
 		batch = newProposalBatch(durability, binary.MaxVarintLen32+len(command))
 		g.openProposals[durability], g.newProposals = batch, append(g.newProposals, batch)
-		g.post((*replica).holdProposals)
+		g.post((*replica).takeProposals)
 	}
 	batch.data = appendField(batch.data, command)
 	batch.commandCount++

@@ -157,7 +157,6 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.sealEnvelope()
 	}
 	// Raft, proposals, reads and surveys all recover from a lost packet.
-	expPackets.Add(1)
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)
 	clear(box.packet.Envelopes)
 	clear(box.peers)

@@ -37,12 +37,9 @@ type peer struct {
 
 	// The last proposal that this replica, as leader, appended for the peer.
 	proposalIncarnation, proposalSequence uint64
-	// awaitedIndex is the last entry that a proposal or read of the peer waits for.
-	// sentCommit and sentSiteIndex are what the peer was told.
-	awaitedIndex, sentCommit, sentSiteIndex uint64
-	// lastAppend is the term and the last index of the latest append sent.
-	lastAppend entryID
-	stateHash  *consensuspb.StateHash
+	// awaitedIndex is the entry whose confirmation the peer awaits; sentSiteIndex is what it was told.
+	awaitedIndex, sentSiteIndex uint64
+	stateHash                   *consensuspb.StateHash
 }
 
 type peerSet struct {
@@ -92,38 +89,17 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	if message.GetTo() == placeholderVoter || message.GetType() == raftpb.MsgPreVote && !r.canCampaign() {
 		return
 	}
-	p := r.getPeer(rpc.NodeID(message.GetTo()))
-	if !p.recordMessage(message) {
-		return
-	}
 	byteCount := 0
 	for _, entry := range message.Entries {
 		byteCount += len(entry.Data) + entryOverheadBytes
 	}
-	envelope := r.loop.reserveEnvelope(p, byteCount)
+	envelope := r.loop.reserveEnvelope(r.getPeer(rpc.NodeID(message.GetTo())), byteCount)
 	encoded := encodeMessage(message, r.self)
 	if last := len(envelope.Messages) - 1; last >= 0 && supersedes(encoded, envelope.Messages[last]) {
 		envelope.Messages[last] = encoded
 	} else {
 		envelope.Messages = append(envelope.Messages, encoded)
 	}
-}
-
-// recordMessage reports whether message is worth sending. The library follows each commit with an
-// empty append to every peer, and each is answered. While further entries are uncommitted another
-// one will follow, so only a peer that waits for this commit needs it.
-func (p *peer) recordMessage(message *raftpb.Message) bool {
-	switch message.GetType() {
-	case raftpb.MsgReadIndexResp:
-		p.awaitedIndex = max(p.awaitedIndex, message.GetIndex())
-	case raftpb.MsgApp:
-		end := entryID{term: message.GetTerm(), index: message.GetIndex() + uint64(len(message.Entries))}
-		if expSkip && len(message.Entries) == 0 && end == p.lastAppend && message.GetCommit() < end.index && p.awaitedIndex <= p.sentCommit {
-			return false
-		}
-		p.lastAppend, p.sentCommit = end, message.GetCommit()
-	}
-	return true
 }
 
 // supersedes reports whether next makes the message just before it redundant.
@@ -200,13 +176,7 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 		}
 		p.voteTerm = max(p.voteTerm, message.Term)
 	case raftpb.MsgAppResp:
-		if message.Reject {
-			p.lastAppend = entryID{}
-		}
 		return isCurrentEpoch
-	case raftpb.MsgHeartbeatResp:
-		// The empty append that this causes detects lost entries, so it must be sent.
-		p.lastAppend = entryID{}
 	case raftpb.MsgTimeoutNow:
 		return r.canCampaign()
 	case raftpb.MsgHeartbeat:

@@ -54,14 +54,6 @@ type proposer struct {
 	appendQueue []*raftpb.Entry
 }
 
-func (r *replica) holdProposals() {
-	if expHold && r.loop.pendingWriteCount > 0 {
-		r.loop.held = append(r.loop.held, r)
-	} else {
-		r.takeProposals()
-	}
-}
-
 func (r *replica) takeProposals() {
 	g := r.group
 	g.mutex.Lock()

@@ -32,7 +32,6 @@ type logWriter struct {
 	diskFailure          error
 	bytesSinceCheckpoint int64
 	isCheckpointing      bool
-	held                 []*replica
 }
 
 func (l *eventLoop) replayFrame(payload []byte) error {
@@ -122,11 +121,6 @@ func (l *eventLoop) completeWrites(callbacks []writeCallback, segment uint64, er
 			r.stop(l.diskFailure)
 		}
 	}
-	for _, r := range l.held {
-		r.activate()
-		r.takeProposals()
-	}
-	l.held = l.held[:0]
 	for _, callback := range callbacks {
 		callback(segment, l.diskFailure)
 	}
