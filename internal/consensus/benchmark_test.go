@@ -88,7 +88,7 @@ func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
 // The CPU time includes the five hosts, the link emulator and the load. Run it with -benchtime 1x.
 func BenchmarkPropose(b *testing.B) {
 	for _, groupCount := range []int{1, 16} {
-		for _, rate := range []int{15_000, 60_000, 200_000} {
+		for _, rate := range []int{15_000, 60_000, 120_000} {
 			b.Run(fmt.Sprintf("groups=%d/rate=%d", groupCount, rate), func(b *testing.B) {
 				c := startBenchmarkCluster(b, groupCount)
 				latencies := make([]time.Duration, rate*int(benchmarkDuration/time.Second))

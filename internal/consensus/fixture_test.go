@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -34,6 +35,14 @@ var (
 	fiveVoters  = []string{"east-1", "east-2", "west-1", "west-2", "witness-1"}
 	threeVoters = []string{"east-1", "west-1", "witness-1"}
 )
+
+// TestMain raises the default parallelism, because these tests mostly wait for timeouts.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "12"); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
 
 // counterMachine applies "key=padding": it increments the key's counter, stores the padding
 // after it, and returns the new count. So a lost or repeated command is visible.

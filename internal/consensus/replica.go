@@ -163,14 +163,20 @@ func (r *replica) tick() {
 	if r.log.appliedIndex >= r.log.commit {
 		r.lastApplyProgress = r.loop.now
 	}
-	if !r.isIsolated {
+	isHeartbeatTick := r.loop.now%heartbeatInterval == 0
+	switch {
+	case r.isIsolated:
+	case !r.isLeader():
 		r.node.Tick()
-		r.observeLeader()
-	}
-	if r.isLeader() {
+	case isHeartbeatTick:
+		// All leaders of the host tick together, so that their heartbeats share packets.
+		for range heartbeatTicks {
+			r.node.Tick()
+		}
 		r.extendLeaderDeadline()
 	}
-	if r.loop.now%heartbeatInterval != 0 {
+	r.observeLeader()
+	if !isHeartbeatTick {
 		return
 	}
 	r.tickRecovery()

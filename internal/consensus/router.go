@@ -12,6 +12,7 @@ import (
 
 const (
 	// hedgeDelay is the wait for an attempt before the next replica is tried as well.
+	// It doubles with each attempt in flight, so that hedging does not multiply an overload.
 	hedgeDelay = 300 * time.Millisecond
 	// The wait after every replica has failed doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 10 * time.Millisecond
@@ -180,7 +181,7 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 		if computeDistance(router.transport, replica) == distanceSuspect {
 			next.Reset(retryDelay)
 		} else {
-			next.Reset(hedgeDelay)
+			next.Reset(hedgeDelay << (len(inFlight) - 1))
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -72,7 +73,9 @@ func Open(fs vfs.FS, directory string, segmentBytes int, replay func(payload []b
 	for position, number := range log.segments {
 		path := log.getPath(number, segmentSuffix)
 		data, err := readFile(fs, path)
-		if err != nil {
+		if errors.Is(err, syscall.EIO) {
+			damage = append(damage, err.Error())
+		} else if err != nil {
 			return nil, nil, err
 		}
 		header, intact, err := decodeSegmentHeader(data)
@@ -275,6 +278,7 @@ func (l *Log) getPath(number uint64, suffix string) string {
 	return l.fs.PathJoin(l.directory, fmt.Sprintf("%016x%s", number, suffix))
 }
 
+// readFile returns zeros for the part of the file after a read error.
 func readFile(fs vfs.FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {

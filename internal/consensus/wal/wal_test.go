@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,6 +130,23 @@ func TestDamageIsReportedAndSkipped(t *testing.T) {
 	require.NoError(t, disk.Remove(log.getPath(log.segments[1], segmentSuffix)))
 	_, _, damage := openLog(t, disk)
 	require.Len(t, damage, 1)
+}
+
+func TestUnreadableSegmentIsDamage(t *testing.T) {
+	disk := vfs.NewMem()
+	log, _, _ := openLog(t, disk)
+	for number := range 10 {
+		appendPayload(t, log, number)
+	}
+	_, numbers, damage := openLog(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileRead && operation.Path == log.getPath(1, segmentSuffix) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	require.NotEmpty(t, damage)
+	require.NotContains(t, numbers, 0)
+	require.Contains(t, numbers, 9)
 }
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {
