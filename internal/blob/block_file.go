@@ -25,6 +25,8 @@ const (
 	// chunkSize is the unit of transfers and disk writes.
 	chunkSize         = MaxSmallSize
 	directIOAlignment = 4096
+	// maxDirectWrites bounds the chunks in the device queue, behind which a group commit waits (journal/large-blobs.md).
+	maxDirectWrites = 2
 )
 
 // chunkBuffer holds any chunk extended to block boundaries. The runtime
@@ -40,21 +42,22 @@ func getCRCOffset(dataOffset int64) int64 { return blockFileHeaderSize + dataOff
 // blockWriter writes a block file. With O_DIRECT it leaves no dirty pages that could
 // delay its own fsync or a group commit; without, it paces the kernel's writeback.
 type blockWriter struct {
-	data, crcs vfs.File
-	isDirect   bool
+	data, crcs       vfs.File
+	isDirect         bool
+	directWriteSlots chan struct{}
 }
 
 // openBlockWriter creates the files of path, or opens them and keeps their content.
-func openBlockWriter(fileSystem vfs.FS, path string) (*blockWriter, error) {
-	data, err := fileSystem.OpenReadWrite(path+dataSuffix, vfs.WriteCategoryUnspecified)
+func (s *Store) openBlockWriter(path string) (*blockWriter, error) {
+	data, err := s.fs.OpenReadWrite(path+dataSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	crcs, err := fileSystem.OpenReadWrite(path+crcSuffix, vfs.WriteCategoryUnspecified)
+	crcs, err := s.fs.OpenReadWrite(path+crcSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
-	return &blockWriter{data, crcs, enableDirectIO(data)}, nil
+	return &blockWriter{data, crcs, enableDirectIO(data), s.directWriteSlots}, nil
 }
 
 // writeChunk writes at most chunkSize bytes at a multiple of chunkSize. Calls may be concurrent.
@@ -73,6 +76,8 @@ func (w *blockWriter) writeChunk(chunk []byte, offset int64) error {
 		_, err := w.data.SyncTo(offset + int64(len(chunk)))
 		return err
 	}
+	w.directWriteSlots <- struct{}{}
+	defer func() { <-w.directWriteSlots }()
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
 	padded := buffer[:roundUp(int64(len(chunk)), directIOAlignment)]

@@ -93,7 +93,7 @@ func (c *largeCopy) extendOutput(ctx context.Context) error {
 	if freeBytes := s.space.diskFreeBytes.Add(start - end); freeBytes < 0 {
 		return rpc.Errorf(rpc.NoSpace, "out of space: consolidation of copy %v needs %d more bytes", c.entry.getKey(), -freeBytes)
 	}
-	writer, err := openBlockWriter(s.fs, s.getPartPath(directory, outputPart))
+	writer, err := s.openBlockWriter(s.getPartPath(directory, outputPart))
 	if err != nil {
 		return err
 	}

@@ -69,8 +69,9 @@ type Store struct {
 	cancel     context.CancelFunc
 	operations sync.WaitGroup
 
-	space    space
-	appender *appender
+	space            space
+	appender         *appender
+	directWriteSlots chan struct{}
 	// lastNumber is the highest number of any segment or large copy.
 	lastNumber atomic.Uint32
 	// compactionMutex serializes index file writes, compaction and segment removal. It precedes mutex.
@@ -98,6 +99,7 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 		segmentDirectory:   config.FS.PathJoin(config.Directory, "segments"),
 		largeDirectory:     config.FS.PathJoin(config.Directory, "large"),
 		incomingDirectory:  config.FS.PathJoin(config.Directory, "incoming"),
+		directWriteSlots:   make(chan struct{}, maxDirectWrites),
 		segments:           map[uint32]*segment{},
 		openCopies:         map[largeCopyID]*largeCopy{},
 		consolidationTimes: map[key]time.Time{},

@@ -88,7 +88,7 @@ func (u *upload) prepareChunk(offset, size int64) error {
 		return rpc.Errorf(rpc.Invalid, "chunk with offset %d and size %d does not continue an upload of %d bytes", offset, size, u.size)
 	}
 	if u.writer == nil {
-		writer, err := openBlockWriter(s.fs, u.path)
+		writer, err := s.openBlockWriter(u.path)
 		if err != nil {
 			return err
 		}
