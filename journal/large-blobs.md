@@ -1,0 +1,42 @@
+# Large blobs: direct writes and the transfer window
+
+A large upload should run at disk speed, commit without a long fsync, and not delay small writes. The machine and its
+load are as in `segments-and-index.md`.
+
+## Buffered or direct
+
+A 1 GiB upload in 1 MiB chunks, eight offered at a time, beside one closed loop of 4 KB puts on the same store.
+Ranges are over three alternating runs; CPU is the whole process's.
+
+| Chunk writes | MB/s | CPU seconds | Put p50, ms | Put p99, ms |
+| --- | --- | --- | --- | --- |
+| Buffered, `sync_file_range` after each chunk | 730 to 1,340 | 2.1 to 4.1 | 0.4 to 0.5 | 1.7 to 2.5 |
+| O_DIRECT, 8 at a time | 1,350 to 2,020 | 0.5 to 0.6 | 3.3 to 4.0 | 6.4 to 11.3 |
+| O_DIRECT, 4 | 1,410 to 1,550 | 0.5 to 0.6 | 2.8 to 3.5 | 7.9 to 11.9 |
+| **O_DIRECT, 2** | 1,220 to 2,030 | 0.4 to 0.5 | 1.2 to 2.4 | 3.9 to 7.5 |
+| O_DIRECT, 1 | 930 to 1,340 | 0.6 to 0.7 | 0.9 to 1.8 | 1.8 to 6.4 |
+
+The first version used O_DIRECT without a limit, on the guess that having no dirty pages would protect small writes.
+That was wrong: the puts were five to eight times slower than beside paced buffered writes, and the table shows their
+latency following the number of chunks in the device's queue. In an earlier series the buffered path once reached
+2,540 MB/s and used 1.4 to 2.4 CPU seconds.
+
+The store now allows two direct writes at a time. Buffered writes still give the best put latency, by 1 to 5 ms. Direct
+writes won because they use a third to an eighth of the CPU, and storage nodes have few cores and run tasks on them.
+By reasoning, they also keep uploads from evicting job inputs, and the price is that a new blob's first read comes
+from the disk. The buffered path remains for file systems without O_DIRECT.
+
+## Over the network
+
+`BenchmarkLargeTransfer`, 1 GiB, both ends and the link emulator in one process; two runs each:
+
+| Round trip | Write, MB/s | Read from disk | Read from cache | Commit, with the wait for the window |
+| --- | --- | --- | --- | --- |
+| 20 ms | 880, 1,040 | 830, 930 | 870, 880 | 116 ms |
+| none (before the limit of two writes) | 1,190, 1,370 | 1,280, 1,340 | 2,510, 2,550 | 17 ms |
+
+A window of 32 chunks bounds one stream at 1,680 MB/s over 20 ms. The gap to that bound was not profiled. Windows
+share a budget of 64 MiB for each client and direction, beyond which a transfer has two chunks in flight.
+
+A reader starts with 128 KiB and never has more in flight than it has delivered. A test counts the disk reads of 1,000
+abandoned open-ended ranges. Leases hold no file descriptors, because each read opens the files that it needs.
