@@ -1,0 +1,149 @@
+package metadata
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+func nameKeys(keys ...string) (named []*metadatapb.NamedKey) {
+	for _, key := range keys {
+		named = append(named, &metadatapb.NamedKey{Bucket: testBucket, Key: key})
+	}
+	return named
+}
+
+func TestSnapshotRetainsMatchingVersionsOnly(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, 0)
+	keys := []string{"in/", "in/a.vcf", "in/b.bam", "in/deep/c.vcf", "named", "asset", "other"}
+	f.putObjects(keys, 1)
+	snapshot, err := f.east.PinSnapshot(f.ctx, SnapshotRequest{
+		ID:        "snapshot",
+		Selectors: append(selectPrefix("none/"), &metadatapb.Selector{Bucket: testBucket, Prefix: "in/", Glob: "in/**/*.vcf"}),
+		Keys:      append(nameKeys("named", "missing", "in/a.vcf"), &metadatapb.NamedKey{Bucket: testBucket, Key: "asset", LookupOnly: true}),
+	})
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true}, snapshot.SelectorMatched)
+
+	f.putObjects(append(keys, "missing", "in/new.vcf"), 2)
+	require.NoError(t, f.west.DeleteObject(f.ctx, testBucket, "in/a.vcf", nil))
+	require.Equal(t, map[string]int64{"in/a.vcf": 1, "in/deep/c.vcf": 1, "named": 1, "missing": -1}, f.scanSizes(snapshot))
+	require.Len(t, f.listGarbage(firstNode), 4, "three unmatched versions and the second in/a.vcf")
+
+	pinned, err := f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("asset", "in/new.vcf"))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, pinned[0].Object.Blob.Size)
+	require.Nil(t, pinned[1].Object)
+	_, err = f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("other"))
+	require.Equal(t, rpc.Invalid, rpc.GetCode(err))
+
+	listed, err := f.west.ListSnapshots(f.ctx)
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	for range 2 {
+		require.NoError(t, f.west.ReleaseSnapshot(f.ctx, snapshot.ID))
+	}
+	require.Len(t, f.listGarbage(firstNode), 8)
+	_, err = f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("named"))
+	require.ErrorIs(t, err, ErrNoSuchSnapshot)
+
+	for _, glob := range []string{"[", "{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}"} {
+		_, err = f.east.PinSnapshot(f.ctx, SnapshotRequest{ID: "invalid", Selectors: []*metadatapb.Selector{{Bucket: testBucket, Glob: glob}}})
+		require.Equal(t, rpc.Invalid, rpc.GetCode(err))
+	}
+}
+
+func TestSnapshotOfLongKeyList(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, 0)
+	keys := formatKeys("key-%05d", 10*maxPinKeysPerEntry)
+	stored := keys[:3*maxPinKeysPerEntry]
+	f.putObjects(stored, 1)
+	snapshot, err := f.east.PinSnapshot(f.ctx, SnapshotRequest{ID: "snapshot", Keys: nameKeys(keys...)})
+	require.NoError(t, err)
+	require.NoError(t, f.west.DeletePrefix(f.ctx, testBucket.Id, ""))
+	sizes := f.scanSizes(snapshot)
+	require.Len(t, sizes, len(keys))
+	for number, key := range keys {
+		require.Equal(t, number < len(stored), sizes[key] == 1, key)
+	}
+	require.Empty(t, f.listGarbage(firstNode))
+	require.NoError(t, f.west.ReleaseSnapshot(f.ctx, snapshot.ID))
+	require.Len(t, f.listGarbage(firstNode), len(stored))
+}
+
+// Each writer sweeps its keys in order, over all shards. At any one instant the sizes
+// along a sweep never rise, and fall by at most one.
+func TestOverlappingSnapshotsAreInstantsAndStarveNoWriter(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4, 4*time.Millisecond)
+	const writerCount, submitterCount, keyCount, sweepCount = 8, 6, 6, 6
+	formatKey := func(writer, position int) string { return fmt.Sprintf("hot/%d/%d", writer, position) }
+	var finishedCount atomic.Int32
+	snapshots := make([][]*Snapshot, submitterCount)
+	f.runConcurrently(writerCount+submitterCount, func(number int) error {
+		if submitter := number - writerCount; submitter >= 0 {
+			for round := 0; finishedCount.Load() < writerCount; round++ {
+				snapshot, err := f.getClient(number).PinSnapshot(f.ctx, SnapshotRequest{ID: fmt.Sprint(number, "-", round), Selectors: selectPrefix("hot/")})
+				if err != nil {
+					return err
+				}
+				snapshots[submitter] = append(snapshots[submitter], snapshot)
+			}
+			return nil
+		}
+		defer finishedCount.Add(1)
+		for step := range keyCount * sweepCount {
+			if _, err := putObject(f.ctx, f.getClient(number), formatKey(number, step%keyCount), int64(1+step/keyCount), nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	for _, submitted := range snapshots {
+		require.NotEmpty(t, submitted)
+		for _, snapshot := range submitted {
+			sizes := f.scanSizes(snapshot)
+			for writer := range writerCount {
+				for position := 1; position < keyCount; position++ {
+					size := sizes[formatKey(writer, position)]
+					require.LessOrEqual(t, size, sizes[formatKey(writer, position-1)], "snapshot %s", snapshot.ID)
+					require.GreaterOrEqual(t, size, sizes[formatKey(writer, 0)]-1, "snapshot %s", snapshot.ID)
+				}
+			}
+		}
+	}
+}
+
+func TestAbandonedHoldExpires(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, 0)
+	_, err := f.east.beginHold(f.ctx, 0, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "abandoned", Attempt: 1, TimeoutMs: 200, Selectors: selectPrefix("")})
+	require.NoError(t, err)
+	f.putObject("key", 1)
+	require.ErrorIs(t, f.east.endHolds(f.ctx, "abandoned", 1, direct), errHoldLapsed)
+}
+
+func TestBarrierRepeatsAfterLapse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, 0)
+	// An older hold with a deferred write keeps the first attempt queued beyond its timeout.
+	_, err := f.east.beginHold(f.ctx, 0, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "older", Attempt: 1, TimeoutMs: 2000, Selectors: selectPrefix("")})
+	require.NoError(t, err)
+	ticket, object := openObject(f.east, "key", 1)
+	err = f.east.PutObject(f.newContext(300*time.Millisecond), ticket, testBucket, object, nil)
+	require.True(t, rpc.IsTransient(err), "error: %v", err)
+
+	snapshot, err := f.west.PinSnapshot(f.ctx, SnapshotRequest{ID: "younger", Selectors: selectPrefix("")})
+	require.NoError(t, err)
+	require.Equal(t, map[string]int64{"key": 1}, f.scanSizes(snapshot))
+	require.NoError(t, f.east.PutObject(f.ctx, ticket, testBucket, object, nil))
+	require.Empty(t, f.listGarbage(firstNode))
+}
