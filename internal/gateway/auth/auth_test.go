@@ -202,6 +202,9 @@ func TestPresignedURLs(t *testing.T) {
 	_, err := newTestAuthenticator(time.Hour + time.Second).Authenticate(presignRequest(t, target))
 	requireRejection(t, err, 403, "AccessDenied")
 
+	_, err = newTestAuthenticator(-time.Minute).Authenticate(presignRequest(t, "/bucket/key?X-Amz-Expires=-1"))
+	requireRejection(t, err, 403, "AccessDenied")
+
 	extended := presignRequest(t, target)
 	extended.URL.RawQuery = strings.Replace(extended.URL.RawQuery, "3600", "7200", 1)
 	_, err = newTestAuthenticator(0).Authenticate(extended)

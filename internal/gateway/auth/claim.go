@@ -100,10 +100,10 @@ func parsePresignedClaim(request *http.Request, query Query) (claim, error) {
 		result.payloadHash = hash
 	}
 	expires := query.Get("X-Amz-Expires")
-	seconds, err := strconv.ParseUint(expires, 10, 32)
+	seconds, err := strconv.ParseInt(expires, 10, 32)
 	result.lifetime = time.Duration(seconds) * time.Second
 	if err != nil || result.lifetime > maxPresignedLifetime {
-		return result, Errorf(http.StatusBadRequest, code, "X-Amz-Expires is %q; expected 0 to %.0f seconds", expires, maxPresignedLifetime.Seconds())
+		return result, Errorf(http.StatusBadRequest, code, "X-Amz-Expires is %q; expected at most %.0f seconds", expires, maxPresignedLifetime.Seconds())
 	}
 	err = result.parseFields(query.Get("X-Amz-Algorithm"), code)
 	return result, err
@@ -136,7 +136,7 @@ func (c *claim) checkTime(now time.Time) error {
 	case age < -maxClockSkew, !c.presigned && age > maxClockSkew:
 		return Errorf(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from server time %s by more than %s",
 			c.timestamp, now.UTC().Format(timestampLayout), maxClockSkew)
-	case c.presigned && age > c.lifetime:
+	case c.presigned && (age > c.lifetime || c.lifetime < 0):
 		return Errorf(http.StatusForbidden, "AccessDenied", "Request has expired at %s; server time is %s",
 			c.signedAt.Add(c.lifetime).Format(timestampLayout), now.UTC().Format(timestampLayout))
 	}

@@ -81,7 +81,7 @@ func parseAlgorithm(name string) (*algorithm, error) {
 func (a *algorithm) decodeDigest(text string) ([]byte, error) {
 	digest, err := base64.StdEncoding.DecodeString(text)
 	if err != nil || len(digest) != a.digestSize {
-		return nil, newBadRequest("InvalidRequest", "%s is %q; expected %d bytes in base64", a.responseHeader, text, a.digestSize)
+		return nil, newBadRequest("BadDigest", "%s is %q; expected %d bytes in base64", a.responseHeader, text, a.digestSize)
 	}
 	return digest, nil
 }

@@ -75,7 +75,7 @@ func (e *exchange) completeMultipartUpload() error {
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(version.Md5, expectedMD5) {
+	if !bytes.Equal(version.Md5, expectedMD5) || int(version.PartCount) != len(request.Parts) {
 		return fmt.Errorf("%w: it was completed with a different list of parts", metadata.ErrNoSuchUpload)
 	}
 	result := e.newUploadDocument("CompleteMultipartUploadResult")
@@ -94,7 +94,7 @@ func (e *exchange) formatLocation() string {
 	return string(auth.AppendEscapedPath([]byte(scheme+e.request.Host), e.request.URL.Path))
 }
 
-// computeMD5 validates the form of the part list, and returns the MD5 of the parts' MD5s.
+// computeMD5 validates the order of the part list, and returns the MD5 of the parts' MD5s.
 func (c *completion) computeMD5() ([]byte, error) {
 	if len(c.Parts) == 0 || len(c.Parts) > maxPartNumber {
 		return nil, newBadRequest("MalformedXML", "the request lists %d parts; expected 1 to %d", len(c.Parts), maxPartNumber)
@@ -104,10 +104,8 @@ func (c *completion) computeMD5() ([]byte, error) {
 		if index > 0 && part.PartNumber <= c.Parts[index-1].PartNumber {
 			return nil, newBadRequest("InvalidPartOrder", "part %d follows part %d; expected ascending part numbers", part.PartNumber, c.Parts[index-1].PartNumber)
 		}
-		digest, err := hex.DecodeString(unquoteETag(part.ETag))
-		if err != nil || len(digest) != md5.Size {
-			return nil, newBadRequest("InvalidPart", "the ETag of part %d is %.80q; expected %d hexadecimal digits", part.PartNumber, part.ETag, 2*md5.Size)
-		}
+		// A malformed ETag matches no part, which is reported once the upload is known to exist.
+		digest, _ := hex.DecodeString(unquoteETag(part.ETag))
 		sum.Write(digest)
 	}
 	return sum.Sum(nil), nil
@@ -141,7 +139,7 @@ func (c *completion) selectParts(upload *metadatapb.Upload, stored []*metadatapb
 
 func (p *completedPart) checkPart(stored *metadatapb.Part) error {
 	if actual := hex.EncodeToString(stored.Md5); !strings.EqualFold(unquoteETag(p.ETag), actual) {
-		return newBadRequest("InvalidPart", "the ETag of part %d is %s, not %s", p.PartNumber, actual, unquoteETag(p.ETag))
+		return newBadRequest("InvalidPart", "the ETag of part %d is %q, not %.80q", p.PartNumber, actual, unquoteETag(p.ETag))
 	}
 	for _, element := range p.Checksums {
 		name, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")

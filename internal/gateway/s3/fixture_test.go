@@ -208,6 +208,7 @@ func TestAPI(t *testing.T) {
 		"wire format":            testWireFormat,
 		"unusual keys":           testUnusualKeys,
 		"ranges and conditions":  testRangesAndConditions,
+		"abandoned reads":        testAbandonedReads,
 		"metadata and tags":      testMetadataAndTags,
 		"conditional writes":     testConditionalWrites,
 		"batch deletion":         testBatchDeletion,

@@ -184,6 +184,21 @@ func testRangesAndConditions(t *testing.T, f *fixture) {
 	}
 }
 
+// testAbandonedReads hangs up on more streams than the gateway has buffers for, as htslib does with open ranges.
+func testAbandonedReads(t *testing.T, f *fixture) {
+	data := generateBytes(4, 6<<20)
+	f.putObject("key", data)
+	client, actual := f.newHTTPClient(f.EastURL), make([]byte, 16)
+	for offset := range 600 {
+		response, err := client.Do(f.newSignedRequest("GET", "/key", "", "Range", fmt.Sprintf("bytes=%d-", offset)))
+		require.NoError(t, err)
+		_, err = io.ReadFull(response.Body, actual)
+		response.Body.Close()
+		require.NoError(t, err)
+		require.Equal(t, data[offset:offset+len(actual)], actual)
+	}
+}
+
 func testMetadataAndTags(t *testing.T, f *fixture) {
 	key := aws.String("key")
 	_, err := f.newClient(f.startTLSGateway()).PutObject(f.ctx, &awss3.PutObjectInput{Bucket: f.bucket, Key: key, Body: strings.NewReader("data"),
