@@ -77,7 +77,7 @@ func (r *replica) checkProposal(batch *proposalBatch) error {
 		return err
 	}
 	switch isExpired := r.loop.now > batch.deadline; {
-	case r.needsSnapshot() || r.isFetching:
+	case r.isAwaitingSnapshot():
 		return r.group.newRecoveringError()
 	case batch.durability == AllSites && r.status.SilentSite != "":
 		return rpc.Errorf(rpc.SiteUnreachable, "site %s does not acknowledge writes of group %d", r.status.SilentSite, r.log.group)

@@ -149,6 +149,7 @@ func TestHeartbeatCommitsOnlyAcknowledgedEntries(t *testing.T) {
 	runScript(t, func(s scriptedPeers) {
 		s.answerSurvey(2, initialEntry)
 		s.deliverMessage(0, raftpb.MsgApp, &consensuspb.Message{Term: 2, LogTerm: 1, Index: 1, Entries: []*consensuspb.Entry{{Term: 2}}})
+		s.releaseResponses([]*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(s.ids[0])), Term: new(uint64(2)), Index: new(uint64(2))}})
 		// The leader of term 3 believes that this replica holds its entries up to 50.
 		s.deliverMessage(1, raftpb.MsgHeartbeat, &consensuspb.Message{Term: 3, Commit: 50})
 		assert.EqualValues(t, 1, s.log.commit)

@@ -62,7 +62,7 @@ func (r *replica) checkRead(batch *readBatch) error {
 		return err
 	}
 	switch isExpired := r.loop.now > batch.deadline; {
-	case r.needsSnapshot() || r.isFetching || isExpired && r.isRecovering():
+	case r.isAwaitingSnapshot() || isExpired && r.isRecovering():
 		return r.group.newRecoveringError()
 	case isExpired && batch.index != 0:
 		return rpc.Errorf(rpc.NotReady, "replica of group %d has applied index %d, and the read needs %d", r.log.group, r.log.appliedIndex, batch.index)

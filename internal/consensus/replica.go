@@ -55,7 +55,8 @@ type replica struct {
 	siteIndex uint64
 	// replicatedIndex is the last entry that all replicas hold, according to the leader.
 	replicatedIndex uint64
-	isFetching      bool
+	// fetchIndex is the minimum index of the snapshot fetch in progress, or 0.
+	fetchIndex uint64
 	// hashedDatabase is the database that status.StateHash describes.
 	hashedDatabase *database
 
@@ -118,6 +119,11 @@ func (r *replica) restartNode(state appliedState) {
 // still votes and acknowledges entries, as its log is intact, but cannot apply or lead.
 func (r *replica) needsSnapshot() bool { return r.log.appliedIndex < r.log.base.index }
 
+// isAwaitingSnapshot ends with the installation, before the fetch has removed the previous database.
+func (r *replica) isAwaitingSnapshot() bool {
+	return r.needsSnapshot() || r.log.appliedIndex < r.fetchIndex
+}
+
 func (r *replica) isLeader() bool { return r.status.Leader == r.self }
 
 func (r *replica) isVoter(id rpc.NodeID) bool {
@@ -132,7 +138,7 @@ func (r *replica) isRecovering() bool { return r.isBehindSurvey() || r.needsSnap
 func (r *replica) canCampaign() bool { return !r.isRecovering() && r.isWritable() && !r.isStopping }
 
 func (r *replica) canLead() bool {
-	return r.canCampaign() && !r.isFetching && r.loop.now-r.lastApplyProgress < applyStallTimeout &&
+	return r.canCampaign() && !r.isAwaitingSnapshot() && r.loop.now-r.lastApplyProgress < applyStallTimeout &&
 		r.log.countBytesAfter(r.log.appliedIndex) < 2*maxLeaderUnappliedBytes
 }
 

@@ -143,10 +143,10 @@ func produceChunks(d *database, chunks chan<- *consensuspb.SnapshotChunk) error 
 
 // startFetch replaces the database with a peer's that includes minimumIndex, unless a fetch is in progress.
 func (r *replica) startFetch(minimumIndex uint64) {
-	if r.isFetching || r.isIsolated {
+	if r.fetchIndex != 0 || r.isIsolated {
 		return
 	}
-	r.isFetching = true
+	r.fetchIndex = minimumIndex
 	g := r.group
 	sources := slices.Collect(maps.Keys(r.peers))
 	slices.SortFunc(sources, func(a, b rpc.NodeID) int {
@@ -160,7 +160,7 @@ func (r *replica) startFetch(minimumIndex uint64) {
 			case <-g.ctx.Done():
 			}
 		}
-		g.post(func(r *replica) { r.isFetching = false })
+		g.post(func(r *replica) { r.fetchIndex = 0 })
 	})
 }
 
