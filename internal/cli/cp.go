@@ -42,6 +42,9 @@ type copier struct {
 	*invocation
 	copyOptions
 	progress *progressBar
+	// directoryMutex serializes creates and renames. Threads that contend for
+	// a directory's lock spin in the kernel, whereas goroutines wait for free.
+	directoryMutex sync.Mutex
 }
 
 // transfer is the copy of one file or object of a recursive cp.

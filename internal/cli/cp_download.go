@@ -117,7 +117,9 @@ func (c *copier) downloadFile(from objectName, status *api.ObjectStatus, parent 
 		}
 	}
 	isResumable := status != nil && status.Size > client.PartSize
+	c.directoryMutex.Lock()
 	file, partialName, err := openPartialFile(parent, name, isResumable)
+	c.directoryMutex.Unlock()
 	if err != nil {
 		return err
 	}
@@ -146,6 +148,8 @@ func (c *copier) downloadFile(from objectName, status *api.ObjectStatus, parent 
 	if err := file.Sync(); err != nil {
 		return err
 	}
+	c.directoryMutex.Lock()
+	defer c.directoryMutex.Unlock()
 	return parent.Rename(partialName, name)
 }
 
