@@ -45,8 +45,11 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 	printRow(table)
 	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "FREE", "COPIES", "TASKS")
 	for _, node := range status.Nodes {
-		printRow(table, node.Name, node.Site, strings.Join(node.Roles, ","), node.State, formatYesNo(node.Live),
-			formatBytes(int64(node.FreeBytes)), node.CopyCount, node.RunningTaskCount)
+		storage := []any{"-", "-", "-"}
+		if node.CapacityBytes > 0 {
+			storage = []any{formatBytes(int64(node.FreeBytes)), node.CopyCount, node.RunningTaskCount}
+		}
+		printRow(table, append([]any{node.Name, node.Site, strings.Join(node.Roles, ","), node.State, formatYesNo(node.Live)}, storage...)...)
 	}
 	return table.Flush()
 }

@@ -144,7 +144,7 @@ func (s failureSummary) print(output io.Writer) {
 
 func printTaskError(output io.Writer, failure *api.TaskError) {
 	fmt.Fprintln(output, "    "+escapeText(failure.Message))
-	lines := slices.Collect(strings.Lines(failure.Stderr))
+	lines := slices.Collect(strings.Lines(strings.Trim(failure.Stderr, "\n")))
 	for _, line := range lines[max(0, len(lines)-maxSummaryStderrLines):] {
 		fmt.Fprintln(output, "    | "+escapeLines(strings.TrimRight(line, "\r\n")))
 	}
