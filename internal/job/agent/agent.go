@@ -25,6 +25,9 @@ import (
 )
 
 const (
+	// commitDelay groups the commits of a busy node, so that they share fsyncs, packets and log entries.
+	// See journal/job-commit-batching.md.
+	commitDelay    = 50 * time.Millisecond
 	expiryInterval = 2 * time.Second
 	// After silenceTimeout without a request, the agent reads from the job's record whether it has ended.
 	silenceTimeout = 3 * time.Second
@@ -60,6 +63,9 @@ type Agent struct {
 	ledger          ledger
 	committingCount int
 	committingSize  int64
+	// commitBatch is closed when the commits that wait for it start. It is nil if none waits.
+	commitBatch chan struct{}
+	commitTimer *time.Timer
 }
 
 // New registers the agent's methods.
@@ -76,6 +82,11 @@ func New(config Config) (*Agent, error) {
 		ledger: ledger{capacity: config.Resources, usedByUser: map[uint64]Resources{}},
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.commitTimer = time.AfterFunc(commitDelay, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.startCommitBatch()
+	})
 	a.sandboxes = &sandboxPool{maxIdleCount: minIdleSandboxCount + int(config.Resources.Millicores/250), group: &a.group}
 	a.assets = &assetCache{maxIdleSize: int64(config.Resources.DiskBytes / 4), entries: map[string]*assetEntry{}}
 	job.ExchangeMethod.HandleInline(member.GetTransport(), a.handleExchange)
@@ -144,8 +155,9 @@ func (a *Agent) startAttempts() {
 	}
 }
 
-// releaseSlot moves a running attempt, which buffers bufferedSize bytes, to the committing state.
-func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) {
+// releaseSlot moves a running attempt, which buffers bufferedSize bytes, to the committing state. It returns a
+// channel that is closed when the commit is to start: at once, unless the job has queued tasks that end later anyway.
+func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) <-chan struct{} {
 	duration := time.Since(t.startedAt)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -156,7 +168,25 @@ func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) {
 	j.committingCount++
 	a.committingCount++
 	a.committingSize += bufferedSize
+	if a.commitBatch == nil {
+		a.commitBatch = make(chan struct{})
+		a.commitTimer.Reset(commitDelay)
+	}
+	batch := a.commitBatch
+	if len(j.queue) == 0 {
+		a.startCommitBatch()
+	}
 	a.startAttempts()
+	return batch
+}
+
+// startCommitBatch releases the attempts that wait to commit. The caller holds the mutex.
+func (a *Agent) startCommitBatch() {
+	if a.commitBatch != nil {
+		close(a.commitBatch)
+		a.commitBatch = nil
+		a.commitTimer.Stop()
+	}
 }
 
 func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) {

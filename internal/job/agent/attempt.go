@@ -80,10 +80,10 @@ func (a *Agent) produceRow(t *attempt) (*metadatapb.TaskResult, error) {
 		return nil, err
 	}
 	if result.Failure != nil || writer == nil {
-		a.releaseSlot(t, 0)
+		<-a.releaseSlot(t, 0)
 		return a.commitResult(t, result, nil)
 	}
-	a.releaseSlot(t, min(writer.Finish().Size, blob.MaxSmallSize))
+	<-a.releaseSlot(t, min(writer.Finish().Size, blob.MaxSmallSize))
 	row, err := a.commitResult(t, result, writer)
 	if job.IsBucketDeleted(err) {
 		failure := job.NewFailure(api.AccessDenied, "output bucket %s has been deleted", plan.OutputBucket.Name)
