@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -13,10 +14,11 @@ import (
 const (
 	// pinRetention is how long a failed or cancelled job can be retried.
 	pinRetention = 7 * 24 * time.Hour
-	// abandonTimeout is the age at which an unfinished submission is rejected, and the delay from a
-	// rejection to its cleanup. It exceeds the timeout of every submission. The rejection is a
-	// compare-and-swap, so a wrong clock can fail a submission but never unpin a running job.
+	// abandonTimeout is the age at which an unfinished submission is rejected. It exceeds the timeout of every
+	// submission. The rejection is a compare-and-swap, so a wrong clock can fail a submission but never unpin a job.
 	abandonTimeout = 10 * time.Minute
+	// A snapshot's ID is its job's ID, this separator and a random suffix.
+	snapshotIDSeparator = "."
 )
 
 // needsPins reports whether the job reads its snapshot, or may be retried.
@@ -43,16 +45,13 @@ func CleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 
 func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) error {
 	if record.State == jobpb.State_STATE_SUBMITTING && now.Sub(time.UnixMilli(record.SubmittedUnixMs)) > abandonTimeout {
-		markRejected(record, "the submission was interrupted and has expired; submit with a new token", now)
+		record.State = jobpb.State_STATE_REJECTED
 		if err := PutRecord(ctx, records, record); err != nil {
 			return err
 		}
 	}
 	if record.State == jobpb.State_STATE_SUBMITTING || record.State == jobpb.State_STATE_RUNNING {
 		return nil
-	}
-	if record.State == jobpb.State_STATE_REJECTED && now.Sub(time.UnixMilli(record.EndedUnixMs)) < abandonTimeout {
-		return nil // A slow submission may still be pinning.
 	}
 	// A failed job keeps its intermediate outputs for a retry.
 	isRetained := needsPins(record, now)
@@ -85,20 +84,20 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 // deleteJob deletes the rows and reduces the record to a tombstone. The shards never reopen
 // a job's ID, so the tombstone has to refuse the token from which that ID derives.
 func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
-	if len(record.RequestDigest) == 0 {
-		return records.DeleteJob(ctx, record.Plan.Id) // A dry run has no token.
-	}
 	if err := records.DeleteResults(ctx, record.Plan.Id); err != nil {
 		return err
 	}
 	return PutRecord(ctx, records, &jobpb.Record{
 		Revision: record.Revision, Plan: &jobpb.Plan{Id: record.Plan.Id}, State: record.State, RequestDigest: record.RequestDigest,
-		Error: record.Error, Removed: record.Removed, PinsExpired: true, CleanedUp: true,
+		Removed: record.Removed, PinsExpired: true, CleanedUp: true,
 	})
 }
 
-// releasePins releases the record's snapshots unless a retry still needs them.
+// releasePins releases the record's snapshot, if it owns one, unless a retry still needs it.
 func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) (isReleased bool, err error) {
+	if record.PinOwnerId != "" || record.Plan.SnapshotId == "" {
+		return true, nil
+	}
 	if !record.PinsExpired {
 		for _, id := range record.PinUserIds {
 			retry, err := GetRecord(ctx, records, id)
@@ -115,14 +114,33 @@ func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Re
 			return false, err
 		}
 	}
-	for _, id := range record.OwnedSnapshotIds {
-		if err := records.ReleaseSnapshot(ctx, id); err != nil {
-			return false, err
-		}
-	}
-	return true, nil
+	err = records.ReleaseSnapshot(ctx, record.Plan.SnapshotId)
+	return err == nil, err
 }
 
-func markRejected(record *jobpb.Record, reason string, now time.Time) {
-	record.State, record.Error, record.EndedUnixMs, record.PinsExpired = jobpb.State_STATE_REJECTED, reason, now.UnixMilli(), true
+// ReleaseOrphanSnapshots releases the snapshots of submissions that were interrupted before they started a job. It
+// considers the snapshots that isSelected accepts. A slow submission is fenced first, by a rejected record under its job's ID.
+func ReleaseOrphanSnapshots(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(snapshotID string) bool) error {
+	snapshots, err := records.ListSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range snapshots {
+		jobID, _, isOfJob := strings.Cut(snapshot.ID, snapshotIDSeparator)
+		if !isOfJob || now.Sub(snapshot.Created) < abandonTimeout || !isSelected(snapshot.ID) {
+			continue
+		}
+		record, err := GetRecord(ctx, records, jobID)
+		if errors.Is(err, metadata.ErrNoSuchJob) {
+			record = &jobpb.Record{Plan: &jobpb.Plan{Id: jobID}, State: jobpb.State_STATE_REJECTED, CleanedUp: true}
+			err = PutRecord(ctx, records, record)
+		}
+		if err == nil && record.Plan.SnapshotId != snapshot.ID {
+			err = records.ReleaseSnapshot(ctx, snapshot.ID)
+		}
+		if err != nil && !errors.Is(err, metadata.ErrJobRevision) {
+			return err
+		}
+	}
+	return nil
 }

@@ -241,6 +241,7 @@ func testToken(f *fixture) {
 	group.Wait()
 	require.Len(f, slices.Compact(ids), 1)
 	f.waitForEnd(ids[0], api.JobSucceeded)
+	require.NoError(f, f.objects.Metadata.DeletePrefix(f.Context(), f.bucket.Id, "in/"))
 	resentID, err := f.jobs.SubmitJob(f.Context(), f.user, request)
 	require.NoError(f, err)
 	require.Equal(f, expected, f.readOutputs(resentID))
@@ -309,20 +310,25 @@ func testRetention(f *fixture) {
 	f.waitForEnd(id, api.JobFailed)
 }
 
-// The record and the pin are what a gateway leaves if it dies before it starts the job.
+// The first pin is what a gateway leaves if it dies before it starts the job, and the second what a duplicate request leaves.
 func testAbandonedSubmission(f *fixture) {
 	records := f.objects.Metadata
-	record := &jobpb.Record{Plan: &jobpb.Plan{Id: "abandoned", OwnerId: f.user.Id, SnapshotId: "abandoned.1"}, OwnedSnapshotIds: []string{"abandoned.1"}, SubmittedUnixMs: time.Now().UnixMilli()}
-	require.NoError(f, job.PutRecord(f.Context(), records, record))
-	selectors := []*metadatapb.Selector{{Bucket: metadatapb.NewBucketRef(f.bucket)}}
-	snapshot, err := records.PinSnapshot(f.Context(), metadata.SnapshotRequest{ID: "abandoned.1", Selectors: selectors, OpenJobID: "abandoned"})
-	require.NoError(f, err)
-	record.Plan.SnapshotIndexes = snapshot.Indexes
-	for hourCount := range time.Duration(3) {
-		require.True(f, f.isPinned(record))
-		require.NoError(f, job.CleanUp(f.Context(), records, f.getRecord("abandoned"), time.Now().Add(hourCount*time.Hour)))
+	f.putNumbers(1)
+	id := f.submitJob(f.newSpec(mapPhase("false")))
+	f.waitForEnd(id, api.JobFailed)
+	for _, snapshotID := range []string{"abandoned.1", id + ".duplicate"} {
+		selectors := []*metadatapb.Selector{{Bucket: metadatapb.NewBucketRef(f.bucket)}}
+		snapshot, err := records.PinSnapshot(f.Context(), metadata.SnapshotRequest{ID: snapshotID, Selectors: selectors})
+		require.NoError(f, err)
+		orphan := &jobpb.Record{Plan: &jobpb.Plan{SnapshotId: snapshot.ID, SnapshotIndexes: snapshot.Indexes, Stages: []*jobpb.Stage{{}, {}}}}
+		isSelected := func(candidate string) bool { return candidate == snapshotID || strings.HasPrefix(candidate, id) }
+		for hourCount := range time.Duration(2) {
+			require.True(f, f.isPinned(orphan))
+			require.NoError(f, job.ReleaseOrphanSnapshots(f.Context(), records, time.Now().Add(hourCount*time.Hour), isSelected))
+		}
+		require.False(f, f.isPinned(orphan))
 	}
-	require.False(f, f.isPinned(record))
-	_, err = records.GetJob(f.Context(), "abandoned")
-	require.ErrorIs(f, err, metadata.ErrNoSuchJob)
+	require.True(f, f.isPinned(f.getRecord(id)))
+	late := &jobpb.Record{Plan: &jobpb.Plan{Id: "abandoned"}, State: jobpb.State_STATE_RUNNING}
+	require.ErrorIs(f, job.PutRecord(f.Context(), records, late), metadata.ErrJobRevision)
 }

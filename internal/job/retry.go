@@ -35,25 +35,28 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	if err != nil {
 		return "", err
 	}
-	// The record exists before the pin owner lists it, so a listed job without a record has been removed.
-	record, err := s.createRecord(ctx, &jobpb.Record{
-		Plan: plan, RequestDigest: digest, OwnerName: previous.OwnerName, RetryOfId: id, PinOwnerId: cmp.Or(previous.PinOwnerId, id),
-	})
+	// The record exists before the pin owner lists it, so that the owner's cleanup sees every retry that may start.
+	record := newRecord(plan, digest, previous.OwnerName)
+	record.RetryOfId, record.PinOwnerId = id, cmp.Or(previous.PinOwnerId, id)
+	if err = PutRecord(ctx, s.objects.Metadata, record); errors.Is(err, metadata.ErrJobRevision) {
+		record, err = GetRecord(ctx, s.objects.Metadata, plan.Id)
+	}
 	if err != nil {
 		return "", err
 	}
-	if record.State == jobpb.State_STATE_SUBMITTING {
-		if err := s.registerPinUser(ctx, record); err != nil {
-			return "", err
-		}
-		if err := s.objects.Metadata.OpenJob(ctx, plan.Id); err != nil {
-			return "", err
-		}
+	if newID, err = getSubmissionResult(record, digest); err != nil || record.State != jobpb.State_STATE_SUBMITTING {
+		return newID, err
 	}
-	if record, err = s.startJob(ctx, record, plan); err != nil {
+	if err := s.registerPinUser(ctx, record); err != nil {
 		return "", err
 	}
-	return getSubmissionResult(record)
+	if err := s.objects.Metadata.OpenJob(ctx, plan.Id); err != nil {
+		return "", err
+	}
+	if record, err = s.startJob(ctx, record); err != nil {
+		return "", err
+	}
+	return getSubmissionResult(record, digest)
 }
 
 func (s *Service) planRetry(user *clusterpb.User, previous *jobpb.Record, request *api.RetryRequest) (plan *jobpb.Plan, err error) {

@@ -3,7 +3,7 @@
 // A job's durable state is its record (a compare-and-swap register), its snapshot and one result row for each
 // task. Assignments live in memory only. The invariants:
 //
-//   - A record names a snapshot before that snapshot is pinned, so no pin is untraceable.
+//   - A snapshot that no record names is released only after a record has made that permanent.
 //   - No task is dispatched before the record has committed the plan, so all rows refer to one snapshot.
 //   - A task's row lives in the shard of its output key and commits once, together with its output.
 //   - A stage starts when every task of the previous stage has a row, and reads committed outputs only.

@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -31,8 +30,6 @@ const (
 	claimTimeout = 2 * time.Second
 	// dryRunTimeout bounds the listing of a dry run's inputs.
 	dryRunTimeout = 5 * time.Minute
-	// maxSubmissionCount bounds the unfinished submissions of one token.
-	maxSubmissionCount = 256
 )
 
 var idEncoding = base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz").WithPadding(base32.NoPadding)
@@ -80,113 +77,81 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 		return "", err
 	}
 	resolved.snapshot.OpenJobID = id
-	record, err := s.pinInputs(ctx, &jobpb.Record{RequestDigest: digest, OwnerName: user.Name}, resolved)
+	record := newRecord(resolved.plan, digest, user.Name)
+	if err = s.pinInputs(ctx, resolved); rpc.GetCode(err) == rpc.Invalid {
+		// The request may be a resent one whose inputs have since been deleted.
+		switch existing, readErr := GetRecord(ctx, s.objects.Metadata, id); {
+		case readErr == nil:
+			return getSubmissionResult(existing, digest)
+		case !errors.Is(readErr, metadata.ErrNoSuchJob):
+			return "", readErr
+		}
+	}
 	if err != nil {
 		return "", err
 	}
-	if record, err = s.startJob(ctx, record, resolved.plan); err != nil {
+	// After an error the job may have started, so the snapshot is left to ReleaseOrphanSnapshots.
+	if record, err = s.startJob(ctx, record); err != nil {
 		return "", err
 	}
-	if snapshotID := resolved.plan.SnapshotId; snapshotID != "" && snapshotID != record.Plan.SnapshotId {
-		s.releaseSnapshot(ctx, snapshotID) // A concurrent duplicate started the job.
+	if resolved.plan.SnapshotId != record.Plan.SnapshotId {
+		s.releaseSnapshot(ctx, resolved.plan.SnapshotId) // Another request with this token started the job.
 	}
-	return getSubmissionResult(record)
+	return getSubmissionResult(record, digest)
 }
 
-func getSubmissionResult(record *jobpb.Record) (id string, err error) {
+func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName string) *jobpb.Record {
+	return &jobpb.Record{Plan: plan, RequestDigest: requestDigest, OwnerName: ownerName, SubmittedUnixMs: time.Now().UnixMilli()}
+}
+
+// getSubmissionResult answers a request from the record that its token leads to.
+func getSubmissionResult(record *jobpb.Record, requestDigest []byte) (id string, err error) {
 	switch {
 	case record.State == jobpb.State_STATE_REJECTED:
-		return "", rpc.Errorf(rpc.Invalid, "%s", record.Error)
+		return "", rpc.Errorf(rpc.Conflict, "an earlier submission with this token was interrupted and has expired; use a new token")
+	case !bytes.Equal(record.RequestDigest, requestDigest):
+		return "", rpc.Errorf(rpc.Conflict, "the token was already used for job %s with another request", record.Plan.Id)
 	case record.Removed:
 		return "", rpc.Errorf(rpc.Conflict, "job %s of this token has been removed", record.Plan.Id)
 	}
 	return record.Plan.Id, nil
 }
 
-// createRecord stores the record of a new submission, or returns the record of an earlier one with the
-// same token. If that one is unfinished, it takes over the new record's snapshot IDs.
-func (s *Service) createRecord(ctx context.Context, record *jobpb.Record) (*jobpb.Record, error) {
-	record.SubmittedUnixMs, record.Progress = time.Now().UnixMilli(), &jobpb.Progress{}
-	err := PutRecord(ctx, s.objects.Metadata, record)
-	if !errors.Is(err, metadata.ErrJobRevision) {
-		return record, err
-	}
-	existing, err := GetRecord(ctx, s.objects.Metadata, record.Plan.Id)
-	if err != nil {
-		return nil, err
-	}
-	return UpdateRecord(ctx, s.objects.Metadata, existing, func(existing *jobpb.Record) error {
-		switch {
-		case !bytes.Equal(existing.RequestDigest, record.RequestDigest):
-			return rpc.Errorf(rpc.Conflict, "the token was already used for job %s with another request", record.Plan.Id)
-		case existing.State != jobpb.State_STATE_SUBMITTING:
-		case len(existing.OwnedSnapshotIds) >= maxSubmissionCount:
-			return rpc.Errorf(rpc.Conflict, "the token has %d unfinished submissions; submit with a new token", maxSubmissionCount)
-		default:
-			existing.SubmittedUnixMs = record.SubmittedUnixMs
-			existing.OwnedSnapshotIds = append(existing.OwnedSnapshotIds, record.OwnedSnapshotIds...)
-		}
-		return nil
-	})
-}
-
-// pinInputs records a snapshot ID and then pins that snapshot, so that every pin can be found from a record.
-// If the returned record is still submitting, resolved.plan names a snapshot in which all selectors match.
-func (s *Service) pinInputs(ctx context.Context, record *jobpb.Record, resolved *resolvedSpec) (*jobpb.Record, error) {
+// pinInputs pins a new snapshot and stores it in resolved.plan. It fails with Invalid if a selector or an asset selects nothing.
+func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	plan := resolved.plan
-	resolved.snapshot.ID = plan.Id + "." + strings.ToLower(rand.Text()[:12])
-	record.Plan, record.OwnedSnapshotIds = proto.CloneOf(plan), []string{resolved.snapshot.ID}
-	record, err := s.createRecord(ctx, record)
-	if err != nil || record.State != jobpb.State_STATE_SUBMITTING {
-		return record, err
-	}
-	reason, err := s.pinSnapshot(ctx, resolved)
-	if err != nil {
-		go s.releaseSnapshot(ctx, resolved.snapshot.ID)
-		return nil, err
-	}
-	if reason != "" {
-		return s.rejectSubmission(ctx, record, reason)
-	}
-	return record, nil
-}
-
-// pinSnapshot pins resolved.snapshot and stores it in resolved.plan. It returns the reason to reject the job, if any.
-func (s *Service) pinSnapshot(ctx context.Context, resolved *resolvedSpec) (reason string, err error) {
-	plan := resolved.plan
+	resolved.snapshot.ID = plan.Id + snapshotIDSeparator + rand.Text()[:12]
 	snapshot, err := s.objects.Metadata.PinSnapshot(ctx, resolved.snapshot)
 	if errors.Is(err, metadata.ErrStaleBucket) {
 		_, refreshErr := s.objects.RefreshMap(ctx)
-		return "", cmp.Or(refreshErr, rpc.Errorf(rpc.NotReady, "an input bucket is being deleted: %w", err))
+		return cmp.Or(refreshErr, rpc.Errorf(rpc.NotReady, "an input bucket is being deleted: %w", err))
 	}
 	if err != nil {
-		return "", err
+		return err
 	}
 	plan.SnapshotId, plan.SnapshotIndexes = snapshot.ID, snapshot.Indexes
-	for index, url := range resolved.selectorURLs {
-		if !snapshot.SelectorMatched[index] {
-			return "input " + url + " matches no object", nil
-		}
+	if index := slices.Index(snapshot.SelectorMatched[:len(resolved.selectorURLs)], false); index >= 0 {
+		err = rpc.Errorf(rpc.Invalid, "input %s matches no object", resolved.selectorURLs[index])
+	} else {
+		err = s.checkAssetsExist(ctx, plan)
 	}
+	if err != nil {
+		go s.releaseSnapshot(ctx, snapshot.ID)
+	}
+	return err
+}
+
+func (s *Service) checkAssetsExist(ctx context.Context, plan *jobpb.Plan) error {
 	assets, err := GetPinnedObjects(ctx, s.objects.Metadata, plan, plan.Assets...)
 	for _, asset := range assets {
 		if asset.Object == nil {
-			return "asset " + FormatURL(plan, asset.BucketId, asset.Key) + " does not exist", nil
+			return rpc.Errorf(rpc.Invalid, "asset %s does not exist", FormatURL(plan, asset.BucketId, asset.Key))
 		}
 	}
-	return "", err
+	return err
 }
 
-func (s *Service) rejectSubmission(ctx context.Context, record *jobpb.Record, reason string) (*jobpb.Record, error) {
-	return UpdateRecord(ctx, s.objects.Metadata, record, func(record *jobpb.Record) error {
-		if record.State == jobpb.State_STATE_SUBMITTING {
-			markRejected(record, reason, time.Now())
-		}
-		return nil
-	})
-}
-
-// releaseSnapshot releases a snapshot that no job uses. If it fails, CleanUp releases the snapshot later.
+// releaseSnapshot releases a snapshot that no job uses. If it fails, ReleaseOrphanSnapshots does so later.
 func (s *Service) releaseSnapshot(ctx context.Context, id string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
@@ -195,15 +160,13 @@ func (s *Service) releaseSnapshot(ctx context.Context, id string) {
 	}
 }
 
-// startJob makes a submitting job run with plan, unless a concurrent request decides first, and returns the
+// startJob commits a submitting record as running, unless a concurrent request decides first, and returns the
 // decided record. The scheduler's claim is the write that starts the job, so that it overlaps the first scan.
-func (s *Service) startJob(ctx context.Context, record *jobpb.Record, plan *jobpb.Plan) (*jobpb.Record, error) {
-	if record.State != jobpb.State_STATE_SUBMITTING {
-		return record, nil
-	}
+func (s *Service) startJob(ctx context.Context, record *jobpb.Record) (*jobpb.Record, error) {
+	digest := record.RequestDigest
 	markRunning := func(record *jobpb.Record) error {
-		if record.State == jobpb.State_STATE_SUBMITTING {
-			record.State, record.Plan = jobpb.State_STATE_RUNNING, plan
+		if record.State == jobpb.State_STATE_SUBMITTING && bytes.Equal(record.RequestDigest, digest) {
+			record.State = jobpb.State_STATE_RUNNING
 		}
 		return nil
 	}
@@ -247,15 +210,10 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 	if err != nil {
 		return nil, err
 	}
-	// The record stays submitting, so CleanUp removes it as it does any abandoned submission.
-	record, err := s.pinInputs(pinContext, &jobpb.Record{}, resolved)
-	if err != nil {
+	if err := s.pinInputs(pinContext, resolved); err != nil {
 		return nil, err
 	}
 	defer s.releaseSnapshot(ctx, resolved.snapshot.ID)
-	if _, err := getSubmissionResult(record); err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
 	defer cancel()
 	return s.describeInputs(ctx, resolved.plan)

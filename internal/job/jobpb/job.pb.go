@@ -29,9 +29,9 @@ const (
 type State int32
 
 const (
-	// The record exists so that the pins of an interrupted submission can be found. Users do not see it.
+	// The job has not started. Only a retry is stored in this state, while it registers with its pin owner.
 	State_STATE_SUBMITTING State = 0
-	// The submission was refused or abandoned, or was a dry run. Users do not see it.
+	// The submission was abandoned. Users see neither this state nor the previous one.
 	State_STATE_REJECTED  State = 1
 	State_STATE_RUNNING   State = 2
 	State_STATE_SUCCEEDED State = 3
@@ -609,8 +609,6 @@ type Record struct {
 	Error           string `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
 	CancelRequested bool   `protobuf:"varint,13,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	Removed         bool   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
-	// Every snapshot that a submission of this job may have pinned. This record releases them.
-	OwnedSnapshotIds []string `protobuf:"bytes,15,rep,name=owned_snapshot_ids,json=ownedSnapshotIds,proto3" json:"owned_snapshot_ids,omitempty"`
 	// The retries that read this record's snapshot.
 	PinUserIds []string `protobuf:"bytes,16,rep,name=pin_user_ids,json=pinUserIds,proto3" json:"pin_user_ids,omitempty"`
 	// No further retry may use the pins.
@@ -751,13 +749,6 @@ func (x *Record) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
-}
-
-func (x *Record) GetOwnedSnapshotIds() []string {
-	if x != nil {
-		return x.OwnedSnapshotIds
-	}
-	return nil
 }
 
 func (x *Record) GetPinUserIds() []string {
@@ -1565,7 +1556,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"retryCount\x12,\n" +
 	"\x12remote_input_count\x18\x06 \x01(\x03R\x10remoteInputCount\x12\x14\n" +
 	"\x05stage\x18\a \x01(\rR\x05stage\x12\x18\n" +
-	"\awaiting\x18\b \x01(\tR\awaiting\"\xfa\x05\n" +
+	"\awaiting\x18\b \x01(\tR\awaiting\"\xd2\x05\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -1582,8 +1573,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\bprogress\x18\v \x01(\v2\x14.mobula.job.ProgressR\bprogress\x12\x14\n" +
 	"\x05error\x18\f \x01(\tR\x05error\x12)\n" +
 	"\x10cancel_requested\x18\r \x01(\bR\x0fcancelRequested\x12\x18\n" +
-	"\aremoved\x18\x0e \x01(\bR\aremoved\x12,\n" +
-	"\x12owned_snapshot_ids\x18\x0f \x03(\tR\x10ownedSnapshotIds\x12 \n" +
+	"\aremoved\x18\x0e \x01(\bR\aremoved\x12 \n" +
 	"\fpin_user_ids\x18\x10 \x03(\tR\n" +
 	"pinUserIds\x12!\n" +
 	"\fpins_expired\x18\x11 \x01(\bR\vpinsExpired\x123\n" +
@@ -1592,7 +1582,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"cleaned_up\x18\x13 \x01(\bR\tcleanedUp\x12\x1e\n" +
 	"\vretry_of_id\x18\x14 \x01(\tR\tretryOfId\x12 \n" +
 	"\fpin_owner_id\x18\x15 \x01(\tR\n" +
-	"pinOwnerId\"l\n" +
+	"pinOwnerIdJ\x04\b\x0f\x10\x10\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +

@@ -553,15 +553,6 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
-	if len(m.OwnedSnapshotIds) > 0 {
-		for iNdEx := len(m.OwnedSnapshotIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OwnedSnapshotIds[iNdEx])
-			copy(dAtA[i:], m.OwnedSnapshotIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnedSnapshotIds[iNdEx])))
-			i--
-			dAtA[i] = 0x7a
-		}
-	}
 	if m.Removed {
 		i--
 		if m.Removed {
@@ -1624,12 +1615,6 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.Removed {
 		n += 2
-	}
-	if len(m.OwnedSnapshotIds) > 0 {
-		for _, s := range m.OwnedSnapshotIds {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if len(m.PinUserIds) > 0 {
 		for _, s := range m.PinUserIds {
@@ -3490,38 +3475,6 @@ func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Removed = bool(v != 0)
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwnedSnapshotIds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OwnedSnapshotIds = append(m.OwnedSnapshotIds, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinUserIds", wireType)
@@ -7201,42 +7154,6 @@ func (m *Record) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Removed = bool(v != 0)
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwnedSnapshotIds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.OwnedSnapshotIds = append(m.OwnedSnapshotIds, stringValue)
-			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinUserIds", wireType)

@@ -29,8 +29,9 @@ import (
 
 const (
 	// scanInterval separates scans of the active jobs. A change of the live schedulers also starts one.
-	scanInterval = 5 * time.Second
-	scanTimeout  = 10 * time.Second
+	scanInterval       = 5 * time.Second
+	scanTimeout        = 10 * time.Second
+	orphanScanInterval = time.Minute
 	// maxCleanupCount bounds the jobs that one scan cleans up at once.
 	maxCleanupCount = 16
 	// listingTimeout bounds the wait of a status request for the input count.
@@ -45,6 +46,8 @@ type Scheduler struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
+	// lastOrphanScan belongs to the goroutine of runScans.
+	lastOrphanScan time.Time
 
 	mutex   sync.Mutex
 	runners map[string]*runner
@@ -143,7 +146,7 @@ func (s *Scheduler) handleStatus(ctx context.Context, _ rpc.NodeID, request *job
 	}
 	waitUntil(r.ended, time.Duration(request.WaitMs)*time.Millisecond)
 	waitUntil(r.listed, listingTimeout)
-	isListed := isClosed(r.listed)
+	isListed := isClosed(r.listed) && isClosed(r.claimed)
 	progress, err := query(r, r.getProgress)
 	if isClosed(r.ended) {
 		return r.final, nil
@@ -208,7 +211,9 @@ func (s *Scheduler) scanJobs() error {
 		return err
 	}
 	var cleanups []*jobpb.Record
+	isReferenced := map[string]bool{}
 	for _, record := range records {
+		isReferenced[record.Plan.SnapshotId] = true
 		s.mutex.Lock()
 		r := s.runners[record.Plan.Id]
 		s.mutex.Unlock()
@@ -228,6 +233,14 @@ func (s *Scheduler) scanJobs() error {
 	group.SetLimit(maxCleanupCount)
 	for _, record := range cleanups {
 		group.Go(func() error { return job.CleanUp(ctx, s.objects.Metadata, record, time.Now()) })
+	}
+	if time.Since(s.lastOrphanScan) > orphanScanInterval {
+		s.lastOrphanScan = time.Now()
+		group.Go(func() error {
+			return job.ReleaseOrphanSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
+				return !isReferenced[snapshotID] && job.ChooseScheduler(s.objects.Member, snapshotID, "") == s.self
+			})
+		})
 	}
 	return group.Wait()
 }
