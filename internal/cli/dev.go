@@ -126,8 +126,9 @@ func newDevEnvCommand() *cobra.Command {
 		if len(endpoints) == 0 {
 			return usageErrorf("--site is %q, expected %s or %s", site, devcluster.East, devcluster.West)
 		}
+		// In us-east-1, AWS clients still presign with Signature Version 2.
 		_, err = fmt.Fprintf(command.OutOrStdout(),
-			"export AWS_ENDPOINT_URL=%s\nexport MOBULA_ENDPOINTS=%s\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\nexport AWS_DEFAULT_REGION=us-east-1\n",
+			"export AWS_ENDPOINT_URL=%s\nexport MOBULA_ENDPOINTS=%s\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\nexport AWS_DEFAULT_REGION=mobula\n",
 			endpoints[0], strings.Join(endpoints, ","), status.AccessKey, status.SecretKey)
 		return err
 	})

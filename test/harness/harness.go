@@ -122,7 +122,7 @@ func (c *Cluster) NewCommand(site, program string, arguments ...string) *exec.Cm
 		"PATH=" + os.Getenv("PATH"), "HOME=" + c.Options.Directory, "LC_ALL=C.UTF-8",
 		"AWS_ENDPOINT_URL=" + c.Status.Endpoints[site][0], "MOBULA_ENDPOINTS=" + strings.Join(c.Status.Endpoints[site], ","),
 		"AWS_ACCESS_KEY_ID=" + c.Status.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.Status.SecretKey,
-		"AWS_DEFAULT_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
+		"AWS_DEFAULT_REGION=mobula", "AWS_EC2_METADATA_DISABLED=true",
 	}
 	return command
 }
