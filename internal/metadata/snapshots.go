@@ -20,6 +20,9 @@ const (
 	// The timeout of a barrier's holds doubles with each attempt. It is the longest that a stalled barrier delays writes.
 	minHoldTimeout = time.Second
 	maxHoldTimeout = 8 * time.Second
+	// Barriers that start in one barrierEpoch have equal priority and never wait for each other. An epoch
+	// shorter than a barrier lets them form a convoy; a longer one delays writes (journal/snapshot-barrier.md).
+	barrierEpoch = 50 * time.Millisecond
 	// maxPinKeysPerEntry bounds the named keys in one log entry.
 	maxPinKeysPerEntry = 1024
 	// firstSnapshotPageRowCount is small, so that the first tasks start early.
@@ -68,7 +71,7 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 		return nil, err
 	}
 	snapshot := &Snapshot{ID: request.ID, Indexes: make([]uint64, len(c.shards))}
-	priority := time.Now().UnixNano()
+	priority := time.Now().UnixNano() / int64(barrierEpoch)
 	for attempt, timeout := uint32(1), minHoldTimeout; ; attempt, timeout = attempt+1, min(2*timeout, maxHoldTimeout) {
 		start, startErr := readLeaseClock()
 		var anyQueued atomic.Bool

@@ -1291,7 +1291,7 @@ type BeginHold struct {
 	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// Starts at 1. A later attempt moves the pin.
 	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Orders competing barriers; the smaller value is the older barrier.
+	// Orders competing barriers; the smaller value is the older barrier. Equal ones never wait for each other.
 	Priority int64 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	// A replica proposes the hold's expiry no sooner than this after it has applied the hold.
 	TimeoutMs     uint32      `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`

@@ -12,8 +12,8 @@ import (
 // and the entry that ends its last hold applies it.
 //
 // A new hold queues behind a deferred mutation of its keys, unless one of that mutation's blockers
-// is a younger barrier. So a barrier waits only for older ones, which excludes deadlock across
-// shards, and a mutation's youngest blocker never gets younger, which excludes starvation.
+// is a barrier at least as young. So a barrier waits only for older ones, which excludes deadlock
+// across shards, and a mutation's youngest blocker never gets younger, which excludes starvation.
 
 // maxDeferredCount bounds the mutations that wait for holds.
 const maxDeferredCount = 1 << 15
@@ -34,7 +34,7 @@ func hasHold(pin *metadatapb.Pin) bool {
 	return pin.State == metadatapb.PinState_PIN_STATE_QUEUED || pin.State == metadatapb.PinState_PIN_STATE_HELD
 }
 
-// compareBarriers orders pins oldest first, and alike in all shards.
+// compareBarriers orders pins oldest first. The ID makes the order independent of restarts.
 func compareBarriers(first, second *metadatapb.Pin) int {
 	return cmp.Or(cmp.Compare(first.Priority, second.Priority), cmp.Compare(first.SnapshotId, second.SnapshotId))
 }
@@ -122,7 +122,7 @@ func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
 
 func (m *Machine) tryGrantHold(pin *metadatapb.Pin) bool {
 	for _, deferred := range m.deferred {
-		if m.changesPinnedKey(deferred.mutation, pin) && compareBarriers(m.findYoungestBlocker(deferred.mutation), pin) < 0 {
+		if m.changesPinnedKey(deferred.mutation, pin) && m.findYoungestBlocker(deferred.mutation).Priority < pin.Priority {
 			return false
 		}
 	}

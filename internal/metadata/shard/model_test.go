@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -270,9 +271,9 @@ func (m *model) beginHold(hold *metadatapb.BeginHold) metadatapb.Code {
 }
 
 func (m *model) tryGrantHold(pin *modelPin) {
-	isYounger := func(other *modelPin) bool { return other.hold.Priority > pin.hold.Priority }
+	isAsYoung := func(other *modelPin) bool { return other.hold.Priority >= pin.hold.Priority }
 	if !slices.ContainsFunc(m.deferred, func(mutation *metadatapb.Mutation) bool {
-		return pin.conflictsWith(mutation) && !slices.ContainsFunc(m.listBlockers(mutation), isYounger)
+		return pin.conflictsWith(mutation) && !slices.ContainsFunc(m.listBlockers(mutation), isAsYoung)
 	}) {
 		pin.state, pin.view = metadatapb.PinState_PIN_STATE_HELD, maps.Clone(m.objects)
 		maps.DeleteFunc(pin.view, func(key string, _ writeID) bool { return !pin.coversKey(key) })
@@ -294,6 +295,10 @@ func (m *model) endHold(request *metadatapb.EndHold) metadatapb.Code {
 	return metadatapb.Code_CODE_HOLD_LAPSED
 }
 
+func compareModelPins(first, second *modelPin) int {
+	return cmp.Or(cmp.Compare(first.hold.Priority, second.hold.Priority), cmp.Compare(first.hold.SnapshotId, second.hold.SnapshotId))
+}
+
 func (m *model) resumeWaiters() {
 	waiting := m.deferred
 	m.deferred = nil
@@ -304,7 +309,7 @@ func (m *model) resumeWaiters() {
 			m.addCopies(mutation)
 		}
 	}
-	for _, pin := range slices.SortedFunc(maps.Values(m.pins), func(first, second *modelPin) int { return int(first.hold.Priority - second.hold.Priority) }) {
+	for _, pin := range slices.SortedFunc(maps.Values(m.pins), compareModelPins) {
 		if pin.state == metadatapb.PinState_PIN_STATE_QUEUED {
 			m.tryGrantHold(pin)
 		}

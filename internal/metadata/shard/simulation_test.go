@@ -209,7 +209,7 @@ func (s *simulation) generateUploadOperation(mutation *metadatapb.Mutation, obje
 func (s *simulation) generatePinOperation(mutation *metadatapb.Mutation) {
 	choice, bucket := s.random.IntN(20), &metadatapb.BucketRef{Id: testBucketID, Generation: 1 << 30}
 	if choice < 3 || len(s.holds) == 0 {
-		hold := &metadatapb.BeginHold{SnapshotId: fmt.Sprint(len(s.holds)), Attempt: 1, Priority: s.random.Int64N(1000)<<16 + int64(len(s.holds))}
+		hold := &metadatapb.BeginHold{SnapshotId: fmt.Sprint(len(s.holds)), Attempt: 1, Priority: s.random.Int64N(6)}
 		for range s.random.IntN(3) {
 			hold.Selectors = append(hold.Selectors, &metadatapb.Selector{
 				Bucket: bucket, Prefix: chooseItem(s, []string{"", "a/", "a/b/", "b/"}), Glob: chooseItem(s, []string{"", "**/*1"}), LookupOnly: s.random.IntN(5) == 0,
