@@ -27,8 +27,11 @@ type leadership struct {
 	isTransferring                    bool
 	nextTransferTime, transferBackoff time.Duration
 	// catchUpIndex is the commit index at the previous heartbeat. A peer that holds it is caught up.
-	catchUpIndex      uint64
-	isPeerFetching    bool
+	catchUpIndex uint64
+	// liveReplicatedIndex is the last entry that all live replicas hold.
+	liveReplicatedIndex uint64
+	// candidateTicks counts the ticks as a candidate since there was a leader.
+	candidateTicks    int
 	nextStateHashTime time.Duration
 	// desiredVoters has been the result of GetReplicas since desiredSince.
 	desiredVoters []uint64
@@ -38,9 +41,23 @@ type leadership struct {
 	handedOver chan struct{}
 }
 
+// retrySplitElection campaigns again without a second election timeout. The delay grows with the
+// rank, so the rivals do not collide again. It happens once, in case the votes are merely slow.
+func (r *replica) retrySplitElection() {
+	const baseTicks, ticksPerRank = 3, 2
+	if r.status.Leader != 0 {
+		r.candidateTicks = 0
+	} else if r.isCandidate {
+		r.candidateTicks++
+		if r.candidateTicks == baseTicks+ticksPerRank*slices.Index(r.rankVoters(), r.self) {
+			_ = r.node.Campaign()
+		}
+	}
+}
+
 func (r *replica) startLeading() {
 	r.group.logger.Info("elected leader", "term", r.status.Term)
-	r.catchUpIndex, r.desiredSince = r.log.getLastIndex(), r.loop.now
+	r.catchUpIndex, r.desiredSince, r.candidateTicks = r.log.getLastIndex(), r.loop.now, 0
 	for _, p := range r.peers {
 		p.surveyReadID = 0
 	}
@@ -55,15 +72,17 @@ func (r *replica) startLeading() {
 func (r *replica) tickLeader() {
 	matches := map[rpc.NodeID]uint64{}
 	var needSnapshot []uint64
-	r.replicatedIndex = math.MaxUint64
+	r.replicatedIndex, r.liveReplicatedIndex = math.MaxUint64, math.MaxUint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		matches[rpc.NodeID(id)] = progress.Match
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
+		if p := r.peers[rpc.NodeID(id)]; p != nil && p.isLive() {
+			r.liveReplicatedIndex = min(r.liveReplicatedIndex, progress.Match)
+		}
 		if progress.State == tracker.StateSnapshot {
 			needSnapshot = append(needSnapshot, id)
 		}
 	})
-	r.isPeerFetching = slices.ContainsFunc(needSnapshot, func(id uint64) bool { return r.getPeer(rpc.NodeID(id)).isLive() })
 	if r.loop.now%snapshotReminderInterval == 0 {
 		for _, id := range needSnapshot {
 			r.node.ReportSnapshot(id, raft.SnapshotFailure)

@@ -174,6 +174,7 @@ func (r *replica) tick() {
 	case r.isIsolated:
 	case !r.isLeader():
 		r.node.Tick()
+		r.retrySplitElection()
 	case isHeartbeatTick:
 		// All leaders of the host tick together, so that their heartbeats share packets.
 		for range heartbeatTicks {
@@ -378,13 +379,14 @@ func (r *replica) setMembership(membership *consensuspb.Membership) {
 func (r *replica) compactLog() {
 	const (
 		minimumRetentionDivisor = 32
-		// A replica that is fetching a snapshot needs all entries written during the transfer.
+		// A leader keeps more for a live replica that is slow, or is fetching a snapshot.
 		catchUpRetentionFactor = 16
 	)
 	limit := r.group.host.config.RetainedLogBytes
 	index := min(r.replicatedIndex, r.log.findSuffix(limit/minimumRetentionDivisor))
-	if r.isLeader() && r.isPeerFetching {
-		limit *= catchUpRetentionFactor
+	index = max(index, r.log.findSuffix(limit))
+	if r.isLeader() {
+		index = min(index, max(r.liveReplicatedIndex, r.log.findSuffix(limit*catchUpRetentionFactor)))
 	}
-	r.log.compact(min(max(index, r.log.findSuffix(limit)), r.log.appliedIndex))
+	r.log.compact(min(index, r.log.appliedIndex))
 }
