@@ -13,6 +13,9 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
+// missingInputFailure is shared, since a job may have a million such inputs. It is never modified.
+var missingInputFailure = NewFailure(api.InputNotFound, "the object did not exist when the job started")
+
 func getSnapshot(plan *jobpb.Plan) *metadata.Snapshot {
 	return &metadata.Snapshot{ID: plan.SnapshotId, Indexes: plan.SnapshotIndexes}
 }
@@ -71,7 +74,7 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 		keys, unmatched := listSidecarKeys(plan.Sidecars, input.Key)
 		switch {
 		case input.Object == nil:
-			task.Failure = NewFailure(api.InputNotFound, "%s did not exist when the job started", FormatURL(plan, input.BucketId, input.Key))
+			task.Failure = missingInputFailure
 		case unmatched != nil:
 			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its key does not end in %[1]s", unmatched.OldSuffix, unmatched.NewSuffix)
 		case IsFinalStage(plan, 0) && len(getFinalKey(plan, task)) > maxKeySize:

@@ -10,14 +10,16 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// newTaskSpec encodes task. A task that reuses an output runs where that output lies.
+// newTaskSpec encodes task, and moves its failure out of it. A task that reuses an output runs where that output lies.
 func newTaskSpec(task *jobpb.Task) taskSpec {
 	source := task.Input.GetObject().GetBlob()
 	if task.Reused != nil {
 		source = task.Reused.Blob
 	}
+	failure := task.Failure
+	task.Failure = nil
 	payload, _ := task.MarshalVT() // A Task has no field whose encoding can fail.
-	spec := taskSpec{payload: payload, size: source.GetSize(), failure: task.Failure, holders: make([]rpc.NodeID, len(source.GetCopies()))}
+	spec := taskSpec{payload: payload, size: source.GetSize(), failure: failure, holders: make([]rpc.NodeID, len(source.GetCopies()))}
 	for index, stored := range source.GetCopies() {
 		spec.holders[index] = rpc.NodeID(stored.Node)
 	}

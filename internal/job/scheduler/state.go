@@ -1,0 +1,104 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+type taskState uint8
+
+const (
+	taskPending  taskState = iota // in the queues of its holders, and in unplaced if none is usable
+	taskAssigned                  // has one or two attempts
+	taskDelayed                   // in delayed
+	taskFailing                   // in failures, or its failure row is being committed
+	taskFinished                  // has a committed row
+)
+
+// taskSpec is what the machine knows of a task.
+type taskSpec struct {
+	// payload is the encoded jobpb.Task.
+	payload []byte
+	// holders are the nodes with a copy of the input.
+	holders []rpc.NodeID
+	size    int64
+	// failure is the result of a task that cannot run.
+	failure *jobpb.Failure
+}
+
+type task struct {
+	taskSpec
+	attempts     []*attempt
+	state        taskState
+	discardCount uint8
+	backoffCount uint8
+}
+
+type attempt struct {
+	id   uint64
+	task *task
+	node *node
+	// since is the time of assignment, and then the time of the start.
+	since     time.Duration
+	isStarted bool
+	// isSpeculative marks the second attempt of a straggler, which runs beside the first.
+	isSpeculative bool
+}
+
+// nodeInfo describes a node that may run the job's tasks.
+type nodeInfo struct {
+	id        rpc.NodeID
+	slotCount int
+	isLive    bool
+	// isNear reports whether the node is in the scheduler's site.
+	isNear bool
+}
+
+type node struct {
+	nodeInfo
+	queue    sizeQueue
+	attempts map[uint64]*attempt
+	// session is 0 if none is open.
+	session          uint64
+	outstandingCount int
+	lastContact      time.Duration
+	window           int
+	runningCount     int
+	// isSuspended is set from the failure of a session until the node answers a probe.
+	isSuspended bool
+	isContacted bool
+	// request collects what the next flush sends. The node is in dirty exactly if it is set.
+	request *jobpb.ExchangeRequest
+}
+
+func (n *node) isUsable() bool { return n.isLive && n.slotCount > 0 && !n.isSuspended }
+func (n *node) hasRoom() bool  { return n.isUsable() && len(n.attempts) < n.window }
+func (n *node) isIdle() bool   { return n.isUsable() && len(n.attempts) < n.slotCount }
+
+type delayedTask struct {
+	task    *task
+	readyAt time.Duration
+}
+
+// exchange is a request to send. If opensSession is set, the sender adds the plan.
+type exchange struct {
+	node         rpc.NodeID
+	request      *jobpb.ExchangeRequest
+	opensSession bool
+}
+
+// stageCounts counts the rows of a stage.
+type stageCounts struct{ succeeded, failed, remote int64 }
+
+func (c *stageCounts) add(outcome *jobpb.Outcome) {
+	if outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_FAILED {
+		c.failed++
+	} else {
+		c.succeeded++
+	}
+	if outcome.RemoteInput {
+		c.remote++
+	}
+}
