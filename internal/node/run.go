@@ -16,6 +16,8 @@ import (
 
 const (
 	garbageCollectionPercent = 200
+	// A scheduler holds about 300 MiB for a job of a million inputs, and has to stay below 1 GB.
+	schedulerGarbageCollectionPercent = 100
 	// A node's live heap is a few MiB and it allocates hundreds of MiB a second, which would
 	// start a collection every few milliseconds. Padding raises the heap goal; its pages are never touched.
 	storageHeapPaddingBytes = 16 << 20
@@ -62,6 +64,9 @@ func configureGarbageCollector(config Config) []byte {
 		return nil
 	}
 	debug.SetGCPercent(garbageCollectionPercent)
+	if len(config.Roles) == 1 && config.hasRole(clusterpb.Role_ROLE_SCHEDULER) {
+		debug.SetGCPercent(schedulerGarbageCollectionPercent)
+	}
 	if len(config.Roles) == 1 && config.hasRole(clusterpb.Role_ROLE_STORAGE) {
 		return make([]byte, storageHeapPaddingBytes)
 	}
