@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -272,4 +275,46 @@ func TestRandomFaultsUnderLoad(t *testing.T) {
 	c.waitForLeader(fiveVoters...)
 	stopLoad()
 	c.requireEqualState(fiveVoters...)
+}
+
+// A skipped frame makes the log start at its last entry, which no other replica has here.
+func TestDamagedUncommittedEntryIsNotAcknowledged(t *testing.T) {
+	c := startTestCluster(t, threeVoters, false)
+	damaged := c.waitForPreferredLeader(threeVoters...)
+	others := excludeNames(threeVoters, damaged.name)
+	c.write(damaged.name, "key", AllSites)
+	c.Partition([2]string{damaged.name, others[0]}, [2]string{damaged.name, others[1]})
+	for _, command := range append(slices.Repeat([]string{"uncommitted"}, 20), "uncommitted=damaged", "uncommitted") {
+		_, _, err := damaged.group.Load().enqueueCommand([]byte(command), Majority)
+		require.NoError(t, err)
+		// The first call lets the loop append the entry.
+		damaged.inspect(func(*replica) {})
+		c.waitUntil("the entry is synced", func() (isSynced bool) {
+			damaged.inspect(func(r *replica) { isSynced = len(r.unsent) == 0 && r.pendingWriteCount == 0 })
+			return isSynced
+		})
+	}
+	c.crash(damaged.name)
+	names, err := damaged.disk.List(testLogDirectory)
+	require.NoError(t, err)
+	segment, err := damaged.disk.UnsafeGetFileDataBuffer(damaged.disk.PathJoin(testLogDirectory, names[0]))
+	require.NoError(t, err)
+	segment[bytes.Index(segment, []byte("=damaged"))] ^= 1
+
+	c.waitForLeader(others...)
+	c.Heal()
+	c.start(damaged.name)
+	c.write(others[0], "key", AllSites)
+	leader := c.waitForLeader(others...)
+	leader.inspect(func(r *replica) {
+		assert.LessOrEqual(t, r.node.Status().Progress[uint64(damaged.id)].Match, r.log.getLastIndex(), "acknowledged index")
+	})
+	c.crash(damaged.name)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = leader.increment(ctx, "unconfirmed", AllSites)
+	require.Error(t, err, "a write was confirmed while site %s has no running replica", damaged.getSite())
+	c.start(damaged.name)
+	require.Zero(t, c.read(damaged.name, "uncommitted"))
+	c.requireEqualState(threeVoters...)
 }

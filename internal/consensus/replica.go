@@ -92,7 +92,9 @@ func (r *replica) restartNode(state appliedState) {
 		r.status.DiscardReason = state.discardReason.Error()
 	}
 	// The state is committed, so a log that lacks its last entry holds nothing of value.
-	if !r.needsSnapshot() && !log.contains(state.entryID) {
+	// After a skipped frame the log may start at an uncommitted entry. Raft takes the first
+	// entry as committed and would acknowledge it to any leader, so that log is dropped too.
+	if !log.contains(state.entryID) && (!r.needsSnapshot() || log.commit < log.base.index) {
 		log.reset(state.entryID)
 	}
 	log.commit = log.clampIndex(max(log.commit, state.index))
