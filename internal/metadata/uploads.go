@@ -38,6 +38,12 @@ func (c *Client) GetUpload(ctx context.Context, bucket *metadatapb.BucketRef, ke
 	return &UploadState{Upload: answer.Uploads[0].Upload, Parts: answer.Parts}, nil
 }
 
+// ConfirmCompletion returns once both sites hold a completion that GetUpload has returned.
+// A read needs only a majority, so it can see a completion that has not been confirmed.
+func (c *Client) ConfirmCompletion(ctx context.Context, bucketID uint64, key string) error {
+	return c.confirmBothSites(ctx, c.ComputeShard(bucketID, key))
+}
+
 // PutPart adds or replaces a part, and sets the upload's nodes to those of the part's copies.
 func (c *Client) PutPart(ctx context.Context, ticket *Ticket, bucket *metadatapb.BucketRef, key, uploadID string, part *metadatapb.Part) error {
 	_, err := c.applyToKey(ctx, ticket, bucket.Id, key, &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_PutPart{

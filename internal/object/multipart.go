@@ -76,7 +76,9 @@ func (s *Service) CompleteUpload(ctx context.Context, request CompleteRequest) (
 			return nil, err
 		}
 		if state.Completed != nil {
-			return state.Completed, nil
+			return callWithBucket(ctx, s, request.Bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+				return state.Completed, s.Metadata.ConfirmCompletion(ctx, ref.Id, request.Key)
+			})
 		}
 		parts, attributes, err := request.SelectParts(state.Upload, state.Parts)
 		if err != nil {
