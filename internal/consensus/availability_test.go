@@ -123,7 +123,7 @@ func TestDataSitesCutFromEachOther(t *testing.T) {
 			c.write("witness-1", "bookkeeping", Majority)
 
 			c.Heal()
-			require.Equal(t, count+1, c.write(outward.To+"-1", "key", AllSites))
+			require.Equal(t, count+1, c.writeOnce(outward.To+"-1", "key", AllSites))
 			require.Equal(t, term, leader.getStatus().Term)
 		})
 	}

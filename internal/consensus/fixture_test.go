@@ -292,6 +292,18 @@ func (c *testCluster) requireEqualState(names ...string) {
 	c.waitUntil("all replicas have hashed the same index", func() bool {
 		c.waitForLeader(names...).group.Load().CompareState()
 		time.Sleep(100 * time.Millisecond)
+		// A replica skips a comparison while it is still scanning for the previous one.
+		for _, name := range names {
+			c.waitUntil(name+" has finished its scan", func() bool {
+				store := c.nodes[name].group.Load().store
+				d, err := store.acquire(0)
+				if err != nil {
+					return false
+				}
+				defer store.release()
+				return !d.isHashing.Load()
+			})
+		}
 		statuses = nil
 		for _, name := range names {
 			status := c.nodes[name].getStatus()
@@ -407,4 +419,14 @@ func (c *testCluster) startLoad(names []string) (stop func()) {
 		require.NotEmpty(c.t, results)
 		require.GreaterOrEqual(c.t, c.read(names[0], "load"), highestCount)
 	}
+}
+
+// writeOnce waits until the node accepts writes, and then proposes command exactly once.
+// write cannot check an exact count, because a proposal that failed may still be applied.
+func (c *testCluster) writeOnce(name, command string, durability Durability) uint64 {
+	c.t.Helper()
+	c.write(name, "availability", durability)
+	count, err := c.nodes[name].increment(c.t.Context(), command, durability)
+	require.NoError(c.t, err)
+	return count
 }

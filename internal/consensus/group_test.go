@@ -64,6 +64,6 @@ func TestLaggingReplicaInstallsSnapshot(t *testing.T) {
 	c.start("west-2")
 	require.Equal(t, count, c.read("west-2", "key"))
 	require.Equal(t, 1, c.nodes["west-2"].getStatus().SnapshotCount)
-	require.Equal(t, count+1, c.write("west-2", "key", AllSites))
+	require.Equal(t, count+1, c.writeOnce("west-2", "key", AllSites))
 	c.requireEqualState(fiveVoters...)
 }

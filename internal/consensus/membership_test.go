@@ -104,5 +104,5 @@ func TestStoppedGroupDoesNotBlockTruncation(t *testing.T) {
 	})
 	c.crash(node.name)
 	c.start(node.name)
-	require.Equal(t, count+1, c.write(node.name, "key", Majority))
+	require.Equal(t, count+1, c.writeOnce(node.name, "key", Majority))
 }

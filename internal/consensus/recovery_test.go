@@ -78,7 +78,7 @@ func TestFollowerRecoversUnderSameLeader(t *testing.T) {
 			c.start(follower.name)
 
 			require.Equal(t, count, c.read(follower.name, "key"))
-			require.Equal(t, count+1, c.write(leader.name, "key", AllSites))
+			require.Equal(t, count+1, c.writeOnce(leader.name, "key", AllSites))
 			c.requireEqualState(threeVoters...)
 		})
 	}
