@@ -131,6 +131,9 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	p.liveDeadline, p.canLead = now+liveTimeout, envelope.CanLead
 	if envelope.Writable {
 		p.silenceDeadline = now + siteSilenceTimeout
+		if r.isLeader() && r.status.SilentSite != "" {
+			r.status.SilentSite = r.findSilentSite()
+		}
 	}
 	if envelope.SurveyReply != nil {
 		r.receiveSurveyReply(p, envelope.SurveyReply)
