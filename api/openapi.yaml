@@ -120,6 +120,24 @@ paths:
             Mobula-Error, an Error as JSON. A stream with neither is truncated.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
+  /admin/fsck:
+    get:
+      summary: Check every record against its copies (administrators only)
+      parameters:
+        - {name: verify, in: query, description: Read every byte., schema: {type: boolean}}
+      responses:
+        "200":
+          description: One FsckLine on each line. A stream whose last line has neither summary nor error is truncated.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/FsckLine"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/gc:
+    post:
+      summary: Collect garbage and compact now (administrators only)
+      responses:
+        "200":
+          description: The collection has ended.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CollectionReport"}}}
+        default: {$ref: "#/components/responses/Error"}
   /admin/status:
     get:
       summary: Report the sites and nodes (administrators only)
@@ -243,6 +261,40 @@ components:
         memory_bytes: {type: integer}
         disk_bytes: {type: integer}
         timeout_seconds: {type: number}
+    FsckLine:
+      type: object
+      properties:
+        problem: {$ref: "#/components/schemas/FsckProblem"}
+        progress: {$ref: "#/components/schemas/FsckSummary"}
+        summary: {$ref: "#/components/schemas/FsckSummary"}
+        error: {$ref: "#/components/schemas/Error"}
+    FsckProblem:
+      type: object
+      properties:
+        kind: {type: string, enum: [missing, corrupt, unreachable, underreplicated]}
+        url: {type: string}
+        owner: {type: string, enum: [object, retained_version, part]}
+        upload_id: {type: string}
+        part_number: {type: integer}
+        site: {type: string}
+        node: {type: string}
+        intact_copy_count: {type: integer}
+    FsckSummary:
+      type: object
+      properties:
+        record_count: {type: integer}
+        copy_count: {type: integer}
+        byte_count: {type: integer}
+        missing_count: {type: integer}
+        corrupt_count: {type: integer}
+        unreachable_count: {type: integer}
+        underreplicated_count: {type: integer}
+    CollectionReport:
+      type: object
+      properties:
+        garbage_count: {type: integer}
+        orphan_count: {type: integer}
+        skipped_nodes: {type: array, items: {type: string}, description: Storage nodes that are down.}
     DryRun:
       type: object
       properties:

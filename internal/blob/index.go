@@ -20,6 +20,10 @@ func makeKey(id *blobpb.WriteID) key {
 	return key{shard: id.GetShard(), writer: id.GetWriter(), sequence: id.GetSequence()}
 }
 
+func (k key) toWriteID() *blobpb.WriteID {
+	return &blobpb.WriteID{Shard: k.shard, Writer: k.writer, Sequence: k.sequence}
+}
+
 func (k key) String() string { return fmt.Sprintf("%x-%016x-%x", k.shard, k.writer, k.sequence) }
 
 // entry locates one copy in 32 bytes without pointers, so the garbage collector does not scan the index.
@@ -90,6 +94,8 @@ const (
 type index struct {
 	pages [][]entry
 	count int
+	// inserted is nil until Store.TakeNewCopies first runs.
+	inserted *insertionLog
 }
 
 // search returns the position of k, or the position at which to insert it.
@@ -132,6 +138,7 @@ func (x *index) insert(e entry) (previous entry, replaced bool) {
 	}
 	x.pages[pageIndex] = page
 	x.count++
+	x.inserted.addKey(e.getKey())
 	return entry{}, false
 }
 

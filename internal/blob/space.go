@@ -77,6 +77,9 @@ func (p *space) checkFreeBytes(size int64) error {
 	return nil
 }
 
+// GetStoredBytes includes deleted copies that await compaction.
+func (s *Store) GetStoredBytes() uint64 { return uint64(max(s.space.usedBytes.Load(), 0)) }
+
 // GetUsage does no I/O.
 func (s *Store) GetUsage() Usage {
 	s.mutex.RLock()

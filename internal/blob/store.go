@@ -69,9 +69,10 @@ type Store struct {
 	cancel     context.CancelFunc
 	operations sync.WaitGroup
 
-	space            space
-	appender         *appender
-	directWriteSlots chan struct{}
+	space             space
+	appender          *appender
+	directWriteSlots  chan struct{}
+	corruptionHandler atomic.Pointer[func(*blobpb.WriteID)]
 	// lastNumber is the highest number of any segment or large copy.
 	lastNumber atomic.Uint32
 	// compactionMutex serializes index file writes, compaction and segment removal. It precedes mutex.
@@ -230,6 +231,9 @@ func (s *Store) recordCorruption(e entry, err error) error {
 	s.mutex.Unlock()
 	if isNew {
 		s.logger.Error("copy is corrupt", "copy", e.getKey().String(), "error", err)
+		if handler := s.corruptionHandler.Load(); handler != nil {
+			(*handler)(e.getKey().toWriteID())
+		}
 	}
 	return err
 }
@@ -287,7 +291,7 @@ func (s *Store) ListCopies(shard uint32, after *blobpb.WriteID, limit int) []Cop
 			break
 		}
 		if after == nil || e.getKey() != start {
-			copies = append(copies, CopyInfo{&blobpb.WriteID{Shard: shard, Writer: e.writer, Sequence: e.sequence}, e.getSize(), e.isCorrupt()})
+			copies = append(copies, CopyInfo{e.getKey().toWriteID(), e.getSize(), e.isCorrupt()})
 		}
 	}
 	return copies

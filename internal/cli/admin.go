@@ -13,6 +13,7 @@ import (
 func newAdminCommand() *cobra.Command {
 	return newGroupCommand("admin", "Inspect the cluster and manage users",
 		newAdminStatusCommand(),
+		newAdminFsckCommand(), newAdminGCCommand(),
 		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand()),
 	)
 }

@@ -38,6 +38,7 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
 	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")
 	flags.IntVar(&config.TaskSlots, "task-slots", 0, "cores offered to tasks (0: all)")
+	readMaintenanceFlags := addMaintenanceFlags(command, &config.Maintenance)
 	flags.StringVar(&config.PprofListenAddress, "pprof-listen", "", "HOST:PORT of unauthenticated Go profiles")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	command.MarkFlagsRequiredTogether("http-cert", "http-key")
@@ -54,6 +55,9 @@ func newNodeCommand() *cobra.Command {
 		}
 		if config.StorageCapacityBytes, err = humanize.ParseBytes(*capacity); err != nil {
 			return usageErrorf("--storage-capacity is %q, expected a size such as 8TB", *capacity)
+		}
+		if err := readMaintenanceFlags(); err != nil {
+			return err
 		}
 		if config.TaskSlots < 0 {
 			return usageErrorf("--task-slots is %d, expected 0 or more", config.TaskSlots)

@@ -271,6 +271,14 @@ func (m *Member) ChooseNodes(request PlacementRequest) ([]rpc.NodeID, error) {
 	return p.chooseNodes(request, windowStart, rand.Uint64(), m.transport.IsSuspect)
 }
 
+// ArePartners reports whether placement pairs the two nodes.
+func (m *Member) ArePartners(first, second rpc.NodeID) bool {
+	sets := m.view.Load().placement.getCopysets()
+	firstIndex, isFirstActive := sets.index[first]
+	secondIndex, isSecondActive := sets.index[second]
+	return isFirstActive && isSecondActive && slices.Contains(sets.partners[firstIndex], secondIndex)
+}
+
 func (m *Member) connectTargets(p *placement, indexes []int32) {
 	targets := p.getTargets()
 	for _, index := range indexes {

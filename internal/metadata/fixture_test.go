@@ -148,11 +148,12 @@ func formatWriteID(id *blobpb.WriteID) string { return fmt.Sprint(id.Shard, id.W
 // listGarbage returns the formatted IDs of node's queued copies in all shards.
 func (f *fixture) listGarbage(node rpc.NodeID) (formatted []string) {
 	for shardID := range f.east.GetShardCount() {
-		ids, err := f.east.ListGarbage(f.ctx, shardID, node, 0)
-		require.NoError(f.t, err)
-		for _, id := range ids {
-			formatted = append(formatted, formatWriteID(id))
-		}
+		require.NoError(f.t, f.east.ScanGarbage(f.ctx, shardID, []rpc.NodeID{node}, func(page []*blobpb.Copy) error {
+			for _, queued := range page {
+				formatted = append(formatted, formatWriteID(queued.Id))
+			}
+			return nil
+		}))
 	}
 	return formatted
 }

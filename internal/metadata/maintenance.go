@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -16,6 +17,9 @@ import (
 
 // This file has the calls for repair, garbage collection and fsck. A scan is not one instant: it includes
 // every row that exists throughout the call. If it fails, it says nothing of the rows that it has not visited.
+
+// maxAcknowledgedCopyCount bounds the time for which one acknowledgement delays the writes behind it.
+const maxAcknowledgedCopyCount = 1024
 
 func newTableQuery(table metadatapb.Table) *metadatapb.Query {
 	return &metadatapb.Query{Operation: &metadatapb.Query_ScanTable{ScanTable: table}}
@@ -29,6 +33,25 @@ func (c *Client) ScanCopies(ctx context.Context, shardID uint32, node rpc.NodeID
 		query.Cursor = shard.MakeCopyCursor(uint32(node), after)
 	}
 	return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetBlobs, visit)
+}
+
+// ListCopies returns one page of ScanCopies, of at most limit records. An empty page is the end.
+func (c *Client) ListCopies(ctx context.Context, shardID uint32, node rpc.NodeID, after *blobpb.WriteID, limit int) ([]*metadatapb.BlobRecord, error) {
+	answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{
+		Shard: shardID, Cursor: shard.MakeCopyCursor(uint32(node), after), Limit: uint32(limit),
+		Operation: &metadatapb.Query_ScanCopies{ScanCopies: uint32(node)},
+	})
+	return answer.GetBlobs(), err
+}
+
+// GetCopyRecord returns the record that references a copy, or nil if none does.
+func (c *Client) GetCopyRecord(ctx context.Context, stored *blobpb.Copy) (*metadatapb.BlobRecord, error) {
+	id := stored.Id
+	records, err := c.ListCopies(ctx, id.Shard, rpc.NodeID(stored.Node), &blobpb.WriteID{Writer: id.Writer, Sequence: id.Sequence - 1}, 1)
+	if err != nil || len(records) == 0 || records[0].Copy.Id.Writer != id.Writer || records[0].Copy.Id.Sequence != id.Sequence {
+		return nil, err
+	}
+	return records[0], nil
 }
 
 // ScanRecords streams every blob that a shard references: current objects, parts and retained versions.
@@ -72,41 +95,46 @@ func (c *Client) confirmBothSites(ctx context.Context, shardID uint32) error {
 	return err
 }
 
-// ListGarbageNodes returns the nodes for which a shard has queued deletions.
-func (c *Client) ListGarbageNodes(ctx context.Context, shardID uint32) ([]rpc.NodeID, error) {
-	answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{Shard: shardID, Operation: newTableQuery(metadatapb.Table_TABLE_GARBAGE_NODES).Operation})
-	var nodes []rpc.NodeID
-	for _, node := range answer.GetNodes() {
-		nodes = append(nodes, rpc.NodeID(node))
-	}
-	return nodes, err
-}
-
-// ListGarbage returns up to limit (at most shard.MaxPageRowCount) of the copies on node that a shard has queued
-// for deletion. They can never be referenced again. It needs both sites unless the queue is empty.
-func (c *Client) ListGarbage(ctx context.Context, shardID uint32, node rpc.NodeID, limit int) ([]*blobpb.WriteID, error) {
-	answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{Shard: shardID, Limit: uint32(limit), Operation: &metadatapb.Query_ListGarbage{ListGarbage: uint32(node)}})
-	if err != nil || len(answer.Copies) == 0 {
-		return nil, err
-	}
-	if err := c.confirmBothSites(ctx, shardID); err != nil {
-		return nil, err
-	}
-	ids := make([]*blobpb.WriteID, len(answer.Copies))
-	for position, blobCopy := range answer.Copies {
-		ids[position] = blobCopy.Id
-	}
-	return ids, nil
-}
-
-// AcknowledgeGarbage removes copies that node has deleted from a shard's queue. It is idempotent.
-func (c *Client) AcknowledgeGarbage(ctx context.Context, shardID uint32, node rpc.NodeID, ids []*blobpb.WriteID) error {
-	return forEachChunk(ctx, ids, shard.MaxPageRowCount, func(ctx context.Context, chunk []*blobpb.WriteID) error {
-		list := &metadatapb.CopyList{}
-		for _, id := range chunk {
-			list.Copies = append(list.Copies, &blobpb.Copy{Node: uint32(node), Id: id})
+// ScanGarbage streams the copies on nodes that a shard has queued for deletion, in order of node.
+// They can never be referenced again. It needs both sites unless the queue is empty.
+func (c *Client) ScanGarbage(ctx context.Context, shardID uint32, nodes []rpc.NodeID, visit func(page []*blobpb.Copy) error) error {
+	return scanShard(ctx, c, shardID, newGarbageQuery(nodes), (*metadatapb.Answer).GetCopies, func(page []*blobpb.Copy) error {
+		if err := c.confirmBothSites(ctx, shardID); err != nil {
+			return err
 		}
-		_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: list}}, directMajority)
+		return visit(page)
+	})
+}
+
+// CountGarbage returns the number of queued deletions on each of nodes, over all shards. It needs a majority only.
+func (c *Client) CountGarbage(ctx context.Context, nodes []rpc.NodeID) (map[rpc.NodeID]int64, error) {
+	var mutex sync.Mutex
+	counts := map[rpc.NodeID]int64{}
+	return counts, c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		return scanShard(ctx, c, shardID, newGarbageQuery(nodes), (*metadatapb.Answer).GetCopies, func(page []*blobpb.Copy) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, queued := range page {
+				counts[rpc.NodeID(queued.Node)]++
+			}
+			return nil
+		})
+	})
+}
+
+func newGarbageQuery(nodes []rpc.NodeID) *metadatapb.Query {
+	list := &metadatapb.NodeList{}
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		list.Nodes = append(list.Nodes, uint32(node))
+	}
+	return &metadatapb.Query{Operation: &metadatapb.Query_ScanGarbage{ScanGarbage: list}}
+}
+
+// AcknowledgeGarbage removes deleted copies from a shard's queue. It is idempotent.
+func (c *Client) AcknowledgeGarbage(ctx context.Context, shardID uint32, copies []*blobpb.Copy) error {
+	return forEachChunk(ctx, copies, maxAcknowledgedCopyCount, func(ctx context.Context, chunk []*blobpb.Copy) error {
+		acknowledgement := &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: &metadatapb.CopyList{Copies: chunk}}
+		_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: acknowledgement}, directMajority)
 		return err
 	})
 }
@@ -114,13 +142,22 @@ func (c *Client) AcknowledgeGarbage(ctx context.Context, shardID uint32, node rp
 // ClassifyCopies returns the status of each copy, whatever its shard. Only an unreferenceable copy may be
 // deleted, and that answer needs both sites. A dead writer's copies stay undecided until ExpireWriter.
 func (c *Client) ClassifyCopies(ctx context.Context, copies []*blobpb.Copy) ([]metadatapb.CopyStatus, error) {
+	return c.classifyCopies(ctx, copies, true)
+}
+
+// ClassifyCopiesByMajority is ClassifyCopies for a caller that deletes nothing. It needs a majority only.
+func (c *Client) ClassifyCopiesByMajority(ctx context.Context, copies []*blobpb.Copy) ([]metadatapb.CopyStatus, error) {
+	return c.classifyCopies(ctx, copies, false)
+}
+
+func (c *Client) classifyCopies(ctx context.Context, copies []*blobpb.Copy, confirm bool) ([]metadatapb.CopyStatus, error) {
 	return lookUpByShard(ctx, c, copies,
 		func(blobCopy *blobpb.Copy) uint32 { return blobCopy.Id.GetShard() },
 		func(ctx context.Context, shardID uint32, chunk []*blobpb.Copy) ([]metadatapb.CopyStatus, error) {
 			answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{
 				Shard: shardID, Operation: &metadatapb.Query_ClassifyCopies{ClassifyCopies: &metadatapb.CopyList{Copies: chunk}},
 			})
-			if err == nil && slices.Contains(answer.CopyStatuses, metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE) {
+			if err == nil && confirm && slices.Contains(answer.CopyStatuses, metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE) {
 				err = c.confirmBothSites(ctx, shardID)
 			}
 			return answer.GetCopyStatuses(), err
@@ -144,6 +181,12 @@ func (c *Client) ListWriters(ctx context.Context, shardID uint32) ([]WriterInfo,
 		writers = append(writers, WriterInfo{row.Id, rpc.NodeID(row.Node), time.UnixMilli(row.LastActiveUnixMs), len(row.States)})
 	}
 	return writers, err
+}
+
+// GetWriterID returns the client's current incarnation in a shard.
+func (c *Client) GetWriterID(shardID uint32) uint64 {
+	id, _ := c.shards[shardID].writer.getProgress()
+	return id
 }
 
 // ExpireWriter closes all of a writer's present and future tickets in a shard, whether or not the shard knows it.
@@ -183,6 +226,11 @@ func (c *Client) ListOldUploads(ctx context.Context, shardID uint32, createdBefo
 	return collectShard(ctx, c, shardID, newTableQuery(metadatapb.Table_TABLE_UPLOADS), func(answer *metadatapb.Answer) []*metadatapb.BucketUpload {
 		return slices.DeleteFunc(answer.GetUploads(), func(row *metadatapb.BucketUpload) bool { return row.Upload.CreatedUnixMs >= createdBefore.UnixMilli() })
 	})
+}
+
+// ListBucketStates returns a shard's fence and counters for each bucket that it has seen, deleted ones included.
+func (c *Client) ListBucketStates(ctx context.Context, shardID uint32) ([]*metadatapb.BucketState, error) {
+	return collectShard(ctx, c, shardID, newTableQuery(metadatapb.Table_TABLE_BUCKETS), (*metadatapb.Answer).GetBuckets)
 }
 
 // Usage counts referenced blobs and their bytes. A blob counts once, however many copies it has.

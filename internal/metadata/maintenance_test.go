@@ -104,13 +104,14 @@ func TestRepairCoversEveryKindOfOwner(t *testing.T) {
 		"multipartupload": metadatapb.OwnerKind_OWNER_KIND_PART,
 	}, kinds)
 
-	ids, err := f.east.ListGarbage(f.ctx, 0, firstNode, 0)
+	require.Len(t, f.listGarbage(firstNode), 4)
+	require.NoError(t, f.east.ScanGarbage(f.ctx, 0, []rpc.NodeID{firstNode}, func(page []*blobpb.Copy) error {
+		return f.east.AcknowledgeGarbage(f.ctx, 0, page)
+	}))
+	counts, err := f.east.CountGarbage(f.ctx, []rpc.NodeID{thirdNode, firstNode, secondNode})
 	require.NoError(t, err)
-	require.Len(t, ids, 4)
-	require.NoError(t, f.east.AcknowledgeGarbage(f.ctx, 0, firstNode, ids))
-	nodes, err := f.east.ListGarbageNodes(f.ctx, 0)
-	require.NoError(t, err)
-	require.Equal(t, []rpc.NodeID{secondNode, thirdNode}, nodes)
+	require.Zero(t, counts[firstNode])
+	require.Len(t, counts, 2)
 }
 
 func TestTwoPlannersCannotBothRemoveACopy(t *testing.T) {

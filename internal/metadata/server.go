@@ -102,6 +102,12 @@ func (s *Server) GetStatus() map[uint32]consensus.Status {
 	return statuses
 }
 
+// IsLeader reports whether the local replica of a shard believes that it leads. It is a hint.
+func (s *Server) IsLeader(shardID uint32) bool {
+	local := s.replicas[shardID].Load()
+	return local != nil && local.group.GetStatus().Leader == s.self
+}
+
 // reconcileReplicas keeps an unassigned replica until its group has removed it, because the change may need its vote.
 func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 	for position := range s.replicas {

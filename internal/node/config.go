@@ -13,6 +13,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -51,6 +52,8 @@ type Config struct {
 	ToolDirectories []string
 	// TaskSlots, if positive, is the number of cores offered to tasks. The default is all cores.
 	TaskSlots int
+
+	Maintenance maintenance.Config
 
 	// Logger defaults to text on stderr.
 	Logger *slog.Logger

@@ -24,6 +24,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/agent"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/scheduler"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -31,10 +32,11 @@ import (
 
 // Node is a running node. A field is nil unless one of the node's roles needs it.
 type Node struct {
-	Member  *cluster.Member
-	Objects *object.Service
-	Jobs    *job.Service
-	Store   *blob.Store
+	Member      *cluster.Member
+	Objects     *object.Service
+	Jobs        *job.Service
+	Store       *blob.Store
+	Maintenance *maintenance.Service
 	// Sandboxes is nil on a storage node that runs no task.
 	Sandboxes *sandbox.Manager
 
@@ -43,6 +45,7 @@ type Node struct {
 	clusterConfig *cluster.Config
 	transport     *rpc.Transport
 	taskResources agent.Resources
+	shards        *metadata.Server
 
 	// failure receives the first error that ends a listener.
 	failure   chan error
@@ -58,7 +61,8 @@ func Start(config Config) (*Node, error) {
 	}
 	steps := []func() error{
 		n.openDataDirectory, n.openListeners, n.openStore, n.openSandboxes, n.createMember,
-		n.startMetadata, n.createObjectService, n.startStorage, n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler,
+		n.startMetadata, n.createObjectService, n.startStorage, n.startMaintenance,
+		n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -232,13 +236,11 @@ func (n *Node) startMetadata() error {
 		return fmt.Errorf("start the metadata shards: %w", err)
 	}
 	n.addCloser(shards.Close)
+	n.shards = shards
 	return nil
 }
 
 func (n *Node) createObjectService() error {
-	if !slices.ContainsFunc(n.config.Roles, func(role clusterpb.Role) bool { return role != clusterpb.Role_ROLE_METADATA }) {
-		return nil
-	}
 	records := metadata.NewClient(n.Member, n.logger)
 	n.addCloser(records.Close)
 	n.Objects = object.NewService(n.Member, records, blob.NewClient(n.transport), n.logger)
@@ -266,6 +268,12 @@ func (n *Node) startStorage() error {
 		return fmt.Errorf("start the task agent: %w", err)
 	}
 	n.addCloser(taskAgent.Close)
+	return nil
+}
+
+func (n *Node) startMaintenance() error {
+	n.Maintenance = maintenance.Start(n.config.Maintenance, n.Objects, n.shards, n.Store, n.logger)
+	n.addCloser(n.Maintenance.Close)
 	return nil
 }
 

@@ -251,8 +251,14 @@ type NodeStatus struct {
 	CopyCount        uint64 `protobuf:"varint,5,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	RunningTaskCount uint32 `protobuf:"varint,6,opt,name=running_task_count,json=runningTaskCount,proto3" json:"running_task_count,omitempty"`
 	QueuedTaskCount  uint32 `protobuf:"varint,7,opt,name=queued_task_count,json=queuedTaskCount,proto3" json:"queued_task_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Bytes of copies, including deleted ones that await compaction.
+	StoredBytes uint64 `protobuf:"varint,20,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// Referenced copies that the node is known to lack.
+	PendingRepairCount uint64 `protobuf:"varint,21,opt,name=pending_repair_count,json=pendingRepairCount,proto3" json:"pending_repair_count,omitempty"`
+	// The node has not yet compared its disk with the shards since it started.
+	Reconciling   bool `protobuf:"varint,22,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -332,6 +338,27 @@ func (x *NodeStatus) GetQueuedTaskCount() uint32 {
 		return x.QueuedTaskCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPendingRepairCount() uint64 {
+	if x != nil {
+		return x.PendingRepairCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReconciling() bool {
+	if x != nil {
+		return x.Reconciling
+	}
+	return false
 }
 
 type User struct {
@@ -565,7 +592,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\x0e2\x19.mobula.cluster.NodeStateR\x05state\x12'\n" +
 	"\x0ftask_millicores\x18\a \x01(\x04R\x0etaskMillicores\x12*\n" +
 	"\x11task_memory_bytes\x18\b \x01(\x04R\x0ftaskMemoryBytes\x12&\n" +
-	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\"\x81\x02\n" +
+	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\"\xf8\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -576,7 +603,10 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
 	"copy_count\x18\x05 \x01(\x04R\tcopyCount\x12,\n" +
 	"\x12running_task_count\x18\x06 \x01(\rR\x10runningTaskCount\x12*\n" +
-	"\x11queued_task_count\x18\a \x01(\rR\x0fqueuedTaskCount\"P\n" +
+	"\x11queued_task_count\x18\a \x01(\rR\x0fqueuedTaskCount\x12!\n" +
+	"\fstored_bytes\x18\x14 \x01(\x04R\vstoredBytes\x120\n" +
+	"\x14pending_repair_count\x18\x15 \x01(\x04R\x12pendingRepairCount\x12 \n" +
+	"\vreconciling\x18\x16 \x01(\bR\vreconciling\"P\n" +
 	"\x04User\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +

@@ -76,6 +76,8 @@ func (h *handler) listRoutes() []route {
 		{"POST", "jobs/{id}/retry", accessUser, withBody(maxBodyBytes, h.retryJob)},
 		{"GET", "jobs/{id}/results", accessUser, operation{replyType: reflect.TypeFor[api.ResultLine](), serve: h.streamResults}},
 		{"GET", "jobs/{id}/outputs", accessUser, operation{serve: h.streamOutputs}},
+		{"GET", "admin/fsck", accessAdministrator, operation{replyType: reflect.TypeFor[api.FsckLine](), serve: h.streamFsck}},
+		{"POST", "admin/gc", accessAdministrator, withReply(h.collectGarbage)},
 		{"GET", "admin/status", accessAdministrator, withReply(h.getClusterStatus)},
 		{"POST", "admin/users", accessAdministrator, withBody(maxBodyBytes, h.createUser)},
 		{"GET", "admin/users", accessAdministrator, withReply(h.listUsers)},

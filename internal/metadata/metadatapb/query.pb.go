@@ -27,13 +27,12 @@ const (
 type Table int32
 
 const (
-	Table_TABLE_UNSPECIFIED   Table = 0
-	Table_TABLE_BLOBS         Table = 1
-	Table_TABLE_GARBAGE_NODES Table = 2
-	Table_TABLE_WRITERS       Table = 3
-	Table_TABLE_PINS          Table = 4
-	Table_TABLE_UPLOADS       Table = 5
-	Table_TABLE_BUCKETS       Table = 6
+	Table_TABLE_UNSPECIFIED Table = 0
+	Table_TABLE_BLOBS       Table = 1
+	Table_TABLE_WRITERS     Table = 3
+	Table_TABLE_PINS        Table = 4
+	Table_TABLE_UPLOADS     Table = 5
+	Table_TABLE_BUCKETS     Table = 6
 )
 
 // Enum value maps for Table.
@@ -41,20 +40,18 @@ var (
 	Table_name = map[int32]string{
 		0: "TABLE_UNSPECIFIED",
 		1: "TABLE_BLOBS",
-		2: "TABLE_GARBAGE_NODES",
 		3: "TABLE_WRITERS",
 		4: "TABLE_PINS",
 		5: "TABLE_UPLOADS",
 		6: "TABLE_BUCKETS",
 	}
 	Table_value = map[string]int32{
-		"TABLE_UNSPECIFIED":   0,
-		"TABLE_BLOBS":         1,
-		"TABLE_GARBAGE_NODES": 2,
-		"TABLE_WRITERS":       3,
-		"TABLE_PINS":          4,
-		"TABLE_UPLOADS":       5,
-		"TABLE_BUCKETS":       6,
+		"TABLE_UNSPECIFIED": 0,
+		"TABLE_BLOBS":       1,
+		"TABLE_WRITERS":     3,
+		"TABLE_PINS":        4,
+		"TABLE_UPLOADS":     5,
+		"TABLE_BUCKETS":     6,
 	}
 )
 
@@ -210,7 +207,7 @@ type Query struct {
 	//	*Query_ListJobs
 	//	*Query_ScanResults
 	//	*Query_ScanCopies
-	//	*Query_ListGarbage
+	//	*Query_ScanGarbage
 	//	*Query_ClassifyCopies
 	//	*Query_ScanTable
 	//	*Query_WaitForHold
@@ -393,13 +390,13 @@ func (x *Query) GetScanCopies() uint32 {
 	return 0
 }
 
-func (x *Query) GetListGarbage() uint32 {
+func (x *Query) GetScanGarbage() *NodeList {
 	if x != nil {
-		if x, ok := x.Operation.(*Query_ListGarbage); ok {
-			return x.ListGarbage
+		if x, ok := x.Operation.(*Query_ScanGarbage); ok {
+			return x.ScanGarbage
 		}
 	}
-	return 0
+	return nil
 }
 
 func (x *Query) GetClassifyCopies() *CopyList {
@@ -488,12 +485,12 @@ type Query_ScanResults struct {
 }
 
 type Query_ScanCopies struct {
-	// Node IDs.
+	// A node ID.
 	ScanCopies uint32 `protobuf:"fixed32,16,opt,name=scan_copies,json=scanCopies,proto3,oneof"`
 }
 
-type Query_ListGarbage struct {
-	ListGarbage uint32 `protobuf:"fixed32,17,opt,name=list_garbage,json=listGarbage,proto3,oneof"`
+type Query_ScanGarbage struct {
+	ScanGarbage *NodeList `protobuf:"bytes,17,opt,name=scan_garbage,json=scanGarbage,proto3,oneof"`
 }
 
 type Query_ClassifyCopies struct {
@@ -537,7 +534,7 @@ func (*Query_ScanResults) isQuery_Operation() {}
 
 func (*Query_ScanCopies) isQuery_Operation() {}
 
-func (*Query_ListGarbage) isQuery_Operation() {}
+func (*Query_ScanGarbage) isQuery_Operation() {}
 
 func (*Query_ClassifyCopies) isQuery_Operation() {}
 
@@ -546,6 +543,51 @@ func (*Query_ScanTable) isQuery_Operation() {}
 func (*Query_WaitForHold) isQuery_Operation() {}
 
 func (*Query_WaitForMutation) isQuery_Operation() {}
+
+type NodeList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order.
+	Nodes         []uint32 `protobuf:"fixed32,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeList) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
 
 type KeyList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +598,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +610,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +623,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KeyList) GetKeys() []*NamedKey {
@@ -603,7 +645,7 @@ type ListObjects struct {
 
 func (x *ListObjects) Reset() {
 	*x = ListObjects{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +657,7 @@ func (x *ListObjects) String() string {
 func (*ListObjects) ProtoMessage() {}
 
 func (x *ListObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +670,7 @@ func (x *ListObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjects.ProtoReflect.Descriptor instead.
 func (*ListObjects) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListObjects) GetBucket() *BucketRef {
@@ -670,7 +712,7 @@ type GetUpload struct {
 
 func (x *GetUpload) Reset() {
 	*x = GetUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +724,7 @@ func (x *GetUpload) String() string {
 func (*GetUpload) ProtoMessage() {}
 
 func (x *GetUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +737,7 @@ func (x *GetUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpload.ProtoReflect.Descriptor instead.
 func (*GetUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetUpload) GetBucket() *BucketRef {
@@ -730,7 +772,7 @@ type ListUploads struct {
 
 func (x *ListUploads) Reset() {
 	*x = ListUploads{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +784,7 @@ func (x *ListUploads) String() string {
 func (*ListUploads) ProtoMessage() {}
 
 func (x *ListUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +797,7 @@ func (x *ListUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploads.ProtoReflect.Descriptor instead.
 func (*ListUploads) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListUploads) GetBucket() *BucketRef {
@@ -791,7 +833,7 @@ type PinQuery struct {
 
 func (x *PinQuery) Reset() {
 	*x = PinQuery{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +845,7 @@ func (x *PinQuery) String() string {
 func (*PinQuery) ProtoMessage() {}
 
 func (x *PinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +858,7 @@ func (x *PinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinQuery.ProtoReflect.Descriptor instead.
 func (*PinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PinQuery) GetSnapshotId() string {
@@ -843,7 +885,7 @@ type ListJobs struct {
 
 func (x *ListJobs) Reset() {
 	*x = ListJobs{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +897,7 @@ func (x *ListJobs) String() string {
 func (*ListJobs) ProtoMessage() {}
 
 func (x *ListJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +910,7 @@ func (x *ListJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobs.ProtoReflect.Descriptor instead.
 func (*ListJobs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListJobs) GetOwnerId() uint64 {
@@ -896,7 +938,7 @@ type ScanResults struct {
 
 func (x *ScanResults) Reset() {
 	*x = ScanResults{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +950,7 @@ func (x *ScanResults) String() string {
 func (*ScanResults) ProtoMessage() {}
 
 func (x *ScanResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +963,7 @@ func (x *ScanResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResults.ProtoReflect.Descriptor instead.
 func (*ScanResults) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanResults) GetJobId() string {
@@ -956,7 +998,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1010,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1023,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lookup) GetCode() Code {
@@ -1016,7 +1058,7 @@ type BlobRecord struct {
 
 func (x *BlobRecord) Reset() {
 	*x = BlobRecord{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1070,7 @@ func (x *BlobRecord) String() string {
 func (*BlobRecord) ProtoMessage() {}
 
 func (x *BlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1083,7 @@ func (x *BlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRecord.ProtoReflect.Descriptor instead.
 func (*BlobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlobRecord) GetKind() OwnerKind {
@@ -1103,7 +1145,7 @@ type BucketUpload struct {
 
 func (x *BucketUpload) Reset() {
 	*x = BucketUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1157,7 @@ func (x *BucketUpload) String() string {
 func (*BucketUpload) ProtoMessage() {}
 
 func (x *BucketUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1170,7 @@ func (x *BucketUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUpload.ProtoReflect.Descriptor instead.
 func (*BucketUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BucketUpload) GetBucketId() uint64 {
@@ -1169,7 +1211,6 @@ type Answer struct {
 	Blobs        []*BlobRecord   `protobuf:"bytes,15,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	Copies       []*blobpb.Copy  `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
 	CopyStatuses []CopyStatus    `protobuf:"varint,17,rep,packed,name=copy_statuses,json=copyStatuses,proto3,enum=mobula.metadata.CopyStatus" json:"copy_statuses,omitempty"`
-	Nodes        []uint32        `protobuf:"fixed32,18,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	Writers      []*Writer       `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
 	Pins         []*Pin          `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
 	Buckets      []*BucketState  `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
@@ -1181,7 +1222,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1234,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1247,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetCode() Code {
@@ -1328,13 +1369,6 @@ func (x *Answer) GetCopyStatuses() []CopyStatus {
 	return nil
 }
 
-func (x *Answer) GetNodes() []uint32 {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
 func (x *Answer) GetWriters() []*Writer {
 	if x != nil {
 		return x.Writers
@@ -1367,7 +1401,7 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xa7\b\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xc2\b\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rminimum_index\x18\x02 \x01(\x04R\fminimumIndex\x12\x16\n" +
@@ -1389,14 +1423,16 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\tlist_jobs\x18\x0e \x01(\v2\x19.mobula.metadata.ListJobsH\x00R\blistJobs\x12A\n" +
 	"\fscan_results\x18\x0f \x01(\v2\x1c.mobula.metadata.ScanResultsH\x00R\vscanResults\x12!\n" +
 	"\vscan_copies\x18\x10 \x01(\aH\x00R\n" +
-	"scanCopies\x12#\n" +
-	"\flist_garbage\x18\x11 \x01(\aH\x00R\vlistGarbage\x12D\n" +
+	"scanCopies\x12>\n" +
+	"\fscan_garbage\x18\x11 \x01(\v2\x19.mobula.metadata.NodeListH\x00R\vscanGarbage\x12D\n" +
 	"\x0fclassify_copies\x18\x12 \x01(\v2\x19.mobula.metadata.CopyListH\x00R\x0eclassifyCopies\x127\n" +
 	"\n" +
 	"scan_table\x18\x13 \x01(\x0e2\x16.mobula.metadata.TableH\x00R\tscanTable\x12$\n" +
 	"\rwait_for_hold\x18\x14 \x01(\tH\x00R\vwaitForHold\x12B\n" +
 	"\x11wait_for_mutation\x18\x15 \x01(\v2\x14.mobula.blob.WriteIDH\x00R\x0fwaitForMutationB\v\n" +
-	"\toperation\"8\n" +
+	"\toperation\" \n" +
+	"\bNodeList\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\aR\x05nodes\"8\n" +
 	"\aKeyList\x12-\n" +
 	"\x04keys\x18\x01 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\"\x98\x01\n" +
 	"\vListObjects\x122\n" +
@@ -1441,7 +1477,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04copy\x18\a \x01(\v2\x11.mobula.blob.CopyR\x04copy\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xbf\a\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xa9\a\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -1460,16 +1496,14 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\aresults\x18\x0e \x03(\v2\x1b.mobula.metadata.TaskResultR\aresults\x121\n" +
 	"\x05blobs\x18\x0f \x03(\v2\x1b.mobula.metadata.BlobRecordR\x05blobs\x12)\n" +
 	"\x06copies\x18\x10 \x03(\v2\x11.mobula.blob.CopyR\x06copies\x12@\n" +
-	"\rcopy_statuses\x18\x11 \x03(\x0e2\x1b.mobula.metadata.CopyStatusR\fcopyStatuses\x12\x14\n" +
-	"\x05nodes\x18\x12 \x03(\aR\x05nodes\x121\n" +
+	"\rcopy_statuses\x18\x11 \x03(\x0e2\x1b.mobula.metadata.CopyStatusR\fcopyStatuses\x121\n" +
 	"\awriters\x18\x13 \x03(\v2\x17.mobula.metadata.WriterR\awriters\x12(\n" +
 	"\x04pins\x18\x14 \x03(\v2\x14.mobula.metadata.PinR\x04pins\x126\n" +
 	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets\x12\x1b\n" +
-	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex*\x91\x01\n" +
+	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex*x\n" +
 	"\x05Table\x12\x15\n" +
 	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
-	"\vTABLE_BLOBS\x10\x01\x12\x17\n" +
-	"\x13TABLE_GARBAGE_NODES\x10\x02\x12\x11\n" +
+	"\vTABLE_BLOBS\x10\x01\x12\x11\n" +
 	"\rTABLE_WRITERS\x10\x03\x12\x0e\n" +
 	"\n" +
 	"TABLE_PINS\x10\x04\x12\x11\n" +
@@ -1499,88 +1533,90 @@ func file_internal_metadata_metadatapb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(Table)(0),             // 0: mobula.metadata.Table
 	(OwnerKind)(0),         // 1: mobula.metadata.OwnerKind
 	(CopyStatus)(0),        // 2: mobula.metadata.CopyStatus
 	(*Query)(nil),          // 3: mobula.metadata.Query
-	(*KeyList)(nil),        // 4: mobula.metadata.KeyList
-	(*ListObjects)(nil),    // 5: mobula.metadata.ListObjects
-	(*GetUpload)(nil),      // 6: mobula.metadata.GetUpload
-	(*ListUploads)(nil),    // 7: mobula.metadata.ListUploads
-	(*PinQuery)(nil),       // 8: mobula.metadata.PinQuery
-	(*ListJobs)(nil),       // 9: mobula.metadata.ListJobs
-	(*ScanResults)(nil),    // 10: mobula.metadata.ScanResults
-	(*Lookup)(nil),         // 11: mobula.metadata.Lookup
-	(*BlobRecord)(nil),     // 12: mobula.metadata.BlobRecord
-	(*BucketUpload)(nil),   // 13: mobula.metadata.BucketUpload
-	(*Answer)(nil),         // 14: mobula.metadata.Answer
-	(*CopyList)(nil),       // 15: mobula.metadata.CopyList
-	(*blobpb.WriteID)(nil), // 16: mobula.blob.WriteID
-	(*NamedKey)(nil),       // 17: mobula.metadata.NamedKey
-	(*BucketRef)(nil),      // 18: mobula.metadata.BucketRef
-	(*UploadName)(nil),     // 19: mobula.metadata.UploadName
-	(Code)(0),              // 20: mobula.metadata.Code
-	(*Object)(nil),         // 21: mobula.metadata.Object
-	(*blobpb.Blob)(nil),    // 22: mobula.blob.Blob
-	(*blobpb.Copy)(nil),    // 23: mobula.blob.Copy
-	(*Upload)(nil),         // 24: mobula.metadata.Upload
-	(*Part)(nil),           // 25: mobula.metadata.Part
-	(*PinnedObject)(nil),   // 26: mobula.metadata.PinnedObject
-	(*Job)(nil),            // 27: mobula.metadata.Job
-	(*PhaseCount)(nil),     // 28: mobula.metadata.PhaseCount
-	(*TaskResult)(nil),     // 29: mobula.metadata.TaskResult
-	(*Writer)(nil),         // 30: mobula.metadata.Writer
-	(*Pin)(nil),            // 31: mobula.metadata.Pin
-	(*BucketState)(nil),    // 32: mobula.metadata.BucketState
+	(*NodeList)(nil),       // 4: mobula.metadata.NodeList
+	(*KeyList)(nil),        // 5: mobula.metadata.KeyList
+	(*ListObjects)(nil),    // 6: mobula.metadata.ListObjects
+	(*GetUpload)(nil),      // 7: mobula.metadata.GetUpload
+	(*ListUploads)(nil),    // 8: mobula.metadata.ListUploads
+	(*PinQuery)(nil),       // 9: mobula.metadata.PinQuery
+	(*ListJobs)(nil),       // 10: mobula.metadata.ListJobs
+	(*ScanResults)(nil),    // 11: mobula.metadata.ScanResults
+	(*Lookup)(nil),         // 12: mobula.metadata.Lookup
+	(*BlobRecord)(nil),     // 13: mobula.metadata.BlobRecord
+	(*BucketUpload)(nil),   // 14: mobula.metadata.BucketUpload
+	(*Answer)(nil),         // 15: mobula.metadata.Answer
+	(*CopyList)(nil),       // 16: mobula.metadata.CopyList
+	(*blobpb.WriteID)(nil), // 17: mobula.blob.WriteID
+	(*NamedKey)(nil),       // 18: mobula.metadata.NamedKey
+	(*BucketRef)(nil),      // 19: mobula.metadata.BucketRef
+	(*UploadName)(nil),     // 20: mobula.metadata.UploadName
+	(Code)(0),              // 21: mobula.metadata.Code
+	(*Object)(nil),         // 22: mobula.metadata.Object
+	(*blobpb.Blob)(nil),    // 23: mobula.blob.Blob
+	(*blobpb.Copy)(nil),    // 24: mobula.blob.Copy
+	(*Upload)(nil),         // 25: mobula.metadata.Upload
+	(*Part)(nil),           // 26: mobula.metadata.Part
+	(*PinnedObject)(nil),   // 27: mobula.metadata.PinnedObject
+	(*Job)(nil),            // 28: mobula.metadata.Job
+	(*PhaseCount)(nil),     // 29: mobula.metadata.PhaseCount
+	(*TaskResult)(nil),     // 30: mobula.metadata.TaskResult
+	(*Writer)(nil),         // 31: mobula.metadata.Writer
+	(*Pin)(nil),            // 32: mobula.metadata.Pin
+	(*BucketState)(nil),    // 33: mobula.metadata.BucketState
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
-	4,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
-	5,  // 1: mobula.metadata.Query.list_objects:type_name -> mobula.metadata.ListObjects
-	6,  // 2: mobula.metadata.Query.get_upload:type_name -> mobula.metadata.GetUpload
-	7,  // 3: mobula.metadata.Query.list_uploads:type_name -> mobula.metadata.ListUploads
-	8,  // 4: mobula.metadata.Query.scan_pin:type_name -> mobula.metadata.PinQuery
-	8,  // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
-	8,  // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
-	9,  // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
-	10, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
-	15, // 9: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
-	0,  // 10: mobula.metadata.Query.scan_table:type_name -> mobula.metadata.Table
-	16, // 11: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
-	17, // 12: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
-	18, // 13: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
-	18, // 14: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
-	19, // 15: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
-	18, // 16: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
-	19, // 17: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
-	17, // 18: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
-	20, // 19: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
-	21, // 20: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
-	1,  // 21: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
-	22, // 22: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
-	23, // 23: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
-	24, // 24: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
-	20, // 25: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
-	11, // 26: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
-	21, // 27: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
-	13, // 28: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
-	25, // 29: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
-	26, // 30: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
-	27, // 31: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
-	28, // 32: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
-	29, // 33: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
-	12, // 34: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
-	23, // 35: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
-	2,  // 36: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
-	30, // 37: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
-	31, // 38: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
-	32, // 39: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
+	6,  // 1: mobula.metadata.Query.list_objects:type_name -> mobula.metadata.ListObjects
+	7,  // 2: mobula.metadata.Query.get_upload:type_name -> mobula.metadata.GetUpload
+	8,  // 3: mobula.metadata.Query.list_uploads:type_name -> mobula.metadata.ListUploads
+	9,  // 4: mobula.metadata.Query.scan_pin:type_name -> mobula.metadata.PinQuery
+	9,  // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
+	9,  // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
+	10, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
+	11, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
+	4,  // 9: mobula.metadata.Query.scan_garbage:type_name -> mobula.metadata.NodeList
+	16, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
+	0,  // 11: mobula.metadata.Query.scan_table:type_name -> mobula.metadata.Table
+	17, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
+	18, // 13: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
+	19, // 14: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
+	19, // 15: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
+	20, // 16: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
+	19, // 17: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
+	20, // 18: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
+	18, // 19: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
+	21, // 20: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
+	22, // 21: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
+	1,  // 22: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
+	23, // 23: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
+	24, // 24: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
+	25, // 25: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
+	21, // 26: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
+	12, // 27: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
+	22, // 28: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
+	14, // 29: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
+	26, // 30: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
+	27, // 31: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
+	28, // 32: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
+	29, // 33: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
+	30, // 34: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
+	13, // 35: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
+	24, // 36: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
+	2,  // 37: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
+	31, // 38: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
+	32, // 39: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
+	33, // 40: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }
@@ -1604,7 +1640,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_ListJobs)(nil),
 		(*Query_ScanResults)(nil),
 		(*Query_ScanCopies)(nil),
-		(*Query_ListGarbage)(nil),
+		(*Query_ScanGarbage)(nil),
 		(*Query_ClassifyCopies)(nil),
 		(*Query_ScanTable)(nil),
 		(*Query_WaitForHold)(nil),
@@ -1616,7 +1652,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_query_proto_rawDesc), len(file_internal_metadata_metadatapb_query_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

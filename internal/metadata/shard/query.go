@@ -67,8 +67,8 @@ func (q *queryRun) dispatchQuery() {
 		q.scanResults(operation.ScanResults)
 	case *metadatapb.Query_ScanCopies:
 		q.scanCopies(operation.ScanCopies)
-	case *metadatapb.Query_ListGarbage:
-		q.listGarbage(operation.ListGarbage)
+	case *metadatapb.Query_ScanGarbage:
+		q.scanGarbage(operation.ScanGarbage.GetNodes())
 	case *metadatapb.Query_ClassifyCopies:
 		q.classifyCopies(operation.ClassifyCopies.GetCopies())
 	case *metadatapb.Query_ScanTable:

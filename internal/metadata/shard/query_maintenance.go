@@ -1,10 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
-
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -22,10 +18,15 @@ func (q *queryRun) scanCopies(node uint32) {
 	})
 }
 
-func (q *queryRun) listGarbage(node uint32) {
-	q.scanPrefixPage(makeNodeKey(tableGarbage, node), func(key, _ []byte) {
-		q.answer.Copies = append(q.answer.Copies, parseCopyKey(q.query.Shard, key))
-	})
+func (q *queryRun) scanGarbage(nodes []uint32) {
+	for _, node := range nodes {
+		q.scanPrefixPage(makeNodeKey(tableGarbage, node), func(key, _ []byte) {
+			q.answer.Copies = append(q.answer.Copies, parseCopyKey(q.query.Shard, key))
+		})
+		if q.answer.Cursor != nil {
+			return
+		}
+	}
 }
 
 func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
@@ -64,12 +65,6 @@ func (q *queryRun) scanTable(table metadatapb.Table) {
 		q.scanPage([]byte{tableObject}, []byte{tableRetained + 1}, func(key, value []byte) {
 			record, _ := q.decodeOwner(key, value)
 			q.answer.Blobs = append(q.answer.Blobs, record)
-		})
-	case metadatapb.Table_TABLE_GARBAGE_NODES:
-		q.withTableIterator(tableGarbage, func(iterator *pebble.Iterator) {
-			for valid := iterator.First(); valid; valid = iterator.SeekGE(computePrefixEnd(iterator.Key()[:nodeKeySize])) {
-				q.answer.Nodes = append(q.answer.Nodes, binary.BigEndian.Uint32(iterator.Key()[1:]))
-			}
 		})
 	case metadatapb.Table_TABLE_WRITERS:
 		q.answer.Writers = scanRows[metadatapb.Writer](q, tableWriter)

@@ -260,7 +260,7 @@ func (s *simulation) checkCopies() {
 				require.GreaterOrEqual(s.t, findCopy(record.Blob.Copies, record.Copy), 0, "the owner lacks the indexed copy")
 			}
 		}
-		for _, page := range s.steady.runQuery(&metadatapb.Query{Operation: &metadatapb.Query_ListGarbage{ListGarbage: node}}) {
+		for _, page := range s.steady.runQuery(&metadatapb.Query{Operation: &metadatapb.Query_ScanGarbage{ScanGarbage: &metadatapb.NodeList{Nodes: []uint32{node}}}}) {
 			s.garbage = append(s.garbage, page.Copies...)
 		}
 	}

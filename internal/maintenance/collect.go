@@ -1,0 +1,94 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// maxConcurrentSweeps bounds the nodes that classify all their copies at once.
+const maxConcurrentSweeps = 32
+
+// Collect deletes everything that can never be read again and compacts the live storage nodes, without
+// delays or throttling. It expires the writers of nodes that are down. It restores and moves no copy.
+func Collect(ctx context.Context, objects *object.Service) (*api.CollectionReport, error) {
+	clusterMap, err := objects.RefreshMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	member, transport := objects.Member, objects.Member.GetTransport()
+	report, liveNodes := &api.CollectionReport{SkippedNodes: []string{}}, map[rpc.NodeID]*clusterpb.Node{}
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
+		switch id := rpc.NodeID(node.Id); {
+		case node.State == clusterpb.NodeState_NODE_STATE_REMOVED:
+		case member.IsLive(id):
+			liveNodes[id] = node
+		case node.HasRole(clusterpb.Role_ROLE_STORAGE):
+			report.SkippedNodes = append(report.SkippedNodes, node.Name)
+		}
+	}
+	err = forEachNode(liveNodes, func(id rpc.NodeID, node *clusterpb.Node) error {
+		ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+		defer cancel()
+		_, err := flushWriterMethod.Call(ctx, transport, id, &rpc.Empty{})
+		return annotateWithNode(err, node)
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	var garbageCount, orphanCount atomic.Int64
+	shards, shardContext := errgroup.WithContext(ctx)
+	for shardID := range objects.Metadata.GetShardCount() {
+		shards.Go(func() error {
+			writers := writerExpiry{objects: objects, shardID: shardID}
+			if err := writers.expireDeadWriters(shardContext); err != nil {
+				return err
+			}
+			if err := emptyDeletedBuckets(shardContext, objects, shardID); err != nil {
+				return err
+			}
+			count, err := drainGarbage(shardContext, objects, shardID)
+			garbageCount.Add(count)
+			return err
+		})
+	}
+	if err := shards.Wait(); err != nil {
+		return nil, err
+	}
+
+	sweeps, ctx := errgroup.WithContext(ctx)
+	sweeps.SetLimit(maxConcurrentSweeps)
+	for id, node := range liveNodes {
+		if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+			sweeps.Go(func() error {
+				response, err := sweepMethod.Call(ctx, transport, id, &rpc.Empty{})
+				orphanCount.Add(response.GetOrphanCount())
+				return annotateWithNode(err, node)
+			})
+		}
+	}
+	if err := sweeps.Wait(); err != nil {
+		return nil, err
+	}
+	report.GarbageCount, report.OrphanCount = garbageCount.Load(), orphanCount.Load()
+	return report, nil
+}
+
+// flushTimeout leaves time to answer within 10 s if a shard has no majority.
+const flushTimeout = 8 * time.Second
+
+func annotateWithNode(err error, node *clusterpb.Node) error {
+	if err != nil {
+		return fmt.Errorf("node %s: %w", node.Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// getCopiesPerSite returns 1 for a deleted bucket, whose versions a pin may retain.
+func getCopiesPerSite(clusterMap *cluster.Map, record *metadatapb.BlobRecord) uint32 {
+	return max(clusterMap.GetBucketByID(record.BucketId).GetCopiesPerSite(), 1)
+}
+
+// convergeBlob executes steps until the blob has its placement. A blob that changes meanwhile is left to the next scan.
+func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite uint32, record *metadatapb.BlobRecord) error {
+	stored := record.Blob
+	for {
+		next := planStep(t, copiesPerSite, stored.Copies)
+		if next.isEmpty() {
+			return nil
+		}
+		var added *blobpb.Copy
+		var err error
+		if next.addSite == "" {
+			err = s.removeSurplusCopy(ctx, t, copiesPerSite, record, next)
+		} else {
+			added, err = s.addCopyInSite(ctx, t, copiesPerSite, stored, next)
+		}
+		if errors.Is(err, metadata.ErrBlobChanged) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("key %q of bucket %d: %w", record.Key, record.BucketId, err)
+		}
+		stored.Copies = applyStep(stored.Copies, next.remove, added)
+		if added != nil && (t.getHolder(added).site != next.addSite || t.getHolder(added).leaving) {
+			return nil // The node joined or returned after t was read.
+		}
+	}
+}
+
+func listNodes(copies []*blobpb.Copy) []rpc.NodeID {
+	nodes := make([]rpc.NodeID, len(copies))
+	for index, stored := range copies {
+		nodes[index] = rpc.NodeID(stored.Node)
+	}
+	return nodes
+}
+
+// addCopyInSite chooses among the partners of the kept copies' nodes, so a lost node's copies spread over many.
+func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite uint32, stored *blobpb.Blob, next step) (*blobpb.Copy, error) {
+	member := s.objects.Member
+	nodes, err := member.ChooseNodes(cluster.PlacementRequest{
+		Size: stored.Size, CopiesPerSite: int(copiesPerSite), Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies),
+	})
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(nodes, func(node rpc.NodeID) bool { return member.GetMap().GetNode(node).GetSite() == next.addSite })
+	if index < 0 {
+		return nil, rpc.Errorf(rpc.Stale, "data sites are no longer %v", t.dataSites)
+	}
+	return s.copyToNode(ctx, stored, nodes[index], next.remove)
+}
+
+// copyToNode makes a verified copy on node and links it, instead of replaced unless that is nil.
+// After an error the new copy is referenced or an orphan, so nothing is cleaned up here.
+func (s *Service) copyToNode(ctx context.Context, stored *blobpb.Blob, node rpc.NodeID, replaced *blobpb.Copy) (*blobpb.Copy, error) {
+	ticket := s.objects.Metadata.OpenTicket(stored.Id.Shard)
+	defer ticket.Close()
+	ctx, cancel := withTransferTimeout(ctx, stored.Size)
+	defer cancel()
+	if err := s.objects.Blobs.Replicate(ctx, node, ticket.ID, stored); err != nil {
+		return nil, err
+	}
+	return &blobpb.Copy{Node: uint32(node), Id: ticket.ID}, s.objects.Metadata.ReplaceCopy(ctx, ticket, stored, replaced, node)
+}
+
+// removeSurplusCopy unlinks a copy once every byte of the kept ones has been verified.
+func (s *Service) removeSurplusCopy(ctx context.Context, t topology, copiesPerSite uint32, record *metadatapb.BlobRecord, next step) error {
+	ctx, cancel := withTransferTimeout(ctx, record.Blob.Size*int64(len(next.kept)))
+	defer cancel()
+	for _, kept := range next.kept {
+		if !t.getHolder(kept).live {
+			return rpc.Errorf(rpc.Unreachable, "node %d is down, so its copy cannot be verified", kept.Node)
+		}
+		results, err := s.objects.Blobs.CheckCopies(ctx, rpc.NodeID(kept.Node), []*blobpb.WriteID{kept.Id}, true)
+		if err != nil {
+			return err
+		}
+		if results[0] != nil {
+			reportDamage(s.objects, kept)
+			return results[0]
+		}
+	}
+	// The verification can take minutes, and a copy that was surplus under the old map may be required now.
+	clusterMap, err := s.objects.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(clusterMap.GetDataSites(), t.dataSites) || getCopiesPerSite(clusterMap, record) != copiesPerSite {
+		return rpc.Errorf(rpc.Stale, "placement settings changed by map version %d", clusterMap.GetVersion())
+	}
+	return s.objects.Metadata.RemoveCopy(ctx, record.Blob, next.remove)
+}
+
+func ignoreChangedBlob(err error) error {
+	if errors.Is(err, metadata.ErrBlobChanged) {
+		return nil
+	}
+	return err
+}

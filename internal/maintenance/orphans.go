@@ -1,0 +1,180 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// registrationDelay exceeds the time in which a live writer makes itself known to a shard.
+	registrationDelay = 3 * time.Second
+	// maxUnregisteredCopyCount bounds the copies of one shard on one node whose writers the shard has never heard
+	// of. A writer that dies before it registers leaves a few. More mean that the shard has lost its state.
+	maxUnregisteredCopyCount = 256
+	// maxUndecidedCopyCount bounds the list of copies that wait for the next sweep.
+	maxUndecidedCopyCount = 1 << 20
+	// sweepBatchSize bounds the copies that are classified within one passTimeout.
+	sweepBatchSize = 16384
+)
+
+// copyList is a bounded list that is safe for concurrent use.
+type copyList struct {
+	mutex sync.Mutex
+	ids   []*blobpb.WriteID
+}
+
+func (l *copyList) addCopies(ids []*blobpb.WriteID) (added bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.ids)+len(ids) > maxUndecidedCopyCount {
+		return false
+	}
+	l.ids = append(l.ids, ids...)
+	return true
+}
+
+func (l *copyList) takeCopies() (ids []*blobpb.WriteID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ids, l.ids = l.ids, nil
+	return ids
+}
+
+func (w *storageWorker) deferCopies(ids []*blobpb.WriteID) {
+	if !w.undecided.addCopies(ids) {
+		w.needsReconciliation.Store(true)
+	}
+}
+
+// sweepNewCopies classifies each stored copy once, or until it is decided. Its cost follows the write rate.
+func (w *storageWorker) sweepNewCopies(ctx context.Context) error {
+	ids, complete := w.store.TakeNewCopies()
+	if !complete {
+		w.needsReconciliation.Store(true)
+	}
+	seen := map[copyKey]bool{}
+	for _, id := range w.undecided.takeCopies() {
+		if key := makeCopyKey(id); !seen[key] {
+			seen[key], ids = true, append(ids, id)
+		}
+	}
+	ids = slices.DeleteFunc(ids, func(id *blobpb.WriteID) bool { return !w.store.IsIndexed(id) })
+	_, undecided, err := w.deleteOrphans(ctx, ids)
+	if err != nil {
+		undecided = ids
+	}
+	w.deferCopies(undecided)
+	return err
+}
+
+// sweepStore deletes every orphan and compacts the segments, now.
+func (w *storageWorker) sweepStore(ctx context.Context) (orphanCount int64, err error) {
+	var ids []*blobpb.WriteID
+	for shardID := range w.objects.Metadata.GetShardCount() {
+		_ = w.visitLocalCopies(shardID, func(stored blob.CopyInfo) error {
+			ids = append(ids, stored.ID)
+			return nil
+		})
+	}
+	if orphanCount, _, err = w.deleteOrphans(ctx, ids); err != nil {
+		return orphanCount, err
+	}
+	return orphanCount, w.store.Compact(ctx)
+}
+
+// deleteOrphans deletes those of ids that their shards call unreferenceable, and returns the undecided ones.
+func (w *storageWorker) deleteOrphans(ctx context.Context, ids []*blobpb.WriteID) (orphanCount int64, undecided []*blobpb.WriteID, err error) {
+	for range 2 {
+		undecided = nil
+		for batch := range slices.Chunk(ids, sweepBatchSize) {
+			orphans, undecidedInBatch, err := w.classifyCopies(ctx, batch)
+			if err == nil {
+				err = w.store.DeleteCopies(orphans)
+			}
+			if err != nil {
+				return orphanCount, nil, err
+			}
+			orphanCount, undecided = orphanCount+int64(len(orphans)), append(undecided, undecidedInBatch...)
+		}
+		if expired, err := w.expireUnregisteredWriters(ctx, undecided); err != nil || !expired {
+			return orphanCount, undecided, err
+		}
+		ids = undecided
+	}
+	return orphanCount, undecided, nil
+}
+
+func (w *storageWorker) classifyCopies(ctx context.Context, ids []*blobpb.WriteID) (orphans, undecided []*blobpb.WriteID, err error) {
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	copies := make([]*blobpb.Copy, len(ids))
+	for index, id := range ids {
+		copies[index] = w.makeLocalCopy(id)
+	}
+	statuses, err := w.objects.Metadata.ClassifyCopies(ctx, copies)
+	for index, status := range statuses {
+		switch status {
+		case metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE:
+			orphans = append(orphans, ids[index])
+		case metadatapb.CopyStatus_COPY_STATUS_UNDECIDED:
+			undecided = append(undecided, ids[index])
+		}
+	}
+	return orphans, undecided, err
+}
+
+// expireUnregisteredWriters expires the writers of ids that died before their shard heard of them.
+func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*blobpb.WriteID) (expired bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	if ids, err = w.selectUnregistered(ctx, ids); err != nil || len(ids) == 0 {
+		return false, err
+	}
+	sleep(ctx, registrationDelay)
+	if ids, err = w.selectUnregistered(ctx, ids); err != nil {
+		return false, err
+	}
+	copyCounts, writers := map[uint32]int{}, map[copyKey]bool{}
+	for _, id := range ids {
+		copyCounts[id.Shard]++
+		writers[copyKey{writer: id.Writer, shard: id.Shard}] = true
+	}
+	for shardID, count := range copyCounts {
+		if count > maxUnregisteredCopyCount {
+			w.logger.Error("shard knows nothing of many stored copies; they are kept", "shard", shardID, "copy_count", count)
+		}
+	}
+	for writer := range writers {
+		if copyCounts[writer.shard] <= maxUnregisteredCopyCount {
+			expired, err = true, cmp.Or(err, w.objects.Metadata.ExpireWriter(ctx, writer.shard, writer.writer))
+		}
+	}
+	return expired, err
+}
+
+func (w *storageWorker) selectUnregistered(ctx context.Context, ids []*blobpb.WriteID) (selected []*blobpb.WriteID, err error) {
+	listedShards, registered := map[uint32]bool{}, map[copyKey]bool{}
+	for _, id := range ids {
+		if !listedShards[id.Shard] {
+			listedShards[id.Shard] = true
+			writers, err := w.objects.Metadata.ListWriters(ctx, id.Shard)
+			if err != nil {
+				return nil, err
+			}
+			for _, writer := range writers {
+				registered[copyKey{writer: writer.ID, shard: id.Shard}] = true
+			}
+		}
+		if !registered[copyKey{writer: id.Writer, shard: id.Shard}] {
+			selected = append(selected, id)
+		}
+	}
+	return selected, nil
+}

@@ -1,0 +1,78 @@
+package maintenance
+
+import (
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// step is one change of a blob's copies. The zero value means that none is needed or possible.
+type step struct {
+	// addSite, if set, receives a new copy.
+	addSite string
+	// remove, if set, is unlinked. Without addSite, kept must be verified first.
+	remove *blobpb.Copy
+	// kept holds the copies that count toward the placement.
+	kept []*blobpb.Copy
+}
+
+func (s step) isEmpty() bool { return s.addSite == "" && s.remove == nil }
+
+func (t topology) isDataSite(site string) bool { return slices.Contains(t.dataSites, site) }
+
+func (t topology) getHolder(stored *blobpb.Copy) nodeState { return t.nodes[rpc.NodeID(stored.Node)] }
+
+// countRequiredCopies returns the copies that each data site needs.
+func (t topology) countRequiredCopies(copiesPerSite uint32) int {
+	if len(t.dataSites) == 1 {
+		return 2
+	}
+	return max(int(copiesPerSite), 1)
+}
+
+// planStep returns the next step toward the placement that t and copiesPerSite ask for.
+// It fills every deficit before it removes a surplus, and keeps the copies on live nodes.
+func planStep(t topology, copiesPerSite uint32, copies []*blobpb.Copy) step {
+	if len(copies) == 0 {
+		return step{}
+	}
+	requiredCount := t.countRequiredCopies(copiesPerSite)
+	var kept, surplus []*blobpb.Copy
+	keptCounts := map[string]int{}
+	for _, live := range []bool{true, false} {
+		for _, stored := range copies {
+			switch holder := t.getHolder(stored); {
+			case holder.live != live:
+			case !holder.leaving && t.isDataSite(holder.site) && keptCounts[holder.site] < requiredCount:
+				kept = append(kept, stored)
+				keptCounts[holder.site]++
+			default:
+				surplus = append(surplus, stored)
+			}
+		}
+	}
+	for _, site := range t.dataSites {
+		if keptCounts[site] < requiredCount {
+			next := step{addSite: site, kept: kept}
+			// Only a copy in the same site is replaced at once: that step is safe under any map.
+			if index := slices.IndexFunc(surplus, func(stored *blobpb.Copy) bool { return t.getHolder(stored).site == site }); index >= 0 {
+				next.remove = surplus[index]
+			}
+			return next
+		}
+	}
+	if len(surplus) == 0 {
+		return step{}
+	}
+	return step{remove: surplus[len(surplus)-1], kept: kept}
+}
+
+// applyStep returns copies without removed and with added. Either may be nil.
+func applyStep(copies []*blobpb.Copy, removed, added *blobpb.Copy) []*blobpb.Copy {
+	result := slices.DeleteFunc(slices.Clone(copies), func(stored *blobpb.Copy) bool { return stored == removed })
+	if added != nil {
+		result = append(result, added)
+	}
+	return result
+}

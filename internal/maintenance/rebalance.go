@@ -1,0 +1,127 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// A node receives copies while it stores less than receiverFillRatio of its share.
+	receiverFillRatio = 0.8
+	// rebalanceRate bounds the bytes per second that one node sends or receives for rebalancing.
+	rebalanceRate = 32 << 20
+	// rebalancePageSize is the number of its records that a node considers in one round.
+	rebalancePageSize = 4096
+)
+
+// nodeSpace is the space of an active, live and repaired storage node.
+type nodeSpace struct {
+	id                         rpc.NodeID
+	storedBytes, capacityBytes float64
+}
+
+// planRebalance returns the nodes of the site to which self should move copies, and how many bytes in this round.
+// Every node above its share gives in proportion to its excess, so together they stay within roundBytes for each
+// receiver, and within a quarter of the deficit, which leaves room for heartbeats that lag.
+func planRebalance(self rpc.NodeID, site []nodeSpace, thresholdBytes, roundBytes float64) (receivers []rpc.NodeID, byteCount float64) {
+	var storedBytes, capacityBytes float64
+	for _, node := range site {
+		storedBytes, capacityBytes = storedBytes+node.storedBytes, capacityBytes+node.capacityBytes
+	}
+	var ownExcess, totalExcess, demand float64
+	for _, node := range site {
+		share := storedBytes * node.capacityBytes / capacityBytes
+		excess := node.storedBytes - share
+		if excess > 0 {
+			totalExcess += excess
+			if node.id == self {
+				ownExcess = excess
+			}
+		} else if node.storedBytes < receiverFillRatio*share && -excess >= thresholdBytes {
+			receivers, demand = append(receivers, node.id), demand+min(-excess/4, roundBytes)
+		}
+	}
+	if ownExcess == 0 || len(receivers) == 0 {
+		return nil, 0
+	}
+	return receivers, min(demand*ownExcess/totalExcess, roundBytes)
+}
+
+// listSiteSpace returns the nodes of this node's site that can take part in rebalancing.
+func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
+	member := w.objects.Member
+	clusterMap := member.GetMap()
+	ownSite := clusterMap.GetNode(w.self).GetSite()
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		id := rpc.NodeID(node.Id)
+		status := member.GetNodeStatus(id)
+		if node.Site == ownSite && node.State == clusterpb.NodeState_NODE_STATE_ACTIVE && member.IsLive(id) &&
+			status.GetCapacityBytes() > 0 && !status.Reconciling && status.PendingRepairCount == 0 {
+			space := nodeSpace{id, float64(status.StoredBytes), float64(status.CapacityBytes)}
+			if id == w.self {
+				space.storedBytes = float64(w.store.GetStoredBytes())
+			}
+			site = append(site, space)
+		}
+	}
+	return site
+}
+
+// rebalanceCopies is one round. It moves only copies that keep their blob on a pair of partners.
+func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
+	roundBytes := rebalanceRate * w.scaleInterval(rebalanceInterval)().Seconds()
+	receivers, byteCount := planRebalance(w.self, w.listSiteSpace(), float64(w.config.RebalanceThreshold), roundBytes)
+	if len(receivers) == 0 {
+		return nil
+	}
+	// The size of the last copy may exceed the round's budget, and later rounds pay for it.
+	if w.rebalanceDebt -= byteCount; w.rebalanceDebt >= 0 {
+		return nil
+	}
+	defer func() { w.rebalanceDebt = max(w.rebalanceDebt, 0) }()
+	cursor := w.rebalanceCursor
+	listContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	records, err := w.objects.Metadata.ListCopies(listContext, cursor.GetShard(), w.self, cursor, rebalancePageSize)
+	if err != nil {
+		return err
+	}
+	pool := newTransferPool(&pacer{}, rebalanceRate)
+	for _, record := range records {
+		if w.rebalanceDebt >= 0 || err != nil {
+			return cmp.Or(err, pool.waitForTransfers())
+		}
+		w.rebalanceCursor = record.Copy.Id
+		if receiver, found := w.chooseReceiver(receivers, record.Blob.Copies); found {
+			w.rebalanceDebt += float64(max(record.Blob.Size, minCopyCost))
+			err = pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
+				_, err := w.copyToNode(ctx, record.Blob, receiver, record.Copy)
+				return ignoreChangedBlob(err)
+			})
+		}
+	}
+	if len(records) < rebalancePageSize {
+		w.rebalanceCursor = &blobpb.WriteID{Shard: (cursor.GetShard() + 1) % w.objects.Metadata.GetShardCount()}
+	}
+	return cmp.Or(err, pool.waitForTransfers())
+}
+
+func (w *storageWorker) chooseReceiver(receivers []rpc.NodeID, copies []*blobpb.Copy) (rpc.NodeID, bool) {
+	holders := listNodes(copies)
+	for offset, first := 0, rand.IntN(len(receivers)); offset < len(receivers); offset++ {
+		receiver := receivers[(first+offset)%len(receivers)]
+		isPartner := func(holder rpc.NodeID) bool {
+			return holder != w.self && w.objects.Member.ArePartners(holder, receiver)
+		}
+		if !slices.Contains(holders, receiver) && slices.ContainsFunc(holders, isPartner) {
+			return receiver, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,126 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// minReconciliationInterval precedes the second reconciliation. That one finds the copies which the
+	// previous run of the node acknowledged and whose records were committed after the first.
+	minReconciliationInterval = 15 * time.Second
+	// clusterRowsPerSecond is the shards' load if all storage nodes reconcile at once.
+	clusterRowsPerSecond = 600_000
+	// A store of up to smallStoreBytes is scrubbed at promptScrubRate after a start.
+	smallStoreBytes = 8 << 30
+	promptScrubRate = 512 << 20
+	minScrubRate    = 1 << 20
+)
+
+func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
+	if !w.reconciliation.isDue() && !w.needsReconciliation.Load() {
+		return nil
+	}
+	w.needsReconciliation.Store(false)
+	shardCount := w.objects.Metadata.GetShardCount()
+	pool, rows := w.newRestorationPool(), &pacer{}
+	var err error
+	missingCount := 0
+	for offset, first := uint32(0), rand.Uint32N(shardCount); offset < shardCount; offset++ {
+		count, shardErr := w.reconcileShard(ctx, (first+offset)%shardCount, pool, rows)
+		missingCount, err = missingCount+count, cmp.Or(err, shardErr)
+	}
+	repairErr := pool.waitForTransfers()
+	if missingCount > 0 {
+		w.logger.Info("reconciliation found missing or corrupt copies", "copy_count", missingCount, "unrestored_count", w.repairs.countCopies(), "error", repairErr)
+	}
+	if err != nil {
+		w.reconciliation.dueTime = time.Now().Add(minRescanInterval)
+		return err
+	}
+	w.hasReconciled.Store(true)
+	w.reconciliation.postpone(minReconciliationInterval, w.config.ScrubInterval)
+	if w.needsReconciliation.Load() {
+		sleep(ctx, minReconciliationInterval) // A queue has overflowed, and would again.
+	}
+	return nil
+}
+
+// reconcileShard restores the referenced copies that the store lacks, and passes the unreferenced ones to the orphan sweep.
+func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool *transferPool, rows *pacer) (missingCount int, err error) {
+	// The listing precedes the scan, so that it leaves out the copies of later writes.
+	unreferenced := map[copyKey]*blobpb.WriteID{}
+	_ = w.visitLocalCopies(shardID, func(stored blob.CopyInfo) error {
+		unreferenced[makeCopyKey(stored.ID)] = stored.ID
+		return nil
+	})
+	err = w.objects.Metadata.ScanCopies(ctx, shardID, w.self, nil, func(page []*metadatapb.BlobRecord) error {
+		for _, record := range page {
+			delete(unreferenced, makeCopyKey(record.Copy.Id))
+			if !isDamage(w.store.CheckCopy(ctx, record.Copy.Id, false)) {
+				continue
+			}
+			missingCount++
+			if err := w.startRestoration(ctx, pool, record); err != nil {
+				return err
+			}
+		}
+		return rows.waitForTurn(ctx, int64(len(page)), clusterRowsPerSecond/float64(max(w.countStorageNodes(), 1)))
+	})
+	if err != nil {
+		return missingCount, err
+	}
+	var candidates []*blobpb.WriteID
+	for _, id := range unreferenced {
+		candidates = append(candidates, id)
+	}
+	w.deferCopies(candidates)
+	return missingCount, nil
+}
+
+func isDamage(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.Absent || code == rpc.Corrupt
+}
+
+// scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs.
+// It starts at a random shard, so that a node that restarts often still covers all of them.
+func (w *storageWorker) scrubIfDue(ctx context.Context) error {
+	if time.Now().Before(w.nextScrubTime) {
+		return nil
+	}
+	usedBytes := w.store.GetStoredBytes() + w.store.GetUsage().CopyCount*minCopyCost
+	rate := max(float64(usedBytes)/w.config.ScrubInterval.Seconds(), minScrubRate)
+	if w.nextScrubTime.IsZero() && usedBytes <= smallStoreBytes {
+		rate = promptScrubRate
+	}
+	w.nextScrubTime = time.Now().Add(w.config.ScrubInterval)
+	var reads pacer
+	var readErr error
+	shardCount := w.objects.Metadata.GetShardCount()
+	// Copies that arrive during the pass would keep it from ending, and were verified on arrival.
+	var copies []blob.CopyInfo
+	for offset, first := uint32(0), rand.Uint32N(shardCount); offset < shardCount; offset++ {
+		copies = copies[:0]
+		_ = w.visitLocalCopies((first+offset)%shardCount, func(stored blob.CopyInfo) error {
+			copies = append(copies, stored)
+			return nil
+		})
+		for _, stored := range copies {
+			if err := reads.waitForTurn(ctx, max(stored.Size, minCopyCost), rate); err != nil {
+				return err
+			}
+			if err := w.store.CheckCopy(ctx, stored.ID, true); !isDamage(err) {
+				readErr = cmp.Or(readErr, err)
+			}
+		}
+	}
+	return readErr
+}

@@ -1,0 +1,174 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// maxQueuedRepairs bounds the queue. A reconciliation finds the damaged copies that did not fit.
+	maxQueuedRepairs = 1 << 16
+	// A failed repair is retried at growing intervals.
+	minRepairRetryInterval = 250 * time.Millisecond
+	maxRepairRetryInterval = 16 * time.Second
+	// maxConcurrentLookups bounds the queued copies whose records are read at once.
+	maxConcurrentLookups = 64
+	// maxRestorationRate bounds the bytes per second that one node fetches for itself.
+	maxRestorationRate = 128 << 20
+)
+
+// repairQueue holds the local copies that may be damaged, until they are intact or unreferenced. A copy that
+// is queued is not queued again, so two nodes whose copies are both damaged do not trigger each other in a loop.
+type repairQueue struct {
+	mutex   sync.Mutex
+	repairs map[copyKey]*repair
+}
+
+type repair struct {
+	id        *blobpb.WriteID
+	retry     backoff
+	isClaimed bool
+}
+
+// findOrAdd returns nil if the queue is full. The caller holds mutex.
+func (q *repairQueue) findOrAdd(id *blobpb.WriteID) *repair {
+	key := makeCopyKey(id)
+	if q.repairs[key] == nil && len(q.repairs) < maxQueuedRepairs {
+		if q.repairs == nil {
+			q.repairs = map[copyKey]*repair{}
+		}
+		q.repairs[key] = &repair{id: id}
+	}
+	return q.repairs[key]
+}
+
+// addCopy queues a copy. With claim, it also claims it unless another repair of it is running.
+func (q *repairQueue) addCopy(id *blobpb.WriteID, claim bool) (queued, claimed bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	r := q.findOrAdd(id)
+	if r == nil || !claim || r.isClaimed {
+		return r != nil, false
+	}
+	r.isClaimed = true
+	return true, true
+}
+
+func (q *repairQueue) claimDueCopies() (ids []*blobpb.WriteID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, r := range q.repairs {
+		if !r.isClaimed && r.retry.isDue() {
+			r.isClaimed, ids = true, append(ids, r.id)
+		}
+	}
+	return ids
+}
+
+// finishRepair ends a claim, and returns err.
+func (q *repairQueue) finishRepair(id *blobpb.WriteID, err error) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if r := q.repairs[makeCopyKey(id)]; r != nil && err != nil {
+		r.isClaimed = false
+		r.retry.postpone(minRepairRetryInterval, maxRepairRetryInterval)
+	} else {
+		delete(q.repairs, makeCopyKey(id))
+	}
+	return err
+}
+
+func (q *repairQueue) countCopies() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.repairs)
+}
+
+func (w *storageWorker) queueRepair(id *blobpb.WriteID) {
+	if id.Shard >= w.objects.Metadata.GetShardCount() {
+		return
+	}
+	if queued, _ := w.repairs.addCopy(id, false); !queued {
+		w.needsReconciliation.Store(true)
+	}
+}
+
+func (w *storageWorker) newRestorationPool() *transferPool {
+	return newTransferPool(&w.transfers, min(w.getRepairBandwidth(), maxRestorationRate))
+}
+
+// startRestoration restores a copy whose record is known, and leaves it in the queue if that fails.
+func (w *storageWorker) startRestoration(ctx context.Context, pool *transferPool, record *metadatapb.BlobRecord) error {
+	queued, claimed := w.repairs.addCopy(record.Copy.Id, true)
+	if !queued {
+		w.needsReconciliation.Store(true)
+	} else if !claimed {
+		return nil
+	}
+	return w.startClaimedRestoration(ctx, pool, record)
+}
+
+func (w *storageWorker) startClaimedRestoration(ctx context.Context, pool *transferPool, record *metadatapb.BlobRecord) error {
+	if !hasOtherLiveCopy(w.objects, record) {
+		_ = w.repairs.finishRepair(record.Copy.Id, errNoSource)
+		return nil
+	}
+	return pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
+		return w.repairs.finishRepair(record.Copy.Id, w.restoreCopy(ctx, record))
+	})
+}
+
+var errNoSource = rpc.Errorf(rpc.Unreachable, "no other copy is on a live node")
+
+// repairQueuedCopies looks up each reported copy, because a reader also reports one that was rightly deleted.
+func (w *storageWorker) repairQueuedCopies(ctx context.Context) error {
+	ids := w.repairs.claimDueCopies()
+	records := make([]*metadatapb.BlobRecord, len(ids))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxConcurrentLookups)
+	lookupContext, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	for index, id := range ids {
+		lookups.Go(func() (err error) {
+			if records[index], err = w.objects.Metadata.GetCopyRecord(lookupContext, w.makeLocalCopy(id)); records[index] == nil {
+				return w.repairs.finishRepair(id, err)
+			}
+			return nil
+		})
+	}
+	err := lookups.Wait()
+	pool := w.newRestorationPool()
+	for _, record := range records {
+		if record != nil && w.startClaimedRestoration(ctx, pool, record) != nil {
+			break
+		}
+	}
+	return cmp.Or(pool.waitForTransfers(), err)
+}
+
+// restoreCopy stores the copy again under its own ID, so the record does not change. No deletion can name
+// that ID while it is referenced; if it has been collected meanwhile, the new bytes are an orphan.
+// The damaged copy is one of the sources, so a blob is recovered if each chunk is intact somewhere.
+func (w *storageWorker) restoreCopy(ctx context.Context, record *metadatapb.BlobRecord) error {
+	transferContext, cancel := withTransferTimeout(ctx, record.Blob.Size)
+	defer cancel()
+	err := w.objects.Blobs.Replicate(transferContext, w.self, record.Copy.Id, record.Blob)
+	if rpc.GetCode(err) != rpc.NoSpace {
+		return err
+	}
+	// Another node of the site takes the copy.
+	clusterMap := w.objects.Member.GetMap()
+	t := readTopology(w.objects.Member, clusterMap)
+	self := t.nodes[w.self]
+	self.leaving = true
+	t.nodes[w.self] = self
+	return w.convergeBlob(ctx, t, getCopiesPerSite(clusterMap, record), record)
+}

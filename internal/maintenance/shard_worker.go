@@ -1,0 +1,67 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	garbageInterval     = time.Second
+	observationInterval = 500 * time.Millisecond
+	expiryInterval      = 10 * time.Second
+	// passTimeout bounds a pass over a deletion queue or the expirations. The next pass continues the work.
+	passTimeout = time.Minute
+)
+
+// shardWorker does one shard's maintenance while this node leads the shard.
+type shardWorker struct {
+	*Service
+	shards  *metadata.Server
+	shardID uint32
+	// transfers limits the bandwidth of all scans together.
+	transfers pacer
+	topology  atomic.Pointer[topology]
+
+	// Only observeCluster uses these.
+	detector    lossDetector
+	policy      string
+	audit       *scan
+	evacuations map[rpc.NodeID]*scan
+}
+
+func (s *Service) startShardWorkers(shards *metadata.Server) {
+	for shardID := range s.objects.Metadata.GetShardCount() {
+		w := &shardWorker{
+			Service: s, shards: shards, shardID: shardID,
+			detector: lossDetector{delay: s.config.RepairDelay}, audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
+		}
+		s.runPeriodically("placement", fixInterval(observationInterval), w.observeCluster)
+		w.runAsLeader("garbage collection", garbageInterval, func(ctx context.Context) error {
+			_, err := drainGarbage(ctx, s.objects, shardID)
+			return err
+		})
+		writers := writerExpiry{objects: s.objects, shardID: shardID, downTimeout: s.config.RepairDelay}
+		w.runAsLeader("expiry", expiryInterval, func(ctx context.Context) error {
+			return errors.Join(writers.expireDeadWriters(ctx), abortAbandonedUploads(ctx, s.objects, shardID, s.config.UploadLifetime),
+				emptyDeletedBuckets(ctx, s.objects, shardID))
+		})
+	}
+}
+
+func (w *shardWorker) isLeader() bool { return w.shards.IsLeader(w.shardID) }
+
+func (w *shardWorker) runAsLeader(task string, baseInterval time.Duration, pass func(context.Context) error) {
+	w.runPeriodically(task, w.scaleInterval(baseInterval), func(ctx context.Context) error {
+		if !w.isLeader() {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, passTimeout)
+		defer cancel()
+		return pass(ctx)
+	})
+}

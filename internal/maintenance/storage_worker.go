@@ -1,0 +1,99 @@
+package maintenance
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// pollInterval separates the checks of local state, which cost no I/O.
+	pollInterval      = 200 * time.Millisecond
+	sweepInterval     = 10 * time.Second
+	rebalanceInterval = 5 * time.Second
+	// localPageSize bounds the time for which a listing locks the store.
+	localPageSize = 1024
+)
+
+// storageWorker does a storage node's maintenance of its own disk.
+type storageWorker struct {
+	*Service
+	store   *blob.Store
+	repairs repairQueue
+	// transfers limits the bandwidth of all restorations together.
+	transfers pacer
+	// needsReconciliation asks for a comparison of the whole store with the shards, ahead of its schedule.
+	needsReconciliation atomic.Bool
+	hasReconciled       atomic.Bool
+	// undecided receives the copies that the next sweep must classify again.
+	undecided copyList
+
+	// Each of these belongs to one task.
+	reconciliation  backoff
+	nextScrubTime   time.Time
+	rebalanceCursor *blobpb.WriteID
+	rebalanceDebt   float64
+}
+
+func (s *Service) startStorageWorker(store *blob.Store) {
+	w := &storageWorker{Service: s, store: store}
+	member := s.objects.Member
+	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
+		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
+		status.Reconciling = !w.hasReconciled.Load()
+	})
+	store.SetCorruptionHandler(w.queueRepair)
+	reportDamageMethod.HandleInline(member.GetTransport(), func(_ rpc.NodeID, id *blobpb.WriteID, reply func(*rpc.Empty, error)) {
+		w.queueRepair(id)
+		reply(&rpc.Empty{}, nil)
+	})
+	sweepMethod.Handle(member.GetTransport(), func(ctx context.Context, _ rpc.NodeID, _ *rpc.Empty) (*maintenancepb.SweepResponse, error) {
+		orphanCount, err := w.sweepStore(ctx)
+		return &maintenancepb.SweepResponse{OrphanCount: orphanCount}, err
+	})
+	if !s.config.Disabled {
+		store.TakeNewCopies() // The first reconciliation covers the earlier ones.
+	}
+	s.runPeriodically("reconciliation", fixInterval(pollInterval), w.reconcileIfDue)
+	s.runPeriodically("repair", fixInterval(pollInterval), w.repairQueuedCopies)
+	s.runPeriodically("scrub", fixInterval(time.Second), w.scrubIfDue)
+	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)
+	s.runPeriodically("rebalancing", s.scaleInterval(rebalanceInterval), w.rebalanceCopies)
+}
+
+// visitLocalCopies visits the stored copies of a shard in order, until visit fails.
+func (w *storageWorker) visitLocalCopies(shardID uint32, visit func(blob.CopyInfo) error) error {
+	var after *blobpb.WriteID
+	for {
+		page := w.store.ListCopies(shardID, after, localPageSize)
+		for _, stored := range page {
+			if err := visit(stored); err != nil {
+				return err
+			}
+			after = stored.ID
+		}
+		if len(page) < localPageSize {
+			return nil
+		}
+	}
+}
+
+// copyKey is a comparable WriteID.
+type copyKey struct {
+	writer, sequence uint64
+	shard            uint32
+}
+
+func makeCopyKey(id *blobpb.WriteID) copyKey {
+	return copyKey{id.GetWriter(), id.GetSequence(), id.GetShard()}
+}
+
+func (w *storageWorker) makeLocalCopy(id *blobpb.WriteID) *blobpb.Copy {
+	return &blobpb.Copy{Node: uint32(w.self), Id: id}
+}
