@@ -26,6 +26,8 @@ type Error struct {
 	// Status is the HTTP status, and Code the S3 or JSON API error code.
 	Status        int
 	Code, Message string
+	// RetryAfter is the reply's Retry-After header.
+	RetryAfter string
 	// Resent is set if an earlier attempt of the call may have been applied.
 	Resent bool
 }
@@ -95,7 +97,9 @@ func convertError(wire *api.Error) *Error {
 // readError decodes an error reply of either API. A reply to HEAD, or from a proxy, has only its status.
 func readError(response *http.Response) *Error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	return decodeError(response.StatusCode, body)
+	reply := decodeError(response.StatusCode, body)
+	reply.RetryAfter = response.Header.Get("Retry-After")
+	return reply
 }
 
 func decodeError(status int, body []byte) *Error {
