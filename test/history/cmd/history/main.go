@@ -1,0 +1,54 @@
+// Command history records client histories under faults and checks them. See docs/guarantees.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/test/history"
+)
+
+var errViolation = errors.New("the history violates a promise")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	root := &cobra.Command{Use: "history", Short: "Record client histories under faults and check them", SilenceUsage: true}
+	root.AddCommand(newRecordCommand(), newRereadCommand(), newCheckCommand())
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func checkHistory(h *history.History, options history.Options) error {
+	h.WriteCounts(os.Stdout)
+	violations := h.FindViolations(options)
+	h.WriteVerdict(os.Stdout, violations)
+	if len(violations) > 0 {
+		return errViolation
+	}
+	return nil
+}
+
+func newCheckCommand() *cobra.Command {
+	var options history.Options
+	command := &cobra.Command{
+		Use: "check FILE", Short: "Check a saved history", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			h, err := history.ReadFile(arguments[0])
+			if err != nil {
+				return err
+			}
+			options.WithJobs = len(h.Jobs) > 0
+			return checkHistory(h, options)
+		},
+	}
+	command.Flags().BoolVar(&options.WithTiming, "timing", false, "also run the checks that depend on speed")
+	return command
+}
