@@ -2,8 +2,10 @@ package object
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -29,8 +31,15 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 	if w.copies.proposed == nil {
 		w.copies.proposed, w.modifiedUnixMs = w.stored.Copies, time.Now().UnixMilli()
 	}
-	return w.copies.service.retryStaleBucket(ctx, w.copies.bucket, propose)
+	if err = w.copies.service.retryStaleBucket(ctx, w.copies.bucket, propose); errors.Is(err, metadata.ErrTicketExpired) {
+		w.err = err
+	}
+	return err
 }
+
+// CanRetryCommit reports whether a commit that failed with a transient error can succeed
+// when it is repeated. Otherwise the bytes must be written again, to a new Writer.
+func (w *Writer) CanRetryCommit() bool { return w.err == nil }
 
 func (w *Writer) newObject(attributes *metadatapb.Attributes) *metadatapb.Object {
 	return &metadatapb.Object{Key: w.key, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes}
@@ -61,7 +70,7 @@ func (w *Writer) CommitPart(number uint32, checksum *metadatapb.ClientChecksum) 
 }
 
 // CommitResult commits the bytes as a task's output together with result, and sets result's output key. It returns
-// the committed output. With metadata.ErrResultExists it returns the winning row. After a transient error it may be called again.
+// the committed output. With metadata.ErrResultExists it returns the winning row. It may be called again if CanRetryCommit.
 func (w *Writer) CommitResult(attributes *metadatapb.Attributes, result *metadatapb.TaskResult) (output *metadatapb.Object, winner *metadatapb.TaskResult, err error) {
 	result.OutputBucketId, result.OutputKey = w.copies.bucket.Id, w.key
 	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) (err error) {

@@ -50,7 +50,7 @@ type Writer struct {
 	md5            hash.Hash
 	large          *largeStore
 	digest         Digest
-	// err is the failure of the stream. It makes every later call fail.
+	// err is the failure of the stream or of the ticket. It makes every later call fail.
 	err error
 
 	// stored is set once the bytes are durable in every data site.

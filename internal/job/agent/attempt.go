@@ -150,7 +150,7 @@ func (a *Agent) commitResult(t *attempt, result *jobpb.Result, writer *object.Wr
 	}
 	for lastOutage := time.Now(); ; {
 		committed, err := a.commitOnce(t, row, writer)
-		if !rpc.IsTransient(err) || t.ctx.Err() != nil {
+		if !rpc.IsTransient(err) || writer != nil && !writer.CanRetryCommit() || t.ctx.Err() != nil {
 			return committed, err
 		}
 		if code := rpc.GetCode(err); code == rpc.SiteUnreachable || code == rpc.NoMajority {
