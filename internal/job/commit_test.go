@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/link"
 )
 
 // waitWithoutCommitRetries waits for the job's success, and fails if an agent reports that it repeats a commit.
@@ -38,4 +40,31 @@ func TestOutputOfExpiredWriterIsProducedAgain(t *testing.T) {
 	})
 	f.waitWithoutCommitRetries(id)
 	require.Equal(t, numbers, f.readOutputs(id))
+}
+
+// A large output waits on one node for the other site, and that copy is lost meanwhile.
+func TestOutputWhoseOnlyCopyIsLostIsProducedAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	f.cluster.Links.SetCuts(link.Direction{From: "east-storage-1", To: "west-storage-1"}, link.Direction{From: "west-storage-1", To: "east-storage-1"})
+	id := f.submitJob(f.newSpec(mapPhase("head -c 1500000 /dev/zero")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return strings.Contains(status.Waiting, "cannot commit an output") })
+	f.waitUntil("the output's only copy is deleted", func() (isDeleted bool) {
+		for _, name := range []string{"east-storage-1", "west-storage-1"} {
+			store := f.cluster.GetNode(name).Store
+			for shardID := range f.objects.Metadata.GetShardCount() {
+				for _, stored := range store.ListCopies(shardID, nil, 100) {
+					if stored.Size == 1500000 {
+						require.NoError(t, store.DeleteCopies([]*blobpb.WriteID{stored.ID}))
+						isDeleted = true
+					}
+				}
+			}
+		}
+		return isDeleted
+	})
+	f.cluster.Links.SetCuts()
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Len(t, f.readOutputs(id), 1500000)
 }

@@ -18,6 +18,9 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 	if w.stored == nil && w.large != nil {
 		// Syncing or replacing a large copy takes time in proportion to its size, so it has no timeout.
 		if w.stored, err = w.large.commitCopies(w.ctx, digest.Size, digest.Checksum); err != nil {
+			if len(w.copies.durable) == 0 {
+				w.err = err
+			}
 			return err
 		}
 	}

@@ -112,27 +112,42 @@ func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error
 }
 
 // replicateMissing completes the set from the durable copies, after a node failed during a transfer.
+// If those turn out to be absent or corrupt, it leaves durable empty.
 func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uint64) (*blobpb.Blob, error) {
 	defer func() { c.excluded = nil }() // A later attempt may use any node.
+	var replicationErr error
 	for {
 		if complete := c.getCompleteBlob(size, checksum); complete != nil {
 			return complete, nil
 		}
 		nodes, err := c.waitForNodes(ctx, size, c.durable)
+		// Placement has run out of nodes because none could fetch the source, which is no outage of a site.
+		if rpc.GetCode(err) == rpc.SiteUnreachable && replicationErr != nil && c.areDataSitesReachable() {
+			return nil, rpc.Errorf(rpc.NotReady, "no storage node could replicate the blob: %w", replicationErr)
+		}
 		if err != nil {
 			return nil, err
 		}
 		source := c.newBlob(size, checksum, c.durable)
-		err = c.createCopies(nodes, func(node rpc.NodeID) error {
+		replicationErr = c.createCopies(nodes, func(node rpc.NodeID) error {
 			return c.service.Blobs.Replicate(ctx, node, c.ticket.ID, source)
 		})
-		if err != nil {
-			c.service.logger.Warn("replacement copy failed", "error", err)
+		if isSourceGone(replicationErr) {
+			c.durable = nil
+			return nil, newStoreError(replicationErr)
+		}
+		if replicationErr != nil {
+			c.service.logger.Warn("replacement copy failed", "error", replicationErr)
 		}
 		if ctx.Err() != nil {
 			return nil, rpc.Errorf(rpc.Unreachable, "replicate %d bytes: %w", size, ctx.Err())
 		}
 	}
+}
+
+func (c *copySet) areDataSitesReachable() bool {
+	member := c.service.Member
+	return !slices.ContainsFunc(member.GetMap().GetDataSites(), func(site string) bool { return !member.IsSiteReachable(site) })
 }
 
 // getCompleteBlob returns the blob if every data site has its durable copies, and otherwise nil.

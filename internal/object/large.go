@@ -45,7 +45,7 @@ func (s *largeStore) writeChunk(chunk []byte) (err error) {
 	return newStoreError(err)
 }
 
-// commitCopies makes the blob durable in every data site. It may be called again after an error.
+// commitCopies makes the blob durable in every data site. After an error it may be called again if a copy is durable.
 func (s *largeStore) commitCopies(ctx context.Context, size int64, checksum uint64) (*blobpb.Blob, error) {
 	err := s.createCopies(slices.Collect(maps.Keys(s.streams)), func(node rpc.NodeID) error {
 		err := s.streams[node].Commit(checksum)
