@@ -9,6 +9,8 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/link"
+	"github.com/mobula-store/mobula/internal/node"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
 // waitWithoutCommitRetries waits for the job's success, and fails if an agent reports that it repeats a commit.
@@ -67,4 +69,14 @@ func TestOutputWhoseOnlyCopyIsLostIsProducedAgain(t *testing.T) {
 	f.cluster.Links.SetCuts()
 	f.waitForEnd(id, api.JobSucceeded)
 	require.Len(t, f.readOutputs(id), 1500000)
+}
+
+func TestOutputThatFitsOnNoNodeFailsItsTask(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
+		config.TaskSlots, config.StorageCapacityBytes = 2, 4<<20
+	}}))
+	f.putNumbers(1)
+	_, results := f.waitForEnd(f.submitJob(f.newSpec(mapPhase("yes"))), api.JobFailed)
+	require.Contains(t, results[0].Error.Message, "out of space")
 }

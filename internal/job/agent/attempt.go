@@ -53,7 +53,8 @@ func (a *Agent) runAttempt(t *attempt) *jobpb.Outcome {
 		return outcome
 	case errors.Is(err, errUnreadable):
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE
-	case rpc.IsTransient(err):
+	// An output or a temporary file may exceed every node's space, so these attempts are bounded.
+	case rpc.IsTransient(err) && rpc.GetCode(err) != rpc.NoSpace:
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_DEFERRED
 		return outcome
 	}
