@@ -80,3 +80,21 @@ func TestOutputThatFitsOnNoNodeFailsItsTask(t *testing.T) {
 	_, results := f.waitForEnd(f.submitJob(f.newSpec(mapPhase("yes"))), api.JobFailed)
 	require.Contains(t, results[0].Error.Message, "out of space")
 }
+
+// Failure case 12: while no write can be confirmed, finished attempts wait and none is repeated.
+func TestMetadataOutageExpiresNoTask(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	numbers := f.putNumbers(40)
+	id := f.submitJob(f.newSpec(mapPhase(randomOutput)))
+	f.waitForStatus(id, isUnderWay)
+	replicas := []string{"west-metadata-1", "west-metadata-2"}
+	for _, name := range replicas {
+		f.cluster.KillNode(name)
+	}
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return strings.Contains(status.Waiting, "cannot commit an output") })
+	for _, name := range replicas {
+		f.cluster.StartNode(name)
+	}
+	require.Zero(t, f.requireOneOutputPerInput(id, numbers).RetryCount)
+}

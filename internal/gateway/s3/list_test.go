@@ -10,6 +10,8 @@ import (
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
 var listedKeys = []string{"a", "a/", "a/1", "a/2", "a/b/1", "a/b/2", "a0", "a-1", "b//1", "b/c--d", "c d/+", "é/1", "z"}
@@ -102,6 +104,28 @@ func testObjectListings(t *testing.T, f *fixture) {
 	require.Empty(t, f.listAllPages(2, "", "", "", 0))
 	for _, query := range []string{"?max-keys=-1", "?encoding-type=xml", "?list-type=2&continuation-token=zzzz"} {
 		f.requireStatus(400, "GET", query, "")
+	}
+}
+
+// Failure case 10: the west's replicas, which its gateway asks first, miss a deletion each.
+func TestListingsAfterARejoinOmitDeletedKeys(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{}))
+	replicas := []string{"west-metadata-1", "west-metadata-2"}
+	for _, key := range slices.Concat(listedKeys, replicas) {
+		f.putObject(key, []byte(key))
+	}
+	for index, name := range replicas {
+		f.KillNode(name)
+		f.requireStatus(204, "DELETE", "/"+name, "")
+		f.StartNode(name)
+		expected := computeListing(slices.Concat(listedKeys, replicas[index+1:]), "", "/", "")
+		for _, limit := range []int32{1000, 1, 2, 3} {
+			for version := 1; version <= 2; version++ {
+				require.Equal(t, expected, f.listAllPages(version, "", "/", "", limit), "version %d, limit %d", version, limit)
+			}
+		}
+		f.WaitReady()
 	}
 }
 
