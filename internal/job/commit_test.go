@@ -1,8 +1,10 @@
 package job_test
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // waitWithoutCommitRetries waits for the job's success, and fails if an agent reports that it repeats a commit.
@@ -97,4 +100,25 @@ func TestMetadataOutageExpiresNoTask(t *testing.T) {
 		f.cluster.StartNode(name)
 	}
 	require.Zero(t, f.requireOneOutputPerInput(id, numbers).RetryCount)
+}
+
+func TestRepeatedCancellationWaitsForBothSites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	id := f.submitJob(f.newSpec(mapPhase("sleep 1000")))
+	f.waitUntil("the scheduler has written its checkpoint", func() bool { return f.getRecord(id).Progress != nil })
+	f.cluster.KillNode("west-metadata-1")
+	f.getRecord(id)
+	f.cluster.KillNode("west-metadata-2")
+	// The east and the witness commit the first request, unless they already know that the west is silent.
+	for attempt := range 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		err := f.jobs.CancelJob(ctx, f.user, id)
+		cancel()
+		require.True(t, rpc.IsTransient(err), "attempt %d: %v", attempt, err)
+	}
+	f.cluster.StartNode("west-metadata-1")
+	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+	f.waitForEnd(id, api.JobCancelled)
 }

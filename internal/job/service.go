@@ -294,10 +294,15 @@ func (s *Service) WriteOutputs(ctx context.Context, user *clusterpb.User, id str
 func (s *Service) CancelJob(ctx context.Context, user *clusterpb.User, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	isRepeated := false
 	record, err := s.updateVisibleRecord(ctx, user, id, func(record *jobpb.Record) error {
+		isRepeated = record.CancelRequested && !HasEnded(record)
 		record.CancelRequested = record.CancelRequested || !HasEnded(record)
 		return nil
 	})
+	if err == nil && isRepeated {
+		err = s.objects.Metadata.ConfirmJob(ctx, id)
+	}
 	if err == nil && !HasEnded(record) {
 		// The request is durable, so neither a lost notification nor a timeout of the wait is an error.
 		_ = s.notifyScheduler(ctx, record)

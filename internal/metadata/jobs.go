@@ -33,6 +33,11 @@ func (c *Client) GetJob(ctx context.Context, id string) (*metadatapb.Job, error)
 	return answer.Jobs[0], nil
 }
 
+// ConfirmJob returns once both sites hold the record that GetJob has returned.
+func (c *Client) ConfirmJob(ctx context.Context, id string) error {
+	return c.confirmBothSites(ctx, c.ComputeShard(jobBucketID, id))
+}
+
 // ListJobs returns the jobs of ownerID, or of all users if it is 0, in order of ID.
 func (c *Client) ListJobs(ctx context.Context, ownerID uint64, activeOnly bool) ([]*metadatapb.Job, error) {
 	query := &metadatapb.Query{Operation: &metadatapb.Query_ListJobs{ListJobs: &metadatapb.ListJobs{OwnerId: ownerID, ActiveOnly: activeOnly}}}
