@@ -138,6 +138,14 @@ paths:
           description: The collection has ended.
           content: {application/json: {schema: {$ref: "#/components/schemas/CollectionReport"}}}
         default: {$ref: "#/components/responses/Error"}
+  /admin/traffic:
+    get:
+      summary: Report the last ten minutes of S3 traffic (administrators only)
+      responses:
+        "200":
+          description: The sum over the gateways that answered.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Traffic"}}}
+        default: {$ref: "#/components/responses/Error"}
   /admin/status:
     get:
       summary: Report the sites and nodes (administrators only)
@@ -182,6 +190,24 @@ components:
       description: The job has started.
       content: {application/json: {schema: {$ref: "#/components/schemas/JobReference"}}}
   schemas:
+    Traffic:
+      type: object
+      properties:
+        interval_seconds: {type: integer}
+        gateway_count: {type: integer}
+        intervals: {type: array, description: Consecutive and oldest first., items: {$ref: "#/components/schemas/TrafficInterval"}}
+    TrafficInterval:
+      type: object
+      properties:
+        reads: {$ref: "#/components/schemas/RequestSummary"}
+        writes: {$ref: "#/components/schemas/RequestSummary"}
+        error_count: {type: integer}
+    RequestSummary:
+      type: object
+      properties:
+        count: {type: integer}
+        p50_ms: {type: number}
+        p99_ms: {type: number}
     Error:
       type: object
       properties:

@@ -12,6 +12,7 @@ import (
 
 func newAdminCommand() *cobra.Command {
 	return newGroupCommand("admin", "Inspect the cluster and manage users",
+		newCertificateCommand(),
 		newAdminStatusCommand(),
 		newAdminFsckCommand(), newAdminGCCommand(),
 		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand()),

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"mvdan.cc/sh/v3/syntax"
 
 	"github.com/mobula-store/mobula/internal/devcluster"
 )
@@ -100,12 +101,13 @@ func newDevUpCommand() *cobra.Command {
 	command := &cobra.Command{Use: "up", Short: "Create or resume a cluster, and return when it is ready", Args: cobra.NoArgs}
 	addDevDirectoryFlag(command, &directory)
 	getOptions := addDevOptionFlags(command)
+	useTLS := command.Flags().Bool("tls", false, "serve HTTPS, with a certificate from the cluster's CA; it applies to a new cluster")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := getOptions()
 		if err != nil {
 			return err
 		}
-		options.Directory = directory
+		options.Directory, options.TLS = directory, *useTLS
 		if _, err := devcluster.Up(command.Context(), options); err != nil {
 			return err
 		}
@@ -126,7 +128,14 @@ func newDevEnvCommand() *cobra.Command {
 		if len(endpoints) == 0 {
 			return usageErrorf("--site is %q, expected %s or %s", site, devcluster.East, devcluster.West)
 		}
-		// In us-east-1, AWS clients still presign with Signature Version 2.
+		if status.CABundle != "" {
+			quoted, err := syntax.Quote(status.CABundle, syntax.LangPOSIX)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "export AWS_CA_BUNDLE=%s\n", quoted)
+		}
+		// Outside the oldest regions, AWS clients presign with Signature Version 4.
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"export AWS_ENDPOINT_URL=%s\nexport MOBULA_ENDPOINTS=%s\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\nexport AWS_DEFAULT_REGION=mobula\n",
 			endpoints[0], strings.Join(endpoints, ","), status.AccessKey, status.SecretKey)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/node"
+	"github.com/mobula-store/mobula/internal/pki"
 )
 
 func newInitCommand() *cobra.Command {
@@ -17,7 +18,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Write a new cluster's configuration, certificates and first administrator key",
 		Long: "Write a new cluster's configuration, certificates and first administrator key.\n" +
 			"List at least two metadata nodes in each of two data sites, and one in the witness site.",
-		Example: `  mobula init --dir /etc/mobula \
+		Example: `  mobula init --dir /etc/mobula --gateway-host s3.example.org \
     --metadata-node east-1=east=10.0.0.1:7400 --metadata-node east-2=east=10.0.0.2:7400 \
     --metadata-node west-1=west=10.1.0.1:7400 --metadata-node west-2=west=10.1.0.2:7400 \
     --metadata-node witness-1=witness=10.2.0.1:7400`,
@@ -28,6 +29,7 @@ func newInitCommand() *cobra.Command {
 	nodeSpecs := flags.StringSlice("metadata-node", nil, "an initial metadata node as `NAME=SITE=HOST:PORT`; may repeat")
 	witnessSite := flags.String("witness-site", "witness", "the site that holds metadata only")
 	shardCount := flags.Uint32("shards", cluster.DefaultShardCount, "number of metadata shards; it cannot be changed later")
+	gatewayHosts := flags.StringSlice("gateway-host", nil, "a DNS name or IP address for the gateways' HTTPS certificate; may repeat")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := requireFlags(command, "dir", "metadata-node"); err != nil {
 			return err
@@ -44,13 +46,23 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return usageErrorf("%w", err)
 		}
+		if err := pki.ValidateHosts(*gatewayHosts); err != nil {
+			return usageErrorf("--gateway-host: %w", err)
+		}
 		if err := node.WriteClusterFiles(*directory, config); err != nil {
 			return err
 		}
+		gatewayAdvice := "A gateway on a non-loopback address needs a certificate: see 'mobula admin cert issue-gateway --help'."
+		if len(*gatewayHosts) > 0 {
+			if err := pki.IssueGateway(*directory, *gatewayHosts); err != nil {
+				return err
+			}
+			gatewayAdvice = "Copy gateway.crt and gateway.key to the gateways. Clients trust them with AWS_CA_BUNDLE set to a copy of ca.crt."
+		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"Wrote the configuration of cluster %s to %s.\nCopy %s, ca.crt, node.crt and node.key to every node.\n"+
-				"The administrator's key is in %s; the metadata nodes need it at their first start.\n",
-			config.ClusterID, *directory, cluster.ConfigFileName, filepath.Join(*directory, cluster.AdministratorFileName))
+				"The administrator's key is in %s; the metadata nodes need it at their first start.\n%s\n",
+			config.ClusterID, *directory, cluster.ConfigFileName, filepath.Join(*directory, cluster.AdministratorFileName), gatewayAdvice)
 		return err
 	}
 	return command

@@ -29,8 +29,9 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "HOST:PORT that other nodes dial (default: the configured address, or --listen)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the node's data")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", node.DefaultHTTPListenAddress, "HOST:PORT of a gateway's S3 and JSON APIs")
-	flags.StringVar(&config.HTTPCertificateFile, "http-cert", "", "PEM certificate chain; a gateway then serves HTTPS")
+	flags.StringVar(&config.HTTPCertificateFile, "http-cert", "", "PEM certificate chain for HTTPS (default on a non-loopback address: gateway.crt in --config)")
 	flags.StringVar(&config.HTTPKeyFile, "http-key", "", "PEM key of --http-cert")
+	flags.BoolVar(&config.HTTPPlaintext, "http-plaintext", false, "serve plain HTTP even on a non-loopback address")
 	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, under which BUCKET.NAME addresses a bucket (may repeat)")
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
@@ -39,9 +40,15 @@ func newNodeCommand() *cobra.Command {
 	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")
 	flags.IntVar(&config.TaskSlots, "task-slots", 0, "cores offered to tasks (0: all)")
 	readMaintenanceFlags := addMaintenanceFlags(command, &config.Maintenance)
+	flags.DurationVar(&config.DrainDelay, "drain-delay", 0, "after SIGTERM, how long a gateway reports that it is not ready and still serves; set it above a load balancer's detection time")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout, "how long requests in progress may then delay the stop")
+	flags.StringVar(&config.MetricsListenAddress, "metrics-listen", "", "HOST:PORT of unauthenticated Prometheus metrics and probes")
 	flags.StringVar(&config.PprofListenAddress, "pprof-listen", "", "HOST:PORT of unauthenticated Go profiles")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	logFormat := flags.String("log-format", "text", "text or json")
+	flags.BoolVar(&config.AccessLog, "access-log", false, "log every request of a gateway, not only the failed ones")
 	command.MarkFlagsRequiredTogether("http-cert", "http-key")
+	command.MarkFlagsMutuallyExclusive("http-cert", "http-plaintext")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := requireFlags(command, "config", "name", "site", "roles", "listen", "data-dir"); err != nil {
 			return err
@@ -62,7 +69,15 @@ func newNodeCommand() *cobra.Command {
 		if config.TaskSlots < 0 {
 			return usageErrorf("--task-slots is %d, expected 0 or more", config.TaskSlots)
 		}
-		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})).With("node", config.Name)
+		switch options := (&slog.HandlerOptions{Level: logLevel}); *logFormat {
+		case "text":
+			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+		case "json":
+			config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+		default:
+			return usageErrorf("--log-format is %q, expected text or json", *logFormat)
+		}
+		config.Logger = config.Logger.With("node", config.Name)
 		return node.Run(command.Context(), config)
 	}
 	return command

@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newDemoCommand(),
 		newBenchCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

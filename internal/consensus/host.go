@@ -221,3 +221,14 @@ func (h *Host) getGroup(id GroupID) *Group {
 func (h *Host) getGroupDirectory(id GroupID) string {
 	return h.config.FS.PathJoin(h.config.Directory, fmt.Sprintf("group-%d", id))
 }
+
+// GetGroupStatuses returns the status of each running replica.
+func (h *Host) GetGroupStatuses() map[GroupID]Status {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	statuses := make(map[GroupID]Status, len(h.groups))
+	for id, group := range h.groups {
+		statuses[id] = group.GetStatus()
+	}
+	return statuses
+}

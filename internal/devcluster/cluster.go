@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/pki"
 )
 
 const (
@@ -31,6 +33,8 @@ type Options struct {
 	RoundTrip    *time.Duration
 	// ShardCount applies to a new cluster.
 	ShardCount int
+	// TLS makes the gateways of a new cluster serve HTTPS.
+	TLS bool
 	// NodeArguments are appended to each "mobula node" command.
 	NodeArguments []string
 	// Attached makes the processes die with the caller.
@@ -69,11 +73,14 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	c, err := openCluster(options)
 	isNew := errors.Is(err, errNoCluster)
 	if isNew {
-		err = c.createCluster(ctx, cmp.Or(options.ShardCount, defaultShardCount))
+		err = c.createCluster(ctx, cmp.Or(options.ShardCount, defaultShardCount), options.TLS)
 		options.StorageNodes = cmp.Or(options.StorageNodes, DefaultStorageNodes)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if options.TLS && !c.layout.TLS {
+		return nil, fmt.Errorf("the cluster in %s was created without --tls, and its endpoints never change", c.directory)
 	}
 	c.layout.addNodes(East, "storage", options.StorageNodes)
 	c.layout.addNodes(West, "storage", options.StorageNodes)
@@ -98,7 +105,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	return c, err
 }
 
-func (c *Cluster) createCluster(ctx context.Context, shardCount int) (err error) {
+func (c *Cluster) createCluster(ctx context.Context, shardCount int, useTLS bool) (err error) {
 	if c.layout, err = newLayout(); err != nil {
 		return err
 	}
@@ -108,6 +115,9 @@ func (c *Cluster) createCluster(ctx context.Context, shardCount int) (err error)
 		}
 	}
 	arguments := []string{"init", "--dir", c.getConfigDirectory(), "--witness-site", Witness, "--shards", strconv.Itoa(shardCount)}
+	if c.layout.TLS = useTLS; useTLS {
+		arguments = append(arguments, "--gateway-host", "127.0.0.1,localhost,s3.localhost")
+	}
 	for _, node := range c.layout.Nodes {
 		if node.HasRole("metadata") {
 			arguments = append(arguments, "--metadata-node", node.Name+"="+node.Site+"="+node.Address)
@@ -173,9 +183,13 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 		"node", "--config", c.getConfigDirectory(), "--name", node.Name, "--site", node.Site,
 		"--roles", strings.Join(node.Roles, ","), "--listen", node.Address, "--data-dir", c.GetDataDirectory(node.Name),
 		"--proxy", c.layout.Proxies[node.Site], "--pprof-listen", node.ProfileAddress, "--repair-delay", "30s",
+		"--metrics-listen", node.MetricsAddress,
 	}
 	if node.HTTPAddress != "" {
 		arguments = append(arguments, "--http-listen", node.HTTPAddress)
+		if directory := c.getConfigDirectory(); c.layout.TLS {
+			arguments = append(arguments, "--http-cert", pki.Gateway.GetCertificatePath(directory), "--http-key", pki.Gateway.GetKeyPath(directory))
+		}
 	}
 	return append(arguments, c.layout.NodeArguments...)
 }

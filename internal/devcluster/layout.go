@@ -60,6 +60,8 @@ type Node struct {
 	HTTPAddress string   `json:"http_address,omitempty"`
 	// ProfileAddress serves net/http/pprof.
 	ProfileAddress string `json:"profile_address"`
+	// MetricsAddress serves /metrics.
+	MetricsAddress string `json:"metrics_address"`
 }
 
 // layout is the persistent description of a cluster.
@@ -70,6 +72,7 @@ type layout struct {
 	Host      string        `json:"host"`
 	NextPort  int           `json:"next_port"`
 	RoundTrip time.Duration `json:"round_trip_ns"`
+	TLS       bool          `json:"tls"`
 	// Proxies holds the emulator's SOCKS5 address for each source site.
 	Proxies       map[string]string `json:"proxies"`
 	LinkControl   string            `json:"link_control"`
@@ -111,7 +114,10 @@ func (l *layout) addNodes(site, role string, count int) {
 	for number := 1; number <= count; number++ {
 		name := fmt.Sprintf("%s-%s-%d", site, role, number)
 		if !slices.ContainsFunc(l.Nodes, func(node Node) bool { return node.Name == name }) {
-			l.Nodes = append(l.Nodes, Node{Name: name, Site: site, Roles: []string{role}, Address: l.allocateAddress(), ProfileAddress: l.allocateAddress()})
+			l.Nodes = append(l.Nodes, Node{
+				Name: name, Site: site, Roles: []string{role},
+				Address: l.allocateAddress(), ProfileAddress: l.allocateAddress(), MetricsAddress: l.allocateAddress(),
+			})
 		}
 	}
 }

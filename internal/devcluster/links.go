@@ -36,7 +36,7 @@ func (c *Cluster) Partition(ctx context.Context, links ...string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := sendRequest(ctx, http.MethodPut, "http://"+c.layout.LinkControl, body); err != nil {
+	if _, err := sendRequest(ctx, nil, http.MethodPut, "http://"+c.layout.LinkControl, body); err != nil {
 		return fmt.Errorf("the link emulator is not running; start it with 'mobula dev up': %w", err)
 	}
 	return nil

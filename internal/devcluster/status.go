@@ -3,6 +3,8 @@ package devcluster
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
@@ -10,12 +12,15 @@ import (
 	"strconv"
 
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/pki"
 )
 
 // Status is the output of "mobula dev status --json".
 type Status struct {
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
+	// CABundle is the file that clients of HTTPS endpoints trust.
+	CABundle string `json:"ca_bundle,omitempty"`
 	// Endpoints holds each data site's gateway URLs.
 	Endpoints map[string][]string `json:"endpoints"`
 	Nodes     []NodeStatus        `json:"nodes"`
@@ -39,10 +44,13 @@ func (c *Cluster) GetStatus() (*Status, error) {
 		return nil, fmt.Errorf("%s has no %s", c.getConfigDirectory(), cluster.AdministratorFileName)
 	}
 	status := &Status{AccessKey: config.Administrator.AccessKey, SecretKey: config.Administrator.SecretKey, Endpoints: map[string][]string{}}
+	if c.layout.TLS {
+		status.CABundle = pki.Authority.GetCertificatePath(c.getConfigDirectory())
+	}
 	for _, node := range c.layout.Nodes {
 		status.Nodes = append(status.Nodes, NodeStatus{node, c.getPID(node.Name), c.GetDataDirectory(node.Name), c.GetLogPath(node.Name)})
 		if node.HTTPAddress != "" {
-			status.Endpoints[node.Site] = append(status.Endpoints[node.Site], "http://"+node.HTTPAddress)
+			status.Endpoints[node.Site] = append(status.Endpoints[node.Site], c.getEndpoint(node))
 		}
 	}
 	return status, nil
@@ -83,7 +91,11 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 }
 
 func (c *Cluster) checkGateway(ctx context.Context, gateway Node) error {
-	liveNodes, err := sendRequest(ctx, http.MethodGet, "http://"+gateway.HTTPAddress+"/_mobula/ready", nil)
+	tlsConfig, err := c.LoadClientTLS()
+	if err != nil {
+		return err
+	}
+	liveNodes, err := sendRequest(ctx, tlsConfig, http.MethodGet, c.getEndpoint(gateway)+"/_mobula/ready", nil)
 	if err != nil {
 		return err
 	}
@@ -95,16 +107,31 @@ func (c *Cluster) checkGateway(ctx context.Context, gateway Node) error {
 	return nil
 }
 
-// httpClient ignores the environment's proxy settings.
-var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+func (c *Cluster) getEndpoint(gateway Node) string {
+	if c.layout.TLS {
+		return "https://" + gateway.HTTPAddress
+	}
+	return "http://" + gateway.HTTPAddress
+}
 
-// sendRequest returns the body of a 200 response.
-func sendRequest(ctx context.Context, method, url string, body []byte) ([]byte, error) {
+// LoadClientTLS returns a configuration that trusts the cluster's CA.
+func (c *Cluster) LoadClientTLS() (*tls.Config, error) {
+	certificates, err := pki.ReadCertificates(c.getConfigDirectory())
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AddCert(certificates[pki.Authority])
+	return config, nil
+}
+
+// sendRequest returns the body of a 200 response. It ignores the environment's proxy settings.
+func sendRequest(ctx context.Context, tlsConfig *tls.Config, method, url string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	response, err := httpClient.Do(request)
+	response, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: tlsConfig}).RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -8,12 +8,14 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/net/proxy"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -36,11 +38,22 @@ type Config struct {
 	// ProxyAddress, if set, is a SOCKS5 proxy for the connections to other sites.
 	ProxyAddress string
 
-	// HTTPListenAddress is a gateway's endpoint. It serves TLS if the two files are set.
+	// HTTPListenAddress is a gateway's endpoint. It serves TLS with the two files if they are set,
+	// and otherwise, on a non-loopback address, with the gateway certificate in ConfigDirectory.
 	HTTPListenAddress                string
 	HTTPCertificateFile, HTTPKeyFile string
+	// HTTPPlaintext permits plain HTTP on a non-loopback address.
+	HTTPPlaintext bool
 	// HTTPDomains lists the DNS names of the endpoint, for virtual-hosted requests.
 	HTTPDomains []string
+	// AccessLog logs every request of a gateway, not only the failed ones.
+	AccessLog bool
+	// DrainDelay is how long a stopping gateway reports that it is not ready while it still accepts requests.
+	DrainDelay time.Duration
+	// DrainTimeout is how long requests in progress may then delay the stop. The default is DefaultDrainTimeout.
+	DrainTimeout time.Duration
+	// MetricsListenAddress, if set, serves Prometheus metrics and the probes without authentication.
+	MetricsListenAddress string
 	// PprofListenAddress, if set, serves net/http/pprof without authentication.
 	PprofListenAddress string
 
@@ -123,5 +136,5 @@ func WriteClusterFiles(directory string, config *cluster.Config) error {
 	if err := config.Write(directory); err != nil {
 		return err
 	}
-	return rpc.WriteCertificates(directory)
+	return pki.WriteCertificates(directory)
 }

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +18,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/api"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/gateway/s3"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -25,7 +26,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// The unauthenticated endpoints of a gateway.
+// The unauthenticated endpoints of a gateway and of every metrics listener.
 const (
 	HealthPath = "/_mobula/health"
 	ReadyPath  = "/_mobula/ready"
@@ -36,14 +37,15 @@ const (
 	readinessTimeout  = 2 * time.Second
 	readHeaderTimeout = 30 * time.Second
 	idleTimeout       = 5 * time.Minute
-	// drainTimeout is how long requests in progress may delay a shutdown.
-	drainTimeout = 10 * time.Second
 )
+
+// DefaultDrainTimeout is the default of Config.DrainTimeout.
+const DefaultDrainTimeout = 30 * time.Second
 
 // Readiness is the body of a response from ReadyPath.
 type Readiness struct {
 	Ready bool `json:"ready"`
-	// Reason says why the gateway is not ready.
+	// Reason says why the node is not ready.
 	Reason string `json:"reason,omitempty"`
 	// LiveNodes holds the names of the live nodes, sorted.
 	LiveNodes []string `json:"live_nodes"`
@@ -53,33 +55,44 @@ func (n *Node) startGateway() error {
 	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
 		return nil
 	}
-	listener := n.config.HTTPListener
-	if n.config.HTTPCertificateFile != "" || n.config.HTTPKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(n.config.HTTPCertificateFile, n.config.HTTPKeyFile)
-		if err != nil {
-			return fmt.Errorf("load the HTTP certificate: %w", err)
-		}
-		// HTTP/2 is not offered: it lower-cases the ETag header, which older htslib versions then ignore.
-		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}})
-	}
 	n.Jobs = job.NewService(n.Objects, n.logger)
 	authenticator := auth.NewAuthenticator(n.Objects)
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, n.logger), s3.NewHandler(authenticator, n.Objects, n.logger)
 	s3Handler.SetDomains(n.config.HTTPDomains)
+	requestMonitor := n.startMonitor()
+	monitoredAPI, monitoredS3 := requestMonitor.Wrap(monitor.JSON, apiHandler), requestMonitor.Wrap(monitor.S3, s3Handler)
+	drainTimeout := cmp.Or(n.config.DrainTimeout, DefaultDrainTimeout)
 	// http.ServeMux would redirect the paths of keys that contain "//" or "..".
-	n.serveHTTP("HTTP", listener, drainTimeout, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	n.serveHTTP("HTTP", n.config.HTTPListener, drainTimeout, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if n.isStopping.Load() {
+			// Closing an idle connection instead would race with the client's next request.
+			response.Header().Set("Connection", "close")
+		}
 		switch path := request.URL.Path; {
 		case strings.HasPrefix(path, apiPathPrefix):
-			apiHandler.ServeHTTP(response, request)
+			monitoredAPI.ServeHTTP(response, request)
 		case path == HealthPath && isProbe(request):
-			writeJSON(response, http.StatusOK, map[string]bool{"healthy": true})
+			serveHealth(response, request)
 		case path == ReadyPath && isProbe(request):
 			n.serveReadiness(response, request)
 		default:
-			s3Handler.ServeHTTP(response, request)
+			monitoredS3.ServeHTTP(response, request)
 		}
 	}))
+	n.addCloser(func() { time.Sleep(n.config.DrainDelay) })
 	return nil
+}
+
+func (n *Node) startMonitor() *monitor.Monitor {
+	traffic := new(monitor.Traffic)
+	ctx, cancel := context.WithCancel(context.Background())
+	n.addCloser(cancel)
+	go traffic.Run(ctx, n.transport)
+	return monitor.New(n.registry, traffic, n.logger, n.config.AccessLog)
+}
+
+func serveHealth(response http.ResponseWriter, _ *http.Request) {
+	writeJSON(response, http.StatusOK, map[string]bool{"healthy": true})
 }
 
 // isProbe excludes signed requests: with virtual-hosted addressing, their path is an object's key.
@@ -147,11 +160,28 @@ func (n *Node) serveReadiness(response http.ResponseWriter, request *http.Reques
 	writeJSON(response, status, readiness)
 }
 
-// CheckReady returns nil if a gateway's map is fresh, each data site has a live storage node and every shard answers a read.
+// CheckReady returns nil if the node has joined, its map is fresh and its Raft replicas have recovered.
+// A gateway also requires that each data site has a live storage node and that every shard answers a read.
 func (n *Node) CheckReady(ctx context.Context) error {
+	if n.isStopping.Load() {
+		return errors.New("the node is stopping")
+	}
 	clusterMap, err := n.Member.RefreshMap(ctx)
 	if err != nil {
 		return fmt.Errorf("read the cluster map: %w", err)
+	}
+	if !n.Member.IsLive(n.transport.Self().ID) {
+		return errors.New("the cluster has not acknowledged this node's heartbeats")
+	}
+	if n.raftHost != nil {
+		for id, status := range n.raftHost.GetGroupStatuses() {
+			if status.Recovering || status.Leader == 0 || status.Failure != nil {
+				return fmt.Errorf("the replica of group %d is not in service (recovering: %t, failure: %v)", id, status.Recovering, status.Failure) //nolint:errorlint // Failure may be nil.
+			}
+		}
+	}
+	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
+		return nil
 	}
 	for _, site := range clusterMap.GetDataSites() {
 		isLiveInSite := func(node *clusterpb.Node) bool { return node.Site == site && n.Member.IsLive(rpc.NodeID(node.Id)) }

@@ -13,8 +13,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -27,6 +28,7 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -43,9 +45,16 @@ type Node struct {
 	config        Config
 	logger        *slog.Logger
 	clusterConfig *cluster.Config
+	certificates  []*pki.Source
 	transport     *rpc.Transport
 	taskResources agent.Resources
 	shards        *metadata.Server
+	registry      *prometheus.Registry
+	raftHost      *consensus.Host
+	taskAgent     *agent.Agent
+	jobScheduler  *scheduler.Scheduler
+	// isStopping is set when Close begins.
+	isStopping atomic.Bool
 
 	// failure receives the first error that ends a listener.
 	failure   chan error
@@ -55,14 +64,14 @@ type Node struct {
 
 // Start starts the node's roles and returns without waiting for other nodes. It changes no process-wide setting.
 func Start(config Config) (*Node, error) {
-	n := &Node{config: config, logger: config.Logger, failure: make(chan error, 1)}
+	n := &Node{config: config, logger: config.Logger, failure: make(chan error, 1), registry: prometheus.NewRegistry()}
 	if n.logger == nil {
 		n.logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name)
 	}
 	steps := []func() error{
 		n.openDataDirectory, n.openListeners, n.openStore, n.openSandboxes, n.createMember,
 		n.startMetadata, n.createObjectService, n.startStorage, n.startMaintenance,
-		n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler,
+		n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler, n.startMetrics,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -75,6 +84,7 @@ func Start(config Config) (*Node, error) {
 // Close stops the node gracefully. It is idempotent.
 func (n *Node) Close() (err error) {
 	n.closeOnce.Do(func() {
+		n.isStopping.Store(true)
 		for _, closer := range slices.Backward(n.closers) {
 			err = errors.Join(err, closer())
 		}
@@ -135,7 +145,7 @@ func (n *Node) openListeners() (err error) {
 	if n.config.HTTPListener, err = n.openListener(n.config.HTTPListener, n.config.HTTPListenAddress); err != nil {
 		return fmt.Errorf("HTTP listener: %w", err)
 	}
-	return nil
+	return n.secureHTTPListener()
 }
 
 // openListener listens on address unless listener is set. The result is closed with the node.
@@ -154,7 +164,7 @@ func (n *Node) openStore() (err error) {
 		return nil
 	}
 	n.Store, err = blob.OpenStore(blob.Config{
-		FS: vfs.Default, Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
+		FS: n.newTimedFS("blob"), Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the blob store: %w", err)
@@ -189,10 +199,11 @@ func (n *Node) openSandboxes() error {
 }
 
 func (n *Node) createMember() error {
-	tlsConfig, err := rpc.LoadTLS(n.config.ConfigDirectory)
+	certificates, err := pki.OpenNodeSource(n.config.ConfigDirectory, n.logger)
 	if err != nil {
 		return err
 	}
+	n.certificates = append(n.certificates, certificates)
 	dial, err := n.config.buildDialer()
 	if err != nil {
 		return err
@@ -201,7 +212,7 @@ func (n *Node) createMember() error {
 		ID: rpc.ComputeNodeID(n.config.Name), Name: n.config.Name, Site: n.config.Site,
 		Address: n.config.resolveAdvertiseAddress(n.clusterConfig, n.config.Listener),
 	}
-	n.transport = rpc.NewTransport(rpc.Config{Self: self, TLS: tlsConfig, Dial: dial, Logger: n.logger})
+	n.transport = rpc.NewTransport(rpc.Config{Self: self, GetTLS: certificates.GetConfig, Dial: dial, Logger: n.logger})
 	n.addCloser(n.transport.Close)
 	n.Member, err = cluster.NewMember(cluster.MemberConfig{
 		Cluster: n.clusterConfig, Transport: n.transport, Address: self.Address, Roles: n.config.Roles, Logger: n.logger,
@@ -219,13 +230,13 @@ func (n *Node) startMetadata() error {
 		return nil
 	}
 	host, err := consensus.OpenHost(consensus.Config{
-		FS: vfs.Default, Directory: n.getDataPath(consensusDirectoryName),
+		FS: n.newTimedFS("raft"), Directory: n.getDataPath(consensusDirectoryName),
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
 	}
-	n.closers = append(n.closers, host.Close)
+	n.closers, n.raftHost = append(n.closers, host.Close), host
 	control, err := cluster.NewControlServer(host, n.Member)
 	if err != nil {
 		return err
@@ -267,6 +278,7 @@ func (n *Node) startStorage() error {
 	if err != nil {
 		return fmt.Errorf("start the task agent: %w", err)
 	}
+	n.taskAgent = taskAgent
 	n.addCloser(taskAgent.Close)
 	return nil
 }
@@ -285,6 +297,7 @@ func (n *Node) startScheduler() error {
 	if err != nil {
 		return fmt.Errorf("start the scheduler: %w", err)
 	}
+	n.jobScheduler = jobScheduler
 	n.addCloser(jobScheduler.Close)
 	return nil
 }

@@ -9,9 +9,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/version"
 )
 
 const (
@@ -22,8 +21,6 @@ const (
 	// start a collection every few milliseconds. Padding raises the heap goal; its pages are never touched.
 	storageHeapPaddingBytes = 16 << 20
 	serverHeapPaddingBytes  = 32 << 20
-	// recommendedOpenFileCount covers several connections to each of a thousand peers, and the open segments.
-	recommendedOpenFileCount = 65536
 	// joinWarningInterval separates the warnings of a node that has not joined.
 	joinWarningInterval = 10 * time.Second
 )
@@ -35,16 +32,16 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.checkOpenFileLimit()
 	var roleNames []string
 	for _, role := range config.Roles {
 		roleNames = append(roleNames, clusterpb.FormatRole(role))
 	}
-	n.logger.Info("node started", "site", config.Site, "roles", roleNames, "address", n.transport.Self().Address)
+	n.logger.Info("node started", "version", version.GetBuild().Version, "site", config.Site, "roles", roleNames, "address", n.transport.Self().Address)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.logJoinProgress(ctx)
+	go n.watchOpenFiles(ctx)
 	refusal := make(chan error, 1)
 	go func() { refusal <- n.Member.WaitRefused(ctx) }()
 	select {
@@ -55,6 +52,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	n.logger.Info("node stopping")
+	defer n.logger.Info("node stopped")
 	return errors.Join(err, n.Close())
 }
 
@@ -71,14 +69,6 @@ func configureGarbageCollector(config Config) []byte {
 		return make([]byte, storageHeapPaddingBytes)
 	}
 	return make([]byte, serverHeapPaddingBytes)
-}
-
-// checkOpenFileLimit only warns: the Go runtime has already raised the soft limit to the hard one.
-func (n *Node) checkOpenFileLimit() {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && limit.Max < recommendedOpenFileCount {
-		n.logger.Warn("the hard limit of open files is low; raise it with ulimit -Hn or LimitNOFILE", "limit", limit.Max, "recommended", recommendedOpenFileCount)
-	}
 }
 
 func (n *Node) logJoinProgress(ctx context.Context) {

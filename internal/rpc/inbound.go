@@ -44,7 +44,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	stream := newStream(connection)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	own := greeting{Version: protocolVersion, Peer: t.config.Self}
-	received, err := stream.performHandshake(ctx, tls.Server(stream.socket, t.config.TLS), own)
+	received, err := stream.performHandshake(ctx, tls.Server(stream.socket, t.config.GetTLS()), own)
 	cancel()
 	if err != nil {
 		t.config.Logger.Debug("handshake failed", "remote_address", connection.RemoteAddr(), "error", err)

@@ -96,7 +96,7 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 	}
 	stream := newStream(connection)
 	own := greeting{Version: protocolVersion, Peer: transport.config.Self, Class: c.class}
-	received, err := stream.performHandshake(ctx, tls.Client(stream.socket, transport.config.TLS), own)
+	received, err := stream.performHandshake(ctx, tls.Client(stream.socket, transport.config.GetTLS()), own)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = fmt.Errorf("no handshake within %s", handshakeTimeout)

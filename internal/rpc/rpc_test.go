@@ -134,7 +134,7 @@ func startDirectTransport(t testing.TB, network *rpctest.Network, name string) *
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	self := rpc.Peer{ID: rpc.ComputeNodeID(name), Name: name, Address: listener.Addr().String()}
-	transport := rpc.NewTransport(rpc.Config{Self: self, TLS: network.TLS})
+	transport := rpc.NewTransport(rpc.Config{Self: self, GetTLS: network.GetTLS})
 	t.Cleanup(transport.Close)
 	go func() { _ = transport.Serve(listener) }()
 	return transport

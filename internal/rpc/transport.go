@@ -56,8 +56,8 @@ const (
 // Config configures a Transport.
 type Config struct {
 	Self Peer
-	// TLS is the result of LoadTLS.
-	TLS *tls.Config
+	// GetTLS returns the configuration for a new connection in either direction.
+	GetTLS func() *tls.Config
 	// Dial opens a TCP connection to a peer. The default dials peer.Address.
 	Dial   func(ctx context.Context, peer Peer) (net.Conn, error)
 	Logger *slog.Logger

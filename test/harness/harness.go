@@ -101,6 +101,9 @@ func (c *Cluster) NewClient(config client.Config) *client.Client {
 	if config.AccessKey == "" {
 		config.AccessKey, config.SecretKey = c.Status.AccessKey, c.Status.SecretKey
 	}
+	var err error
+	config.TLS, err = c.LoadClientTLS()
+	require.NoError(c.t, err)
 	created, err := client.New(config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(created.Close)
@@ -123,6 +126,9 @@ func (c *Cluster) NewCommand(site, program string, arguments ...string) *exec.Cm
 		"AWS_ENDPOINT_URL=" + c.Status.Endpoints[site][0], "MOBULA_ENDPOINTS=" + strings.Join(c.Status.Endpoints[site], ","),
 		"AWS_ACCESS_KEY_ID=" + c.Status.AccessKey, "AWS_SECRET_ACCESS_KEY=" + c.Status.SecretKey,
 		"AWS_DEFAULT_REGION=mobula", "AWS_EC2_METADATA_DISABLED=true",
+	}
+	if c.Status.CABundle != "" {
+		command.Env = append(command.Env, "AWS_CA_BUNDLE="+c.Status.CABundle)
 	}
 	return command
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -37,12 +38,11 @@ func classifyError(err error) (status int, code string) {
 	}
 }
 
-// reportError returns err's wire form, and logs it if it is a fault of the server.
+// reportError returns err's wire form, and records it for the log and the metrics.
 func (h *handler) reportError(c *call, err error) *api.Error {
 	status, code := classifyError(err)
-	if status == http.StatusInternalServerError && c.Context().Err() == nil {
-		h.logger.Error("API request failed", "method", c.Method, "path", c.URL.Path, "error", err)
-	}
+	monitored := monitor.GetRequest(c.response)
+	monitored.Err, monitored.ErrorStatus = err, status
 	return &api.Error{Status: status, Code: code, Message: err.Error()}
 }
 

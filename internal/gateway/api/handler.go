@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -78,6 +79,7 @@ func (h *handler) listRoutes() []route {
 		{"GET", "jobs/{id}/outputs", accessUser, operation{serve: h.streamOutputs}},
 		{"GET", "admin/fsck", accessAdministrator, operation{replyType: reflect.TypeFor[api.FsckLine](), serve: h.streamFsck}},
 		{"POST", "admin/gc", accessAdministrator, withReply(h.collectGarbage)},
+		{"GET", "admin/traffic", accessAdministrator, withReply(h.getTraffic)},
 		{"GET", "admin/status", accessAdministrator, withReply(h.getClusterStatus)},
 		{"POST", "admin/users", accessAdministrator, withBody(maxBodyBytes, h.createUser)},
 		{"GET", "admin/users", accessAdministrator, withReply(h.listUsers)},
@@ -89,10 +91,13 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, logger: logger}
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {
+		name := route.method + " " + route.path
 		mux.HandleFunc(route.method+" "+api.PathPrefix+route.path, func(response http.ResponseWriter, request *http.Request) {
 			response.Header().Set("X-Content-Type-Options", "nosniff")
 			c := &call{Request: request, response: response}
 			err := h.authorize(c, route.access)
+			monitored := monitor.GetRequest(response)
+			monitored.Operation, monitored.User = name, c.user.GetName()
 			if err == nil {
 				err = route.serve(c)
 			}

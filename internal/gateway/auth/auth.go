@@ -1,4 +1,5 @@
-// Package auth verifies AWS Signature Version 4, in the Authorization header or in a presigned URL.
+// Package auth verifies AWS Signature Version 4, in the Authorization header or in a presigned URL,
+// and Version 2 in a presigned URL.
 //
 // Verification has two steps. The signature over the method, path, query and headers is checked
 // before the handler runs. The body is checked while it is read (see Payload), so a handler must
@@ -64,6 +65,14 @@ func getAccount(clusterMap *cluster.Map, accessKeyID string) (*clusterpb.User, s
 	return clusterMap.GetUser(key.UserId), key.Secret
 }
 
+func (a *Authenticator) requireAccount(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
+	user, secret, err := a.findAccount(ctx, accessKeyID)
+	if err == nil && user == nil {
+		err = Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %.256q does not exist", accessKeyID)
+	}
+	return user, secret, err
+}
+
 // Authenticate verifies the signature (service "s3", any region) and replaces request.Body with a reader that
 // removes aws-chunked framing and returns an *Error instead of io.EOF if the payload does not match its signature.
 // The error is an *Error or a transient one.
@@ -83,6 +92,9 @@ func (a *Authenticator) Authenticate(request *http.Request) (*clusterpb.User, er
 
 // Verify is Authenticate for a caller that has parsed the query. It initializes payload and does not modify request.
 func (a *Authenticator) Verify(request *http.Request, query Query, payload *Payload) (*clusterpb.User, error) {
+	if query.IsVersion2() {
+		return a.verifyVersion2(request, query, payload)
+	}
 	claim, err := parseClaim(request, query)
 	if err != nil {
 		return nil, err
@@ -93,12 +105,9 @@ func (a *Authenticator) Verify(request *http.Request, query Query, payload *Payl
 	if err := claim.checkSignedHeaders(request.Header); err != nil {
 		return nil, err
 	}
-	user, secret, err := a.findAccount(request.Context(), claim.accessKeyID)
+	user, secret, err := a.requireAccount(request.Context(), claim.accessKeyID)
 	if err != nil {
 		return nil, err
-	}
-	if user == nil {
-		return nil, Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %q does not exist", claim.accessKeyID)
 	}
 	key, cached := a.signingKeys.getKey(claim.credential, secret)
 	if !cached {

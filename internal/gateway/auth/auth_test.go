@@ -222,7 +222,7 @@ func TestPresignedURLs(t *testing.T) {
 func TestSignatureVersion2NamesTheSetting(t *testing.T) {
 	withHeader := newRequest("/bucket/key", nil)
 	withHeader.Header.Set("Authorization", "AWS TESTACCESSKEY:c2lnbmF0dXJl")
-	for _, request := range []*http.Request{withHeader, newRequest("/bucket/key?AWSAccessKeyId=TESTACCESSKEY&Signature=x&Expires=1", nil)} {
+	for _, request := range []*http.Request{withHeader, newRequest("/bucket/key?AWSAccessKeyId=TESTACCESSKEY&Signature=x&Expires=1&prefix=unsigned", nil)} {
 		_, err := newTestAuthenticator(0).Authenticate(request)
 		requireRejection(t, err, 400, "InvalidRequest")
 		require.ErrorContains(t, err, `signature_version="s3v4"`)

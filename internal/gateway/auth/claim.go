@@ -33,17 +33,16 @@ type claim struct {
 	lifetime    time.Duration
 }
 
-var errSignatureVersion2 = Errorf(http.StatusBadRequest, "InvalidRequest",
-	"Signature Version 2 is not supported. Please use AWS4-HMAC-SHA256: in boto3 pass "+
-		"config=botocore.config.Config(signature_version=\"s3v4\"), or run `aws configure set s3.signature_version s3v4`")
+const version4Advice = "Please use AWS4-HMAC-SHA256: in boto3 pass " +
+	"config=botocore.config.Config(signature_version=\"s3v4\"), or run `aws configure set s3.signature_version s3v4`"
 
 func parseClaim(request *http.Request, query Query) (claim, error) {
 	authorization := GetHeader(request.Header, "Authorization")
 	switch {
 	case authorization != "" && query.IsPresigned():
 		return claim{}, Errorf(http.StatusBadRequest, "InvalidArgument", "the request has both an Authorization header and an X-Amz-Algorithm parameter")
-	case strings.HasPrefix(authorization, "AWS "), query.Has("AWSAccessKeyId"):
-		return claim{}, errSignatureVersion2
+	case strings.HasPrefix(authorization, "AWS "):
+		return claim{}, Errorf(http.StatusBadRequest, "InvalidRequest", "Signature Version 2 is supported in presigned URLs only. %s", version4Advice)
 	case authorization != "":
 		return parseHeaderClaim(request, authorization)
 	case query.IsPresigned():
@@ -137,10 +136,14 @@ func (c *claim) checkTime(now time.Time) error {
 		return Errorf(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from server time %s by more than %s",
 			c.timestamp, now.UTC().Format(timestampLayout), maxClockSkew)
 	case c.presigned && (age > c.lifetime || c.lifetime < 0):
-		return Errorf(http.StatusForbidden, "AccessDenied", "Request has expired at %s; server time is %s",
-			c.signedAt.Add(c.lifetime).Format(timestampLayout), now.UTC().Format(timestampLayout))
+		return newExpiredError(c.signedAt.Add(c.lifetime), now)
 	}
 	return nil
+}
+
+func newExpiredError(expiry, now time.Time) error {
+	return Errorf(http.StatusForbidden, "AccessDenied", "Request has expired at %s; server time is %s",
+		expiry.UTC().Format(timestampLayout), now.UTC().Format(timestampLayout))
 }
 
 // checkSignedHeaders rejects an unsigned x-amz-* header. Otherwise the holder of a presigned

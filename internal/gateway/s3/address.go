@@ -25,7 +25,9 @@ func (e *exchange) resolveAddress() error {
 	firstSegment, remainder, _ := strings.Cut(path, "/")
 	host := normalizeHostName(e.request.Host)
 	bucket, certain := matchDomain(host, e.domains)
-	if !certain {
+	if e.query.IsVersion2() {
+		bucket = "" // The signature does not cover the host.
+	} else if !certain {
 		var err error
 		if bucket, err = e.inferHostBucket(host, firstSegment); err != nil {
 			return err

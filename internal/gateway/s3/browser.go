@@ -7,7 +7,7 @@ import "net/http"
 // setBrowserHeaders lets scripts of other origins, such as a genome browser, read the response.
 func (e *exchange) setBrowserHeaders() {
 	// A presigned response always has the headers, because a browser may cache it and reuse it for a script.
-	presigned := e.query.IsPresigned()
+	presigned := e.query.IsPresigned() || e.query.IsVersion2()
 	if presigned || e.getHeader("Origin") != "" {
 		e.setHeader("Access-Control-Allow-Origin", "*")
 		e.setHeader("Access-Control-Expose-Headers", "Accept-Ranges, Content-Encoding, Content-Length, Content-Range, ETag, x-amz-request-id, *")

@@ -3,7 +3,6 @@ package s3
 import (
 	"errors"
 	"net/http"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -83,21 +82,12 @@ func (e *exchange) writeError(err error) {
 	if failure.Status == http.StatusServiceUnavailable {
 		e.setHeader("Retry-After", retryAfterSeconds)
 	}
-	if isUnknownOutcome(failure) {
-		e.logFailure(err)
-	}
+	e.monitored.Err, e.monitored.ErrorStatus = err, failure.Status
 	document := newErrorDocument()
 	document.addText("Code", failure.Code)
 	document.addText("Message", replaceInvalidXML(failure.Message))
 	document.addOptionalText("BucketName", replaceInvalidXML(e.bucketName))
 	document.addOptionalText("Key", replaceInvalidXML(e.key))
-	document.addText("RequestId", e.requestID)
+	document.addText("RequestId", e.monitored.ID)
 	e.writeDocument(failure.Status, document)
-}
-
-func (e *exchange) logFailure(err error) {
-	if second := time.Now().Unix(); e.ctx.Err() == nil && e.lastLogSecond.Swap(second) != second {
-		e.logger.Warn("S3 request failed", "request_id", e.requestID, "method", e.request.Method,
-			"bucket", e.bucketName, "key", e.key, "error", err)
-	}
 }

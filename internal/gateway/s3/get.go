@@ -21,7 +21,6 @@ type download struct {
 	selected     byteRange
 	headerSent   bool
 	writtenCount int64
-	clientFailed bool
 }
 
 func (e *exchange) headObject() error {
@@ -56,9 +55,7 @@ func (e *exchange) getObject() error {
 	case err == nil:
 		d.sendHeader()
 	case d.headerSent:
-		if !d.clientFailed {
-			e.logFailure(err)
-		}
+		e.monitored.Err = err
 		panic(http.ErrAbortHandler) // Breaks the connection, so that the client cannot take the body as complete.
 	}
 	return err
@@ -71,7 +68,6 @@ func (d *download) Write(data []byte) (int, error) {
 	d.sendHeader()
 	count, err := d.writeBody(data)
 	d.writtenCount += int64(count)
-	d.clientFailed = err != nil
 	return count, err
 }
 

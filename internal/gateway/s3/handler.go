@@ -12,20 +12,17 @@ package s3
 
 import (
 	"context"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
@@ -44,22 +41,17 @@ type Handler struct {
 	logger         *slog.Logger
 	admission      *admission
 	keepAliveDelay time.Duration
-	lastRequestID  atomic.Uint64
-	// lastLogSecond limits the log to one failed request a second.
-	lastLogSecond atomic.Int64
 }
 
 // NewHandler returns the S3 endpoint. It must receive request paths unmodified, so it cannot be mounted on an http.ServeMux.
 func NewHandler(authenticator *auth.Authenticator, objects *object.Service, logger *slog.Logger) *Handler {
-	handler := &Handler{
+	return &Handler{
 		authenticator:  authenticator,
 		objects:        objects,
 		logger:         logger,
 		admission:      newAdmission(maxConcurrentRequests, maxBufferBytes),
 		keepAliveDelay: defaultKeepAliveDelay,
 	}
-	handler.lastRequestID.Store(rand.Uint64())
-	return handler
 }
 
 // exchange is one request and its response. It holds all per-request state in a single allocation.
@@ -68,7 +60,7 @@ type exchange struct {
 	ctx       context.Context
 	request   *http.Request
 	response  http.ResponseWriter
-	requestID string
+	monitored *monitor.Request
 	query     auth.Query
 	body      requestBody
 	user      *clusterpb.User
@@ -91,20 +83,11 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		// net/http omits this for an empty body, and botocore then misparses the connection's next response.
 		response.WriteHeader(http.StatusContinue)
 	}
-	e := &exchange{Handler: h, ctx: request.Context(), request: request, response: response, requestID: h.newRequestID()}
+	e := &exchange{Handler: h, ctx: request.Context(), request: request, response: response, monitored: monitor.GetRequest(response)}
 	e.body.response = response
-	e.setHeader("X-Amz-Request-Id", e.requestID)
 	if err := e.serveRequest(); err != nil {
 		e.writeError(err)
 	}
-}
-
-func (h *Handler) newRequestID() string {
-	var number [8]byte
-	var text [16]byte
-	binary.BigEndian.PutUint64(number[:], h.lastRequestID.Add(1))
-	hex.Encode(text[:], number[:])
-	return string(text[:])
 }
 
 func (e *exchange) serveRequest() (err error) {
@@ -123,6 +106,7 @@ func (e *exchange) serveRequest() (err error) {
 	if e.user, err = e.authenticator.Verify(e.request, e.query, &e.body.payload); err != nil {
 		return err
 	}
+	e.monitored.User = e.user.Name
 	if err := e.moveQueryHeaders(); err != nil {
 		return err
 	}
@@ -136,6 +120,7 @@ func (e *exchange) serveRequest() (err error) {
 	if err != nil {
 		return err
 	}
+	e.monitored.Operation = selected.name
 	for attempt := 1; ; attempt++ {
 		err = e.runOperation(selected)
 		if !errors.Is(err, object.ErrBucketReplaced) || e.body.started || attempt == maxBucketAttempts {

@@ -112,7 +112,7 @@ func (o *operation) findUnknownParameter(query auth.Query) string {
 			return "="
 		}
 		// SDKs add x-id. The x-amz-* parameters are the signature, or are checked as headers.
-		if name != o.subresource && name != "x-id" && !hasAmzPrefix(name) && !slices.Contains(o.parameters, name) {
+		if name != o.subresource && name != "x-id" && !hasAmzPrefix(name) && !slices.Contains(o.parameters, name) && !query.IsVersion2Parameter(name) {
 			return name
 		}
 	}

@@ -91,7 +91,7 @@ func New(config Config) (*Agent, error) {
 	a.assets = &assetCache{maxIdleSize: int64(config.Resources.DiskBytes / 4), entries: map[string]*assetEntry{}}
 	job.ExchangeMethod.HandleInline(member.GetTransport(), a.handleExchange)
 	job.EndMethod.HandleInline(member.GetTransport(), a.handleEnd)
-	member.AddStatusSource(a.fillStatus)
+	member.AddStatusSource(a.FillStatus)
 	a.group.Go(a.runExpiry)
 	return a, nil
 }
@@ -107,7 +107,8 @@ func (a *Agent) Close() {
 	a.group.Wait()
 }
 
-func (a *Agent) fillStatus(status *clusterpb.NodeStatus) {
+// FillStatus sets the task counts of status.
+func (a *Agent) FillStatus(status *clusterpb.NodeStatus) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	status.RunningTaskCount, status.QueuedTaskCount = 0, 0

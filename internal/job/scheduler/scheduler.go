@@ -72,6 +72,13 @@ func (s *Scheduler) Close() {
 	s.group.Wait()
 }
 
+// GetJobCount returns the number of jobs that this scheduler has claimed and not finished.
+func (s *Scheduler) GetJobCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.runners)
+}
+
 // ensureRunner passes record to the job's runner. If there is none, and the job has no
 // other live scheduler, it claims the job and returns the new runner.
 func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunning bool) {

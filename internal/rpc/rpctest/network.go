@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/link"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -20,7 +21,7 @@ import (
 // round trip between sites and cuts directions between sites or nodes.
 type Network struct {
 	link.Emulator
-	TLS *tls.Config
+	GetTLS func() *tls.Config
 
 	t          testing.TB
 	ctx        context.Context
@@ -31,12 +32,12 @@ type Network struct {
 // NewNetwork returns a network without delay. It is closed when the test ends.
 func NewNetwork(t testing.TB) *Network {
 	directory := t.TempDir()
-	require.NoError(t, rpc.WriteCertificates(directory))
-	tlsConfig, err := rpc.LoadTLS(directory)
+	require.NoError(t, pki.WriteCertificates(directory))
+	certificates, err := pki.OpenNodeSource(directory, slog.Default())
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
-	return &Network{TLS: tlsConfig, t: t, ctx: ctx, transports: map[string]*rpc.Transport{}}
+	return &Network{GetTLS: certificates.GetConfig, t: t, ctx: ctx, transports: map[string]*rpc.Transport{}}
 }
 
 // AddNode returns a serving transport. Adding a name again closes its previous
@@ -47,7 +48,7 @@ func (n *Network) AddNode(name, site string) *rpc.Transport {
 	self := rpc.Peer{ID: rpc.ComputeNodeID(name), Name: name, Site: site, Address: listener.Addr().String()}
 	transport := rpc.NewTransport(rpc.Config{
 		Self:   self,
-		TLS:    n.TLS,
+		GetTLS: n.GetTLS,
 		Logger: slog.New(slog.DiscardHandler),
 		Dial:   func(ctx context.Context, peer rpc.Peer) (net.Conn, error) { return n.dialPeer(ctx, self, peer) },
 	})

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/internal/pki"
+)
+
+func newCertificateCommand() *cobra.Command {
+	issue := newCertificateSubcommand("issue-gateway HOST...", "Issue the gateways' HTTPS certificate for DNS names and IP addresses", pki.IssueGateway)
+	issue.Args = cobra.MinimumNArgs(1)
+	issue.Example = "  mobula admin cert issue-gateway --dir /etc/mobula s3.example.org 10.0.0.9"
+	renew := newCertificateSubcommand("renew", "Renew the CA, node and gateway certificates", func(directory string, _ []string) error { return pki.Renew(directory) })
+	renew.Long = "Renew the CA, node and gateway certificates. The directory must hold ca.key. The keys stay the same.\n" +
+		"Copy the .crt files to the nodes, in any order; running nodes use them without a restart."
+	renew.Example = "  mobula admin cert renew --dir /etc/mobula"
+	list := newCertificateSubcommand("ls", "List the certificates and their expiry", func(string, []string) error { return nil })
+	return newGroupCommand("cert", "Issue and renew certificates in a configuration directory", issue, renew, list)
+}
+
+// newCertificateSubcommand returns a command that calls change and then lists the certificates.
+func newCertificateSubcommand(usage, summary string, change func(directory string, arguments []string) error) *cobra.Command {
+	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.NoArgs}
+	directory := command.Flags().String("dir", "", "directory that 'mobula init' wrote")
+	asJSON := addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := requireFlags(command, "dir"); err != nil {
+			return err
+		}
+		if err := change(*directory, arguments); err != nil {
+			return err
+		}
+		certificates, err := pki.ReadCertificates(*directory)
+		if err != nil {
+			return err
+		}
+		var rows []certificateRow
+		for _, name := range slices.Sorted(maps.Keys(certificates)) {
+			rows = append(rows, certificateRow{name.GetCertificatePath(*directory), certificates[name].NotAfter, listHosts(certificates[name])})
+		}
+		if *asJSON {
+			return printJSONLines(command.OutOrStdout(), rows)
+		}
+		table := newTable(command.OutOrStdout())
+		printRow(table, "FILE", "EXPIRES", "HOSTS")
+		for _, row := range rows {
+			printRow(table, row.File, row.ExpiresAt.Format(time.DateOnly), strings.Join(row.Hosts, ","))
+		}
+		return table.Flush()
+	}
+	return command
+}
+
+type certificateRow struct {
+	File      string    `json:"file"`
+	ExpiresAt time.Time `json:"expires_at"`
+	Hosts     []string  `json:"hosts,omitempty"`
+}
+
+func listHosts(certificate *x509.Certificate) []string {
+	hosts := slices.Clone(certificate.DNSNames)
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, fmt.Sprint(address))
+	}
+	return hosts
+}

@@ -1,0 +1,10 @@
+package api
+
+import (
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/gateway/monitor"
+)
+
+func (h *handler) getTraffic(c *call) (*api.Traffic, error) {
+	return monitor.FetchTraffic(c.Context(), h.objects.Member), nil
+}

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/version"
+)
+
+// MetricsPath is served on Config.MetricsListenAddress.
+const MetricsPath = "/metrics"
+
+func (n *Node) startMetrics() error {
+	if n.config.MetricsListenAddress == "" {
+		return nil
+	}
+	listener, err := n.openListener(nil, n.config.MetricsListenAddress)
+	if err != nil {
+		return fmt.Errorf("metrics listener: %w", err)
+	}
+	n.registry.MustRegister(statusCollector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET "+HealthPath, serveHealth)
+	mux.HandleFunc("GET "+ReadyPath, n.serveReadiness)
+	n.serveHTTP("metrics", listener, 0, mux)
+	return nil
+}
+
+// statusCollector reads the components' status at each scrape, so that their hot paths count nothing for it.
+type statusCollector struct{ node *Node }
+
+// Describe sends nothing, because the metrics depend on the roles and groups of the moment.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	for _, collect := range []func(metricWriter){c.node.collectProcess, c.node.collectCluster, c.node.collectGroups, c.node.collectStorage, c.node.collectJobs} {
+		collect(metrics)
+	}
+}
+
+// metricWriter's methods take labels as alternating names and values.
+type metricWriter chan<- prometheus.Metric
+
+func (w metricWriter) writeMetric(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
+	pairs := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		pairs[labels[index]] = labels[index+1]
+	}
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, pairs), valueType, value)
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64, labels ...string) {
+	w.writeMetric(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (w metricWriter) writeCounter(name, help string, value float64, labels ...string) {
+	w.writeMetric(prometheus.CounterValue, name, help, value, labels)
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool, labels ...string) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value, labels...)
+}
+
+func (n *Node) collectProcess(w metricWriter) {
+	w.writeGauge("mobula_node_info", "The node's identity.", 1, "node", n.config.Name, "site", n.config.Site, "version", version.GetBuild().Version)
+	for _, source := range n.certificates {
+		for name, expiry := range source.GetExpiry() {
+			w.writeGauge("mobula_certificate_expiry_timestamp_seconds", "End of the validity of a certificate in use.", float64(expiry.Unix()), "certificate", string(name))
+		}
+	}
+}
+
+// collectCluster reports sums by site. A series for each peer would grow with the square of the cluster.
+func (n *Node) collectCluster(w metricWriter) {
+	clusterMap := n.Member.GetMap()
+	w.writeGauge("mobula_cluster_map_version", "Version of this node's cluster map.", float64(clusterMap.GetVersion()))
+	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
+		return
+	}
+	liveCounts, downCounts := map[string]int{}, map[string]int{}
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
+		if n.Member.IsLive(rpc.NodeID(node.Id)) {
+			liveCounts[node.Site]++
+		} else if node.State != clusterpb.NodeState_NODE_STATE_REMOVED {
+			downCounts[node.Site]++
+		}
+	}
+	for _, site := range append([]string{clusterMap.GetWitnessSite()}, clusterMap.GetDataSites()...) {
+		w.writeFlag("mobula_site_reachable", "1 if this gateway hears from the site.", n.Member.IsSiteReachable(site), "site", site)
+		w.writeGauge("mobula_site_live_nodes", "Nodes of the site that send heartbeats.", float64(liveCounts[site]), "site", site)
+		w.writeGauge("mobula_site_down_nodes", "Nodes of the site that are silent and not removed.", float64(downCounts[site]), "site", site)
+	}
+}
+
+func (n *Node) collectGroups(w metricWriter) {
+	if n.raftHost == nil {
+		return
+	}
+	for id, status := range n.raftHost.GetGroupStatuses() {
+		group := []string{"group", strconv.Itoa(int(id))}
+		w.writeFlag("mobula_raft_is_leader", "1 if this replica leads its group.", status.Leader == n.transport.Self().ID, group...)
+		w.writeFlag("mobula_raft_recovering", "1 while this replica neither votes nor answers.", status.Recovering, group...)
+		w.writeFlag("mobula_raft_failed", "1 if this replica's log has failed.", status.Failure != nil, group...)
+		w.writeFlag("mobula_raft_site_silent", "1 if a data site does not acknowledge this leader.", status.SilentSite != "", group...)
+		w.writeGauge("mobula_raft_term", "Raft term.", float64(status.Term), group...)
+		w.writeGauge("mobula_raft_applied_index", "Index of the last applied entry.", float64(status.AppliedIndex), group...)
+		w.writeGauge("mobula_raft_voters", "Voters of the group.", float64(len(status.Voters)), group...)
+		w.writeCounter("mobula_raft_snapshots_installed_total", "Snapshots that this replica has installed.", float64(status.SnapshotCount), group...)
+		w.writeCounter("mobula_raft_state_discards_total", "Times that this replica's database was found damaged or divergent.", float64(status.DiscardCount), group...)
+	}
+}
+
+func (n *Node) collectStorage(w metricWriter) {
+	if n.Store == nil {
+		return
+	}
+	usage := n.Store.GetUsage()
+	w.writeGauge("mobula_storage_capacity_bytes", "Capacity of the blob store.", float64(usage.CapacityBytes))
+	w.writeGauge("mobula_storage_free_bytes", "Space for new copies, without the reserve.", float64(usage.FreeBytes))
+	w.writeGauge("mobula_storage_copies", "Stored copies.", float64(usage.CopyCount))
+}
+
+func (n *Node) collectJobs(w metricWriter) {
+	if n.Store != nil && !n.config.DisableTasks {
+		w.writeFlag("mobula_sandbox_available", "1 if this node can build task sandboxes.", n.Sandboxes != nil)
+	}
+	if n.taskAgent != nil {
+		var status clusterpb.NodeStatus
+		n.taskAgent.FillStatus(&status)
+		w.writeGauge("mobula_tasks_running", "Tasks that run on this node.", float64(status.RunningTaskCount))
+		w.writeGauge("mobula_tasks_queued", "Tasks that wait on this node.", float64(status.QueuedTaskCount))
+	}
+	if n.jobScheduler != nil {
+		w.writeGauge("mobula_jobs_running", "Jobs that this scheduler drives.", float64(n.jobScheduler.GetJobCount()))
+	}
+}
