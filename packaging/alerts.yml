@@ -61,6 +61,16 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Site {{ $labels.site }} has {{ $value | humanizePercentage }} of its space left"}
+      - alert: MobulaRepairIsStuck
+        expr: mobula_repair_pending_copies > 0 and delta(mobula_repair_pending_copies[30m]) >= 0
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} lacks {{ $value }} copies and makes no progress; run mobula admin fsck"}
+      - alert: MobulaGarbageAccumulates
+        expr: max(mobula_garbage_pending_copies) > 10e6
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize }} copies await deletion"}
       - alert: MobulaSandboxUnavailable
         expr: mobula_sandbox_available == 0
         labels: {severity: warning}

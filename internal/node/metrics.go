@@ -1,21 +1,27 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/version"
 )
 
 // MetricsPath is served on Config.MetricsListenAddress.
 const MetricsPath = "/metrics"
+
+const backlogTimeout = 2 * time.Second
 
 func (n *Node) startMetrics() error {
 	if n.config.MetricsListenAddress == "" {
@@ -41,9 +47,12 @@ type statusCollector struct{ node *Node }
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
-	for _, collect := range []func(metricWriter){c.node.collectProcess, c.node.collectCluster, c.node.collectGroups, c.node.collectStorage, c.node.collectJobs} {
-		collect(metrics)
-	}
+	c.node.collectProcess(metrics)
+	c.node.collectCluster(metrics)
+	c.node.collectGroups(metrics)
+	c.node.collectStorage(metrics)
+	c.node.collectGarbageBacklog(metrics)
+	c.node.collectJobs(metrics)
 }
 
 // metricWriter's methods take labels as alternating names and values.
@@ -130,6 +139,28 @@ func (n *Node) collectStorage(w metricWriter) {
 	w.writeGauge("mobula_storage_capacity_bytes", "Capacity of the blob store.", float64(usage.CapacityBytes))
 	w.writeGauge("mobula_storage_free_bytes", "Space for new copies, without the reserve.", float64(usage.FreeBytes))
 	w.writeGauge("mobula_storage_copies", "Stored copies.", float64(usage.CopyCount))
+	if status := n.Member.GetNodeStatus(n.transport.Self().ID); status != nil {
+		w.writeGauge("mobula_repair_pending_copies", "Copies that this node lacks and is restoring.", float64(status.PendingRepairCount))
+		w.writeFlag("mobula_repair_reconciling", "1 while this node compares its disk with the shards.", status.Reconciling)
+	}
+}
+
+// collectGarbageBacklog reads every shard, so only the leader of the control group does it.
+func (n *Node) collectGarbageBacklog(w metricWriter) {
+	if n.raftHost == nil || n.raftHost.GetGroupStatuses()[cluster.ControlGroup].Leader != n.transport.Self().ID {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)
+	defer cancel()
+	backlogs, err := maintenance.GetBacklog(ctx, n.Objects)
+	if err != nil {
+		return // The series is absent while a shard is unavailable, and the Raft metrics say why.
+	}
+	var count int64
+	for _, backlog := range backlogs {
+		count += backlog.GarbageCount
+	}
+	w.writeGauge("mobula_garbage_pending_copies", "Copies in the shards' deletion queues.", float64(count))
 }
 
 func (n *Node) collectJobs(w metricWriter) {

@@ -97,6 +97,7 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 			c := &call{Request: request, response: response}
 			err := h.authorize(c, route.access)
 			monitored := monitor.GetRequest(response)
+			response.Header().Set(monitor.RequestIDHeader, monitored.ID)
 			monitored.Operation, monitored.User = name, c.user.GetName()
 			if err == nil {
 				err = route.serve(c)

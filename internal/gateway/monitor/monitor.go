@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// RequestIDHeader carries the ID in every response.
+	// RequestIDHeader is the response header in which handlers send the ID.
 	RequestIDHeader = "X-Amz-Request-Id"
 	// unknownOperation labels a request that was rejected before it was routed.
 	unknownOperation = "Unknown"
@@ -43,7 +43,6 @@ type Request struct {
 
 	status    int
 	sentBytes int64
-	idHeader  [1]string
 }
 
 // GetRequest returns the description of the request that response answers. Outside Monitor.Wrap it is a new, unrecorded one.
@@ -51,18 +50,15 @@ func GetRequest(response http.ResponseWriter) *Request {
 	if request, ok := response.(*Request); ok {
 		return request
 	}
-	return newRequest(response, rand.Uint64())
+	return newRequest(response)
 }
 
-func newRequest(response http.ResponseWriter, id uint64) *Request {
+func newRequest(response http.ResponseWriter) *Request {
 	var number [8]byte
 	var text [16]byte
-	binary.BigEndian.PutUint64(number[:], id)
+	binary.BigEndian.PutUint64(number[:], rand.Uint64())
 	hex.Encode(text[:], number[:])
-	request := &Request{ResponseWriter: response, ID: string(text[:]), Operation: unknownOperation, status: http.StatusOK}
-	request.idHeader[0] = request.ID
-	response.Header()[RequestIDHeader] = request.idHeader[:]
-	return request
+	return &Request{ResponseWriter: response, ID: string(text[:]), Operation: unknownOperation, status: http.StatusOK}
 }
 
 // WriteHeader records a final status.
@@ -134,7 +130,7 @@ const (
 // Wrap returns handler with observation.
 func (m *Monitor) Wrap(api API, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, incoming *http.Request) {
-		request, start, hasReturned := newRequest(response, rand.Uint64()), time.Now(), false
+		request, start, hasReturned := newRequest(response), time.Now(), false
 		m.inProgress.Add(1)
 		defer func() {
 			m.inProgress.Add(-1)

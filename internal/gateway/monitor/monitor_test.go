@@ -30,6 +30,7 @@ func serveStatus(ctx context.Context, m *Monitor, status int) *httptest.Response
 	m.Wrap(S3, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		request := GetRequest(response)
 		request.Operation, request.User, request.Err = "GetObject", "alice", errors.New("cause")
+		response.Header().Set(RequestIDHeader, request.ID)
 		if status == 0 {
 			panic(http.ErrAbortHandler)
 		}

@@ -85,6 +85,7 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	}
 	e := &exchange{Handler: h, ctx: request.Context(), request: request, response: response, monitored: monitor.GetRequest(response)}
 	e.body.response = response
+	e.setHeader(monitor.RequestIDHeader, e.monitored.ID)
 	if err := e.serveRequest(); err != nil {
 		e.writeError(err)
 	}

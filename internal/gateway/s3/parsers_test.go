@@ -19,6 +19,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -196,7 +197,7 @@ func TestOnlyDefinitiveErrorsBecome4xx(t *testing.T) {
 func TestSlowWorkSendsWhitespaceBeforeItsError(t *testing.T) {
 	release := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		e := &exchange{Handler: &Handler{keepAliveDelay: time.Millisecond}, ctx: request.Context(), request: request, response: response}
+		e := &exchange{monitored: new(monitor.Request), Handler: &Handler{keepAliveDelay: time.Millisecond}, ctx: request.Context(), request: request, response: response}
 		e.writeError(e.runWithKeepAlive(func() error {
 			<-release
 			return metadata.ErrPreconditionFailed
@@ -221,7 +222,9 @@ func TestSlowWorkSendsWhitespaceBeforeItsError(t *testing.T) {
 
 func TestAdmissionBoundsRequestsAndMemory(t *testing.T) {
 	limits := newAdmission(2, streamBufferBytes)
-	newExchange := func() *exchange { return &exchange{Handler: &Handler{admission: limits}, ctx: t.Context()} }
+	newExchange := func() *exchange {
+		return &exchange{monitored: new(monitor.Request), Handler: &Handler{admission: limits}, ctx: t.Context()}
+	}
 	first, second := newExchange(), newExchange()
 	require.NoError(t, limits.admitRequest())
 	require.NoError(t, limits.admitRequest())
