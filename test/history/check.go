@@ -1,12 +1,14 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
 	"sort"
 	"strings"
 	"sync"
+	"time"
 )
 
 // Check names a property of a history.
@@ -141,12 +143,17 @@ func (c *checker) checkReply(o *Operation) {
 	}
 }
 
-// checkPasses requires that each pass has read every key. The registers check what it read.
+// checkPasses requires that each pass has read every key that was written before it. The registers check what it read.
 func (c *checker) checkPasses() {
 	type passKey struct{ pass, key string }
-	lastReads := map[passKey]*Operation{}
+	lastReads, starts, firstWrites := map[passKey]*Operation{}, map[string]time.Duration{}, map[string]time.Duration{}
 	for index := range c.Operations {
-		if o := &c.Operations[index]; o.Pass != "" && o.Kind == Get {
+		o := &c.Operations[index]
+		if _, exists := firstWrites[o.Key]; o.isWrite() && !exists {
+			firstWrites[o.Key] = o.Call
+		}
+		if o.Pass != "" && o.Kind == Get {
+			starts[o.Pass] = cmp.Or(starts[o.Pass], o.Call)
 			if previous := lastReads[passKey{o.Pass, o.Key}]; previous == nil || !o.IsAbandoned {
 				lastReads[passKey{o.Pass, o.Key}] = o
 			}
@@ -155,7 +162,7 @@ func (c *checker) checkPasses() {
 	for _, pass := range c.Passes {
 		unreadCount, example := 0, "none was tried"
 		for _, key := range c.keys {
-			if o := lastReads[passKey{pass, key}]; o == nil || !o.isAnswered() {
+			if o := lastReads[passKey{pass, key}]; firstWrites[key] < cmp.Or(starts[pass], never) && (o == nil || !o.isAnswered()) {
 				if unreadCount++; o != nil {
 					example = c.formatOperation(o)
 				}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -110,4 +111,13 @@ func (w *Workload) ProbeService(ctx context.Context, readGateways, writeGateways
 		}
 		return requests.Wait()
 	})
+}
+
+// ReadOnce reads a hot key through each of gateways, and waits for the replies.
+func (w *Workload) ReadOnce(gateways []int) {
+	var requests sync.WaitGroup
+	for _, gateway := range gateways {
+		requests.Go(func() { w.newSession(gateway).headObject(w.groups[0].getDirectory() + keyNames[0]) })
+	}
+	requests.Wait()
 }

@@ -1,0 +1,94 @@
+package soak
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/devcluster"
+)
+
+const maxFlipsPerFile = 4
+
+// damageDisk changes the data directory of a killed node, and waits until the node has been repaired.
+func (r *run) damageDisk(node devcluster.NodeStatus, damage func(directory string) error) error {
+	r.noteTargets(node.Name)
+	// Healing is complete only if the other copies are intact now.
+	if err := errors.Join(r.waitForCopies(), r.killNodes(node.Name)); err != nil {
+		return err
+	}
+	if err := errors.Join(damage(node.DataDirectory), r.restoreNodes(node.Name)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.holdFault(2*time.Second, dataSites, dataSites), r.waitForRecovery()); err != nil {
+		return err
+	}
+	return r.waitForCopies()
+}
+
+func (r *run) emptyDisk(directory string) error { return os.RemoveAll(directory) }
+
+func (r *run) rollBackDisk(node devcluster.NodeStatus) error {
+	backup := node.DataDirectory + ".backup"
+	if err := r.killNodes(node.Name); err != nil {
+		return err
+	}
+	// os.CopyFS keeps neither hard links nor modes.
+	if output, err := exec.CommandContext(r.ctx, "cp", "--archive", node.DataDirectory, backup).CombinedOutput(); err != nil {
+		return fmt.Errorf("copy %s: %w: %s", node.DataDirectory, err, output)
+	}
+	if err := errors.Join(r.restoreNodes(node.Name), r.waitForRecovery()); err != nil {
+		return err
+	}
+	r.sleepBetween(time.Second, 4*time.Second)
+	return r.damageDisk(node, func(directory string) error { return errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)) })
+}
+
+// flipBits damages a random share of the files. It skips zero bytes, most of which are preallocated space.
+func (r *run) flipBits(directory string) error {
+	// The files differ between runs, so they must not advance the run's own generator.
+	random, share := rand.New(rand.NewPCG(r.random.Uint64(), 0)), chooseItem(r, []float64{0.1, 0.5, 1})
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || random.Float64() >= share {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		for flipCount, tryCount := 1+random.IntN(maxFlipsPerFile), 0; flipCount > 0 && tryCount < 1000; tryCount++ {
+			if offset := random.IntN(len(data)); data[offset] != 0 {
+				data[offset] ^= 1 << random.IntN(8)
+				flipCount--
+			}
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		return errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, data, 0o600), os.Chmod(path, info.Mode()))
+	})
+}
+
+// emptyWitnessDuringCut lets one data site and the witness commit entries that the other site lacks. The witness then
+// loses its disk and can reach only the other site, so those two form a majority that must not serve the older state.
+func (r *run) emptyWitnessDuringCut() error {
+	site := chooseItem(r, dataSites)
+	r.noteTargets("cut " + site)
+	err := r.cluster.Partition(r.ctx, "east:west")
+	r.sleepBetween(200*time.Millisecond, 1500*time.Millisecond)
+	err = errors.Join(err, r.killNodes(devcluster.Witness), r.cluster.Partition(r.ctx, listLinks(site)...))
+	for _, node := range r.nodes {
+		if node.Site == devcluster.Witness {
+			err = errors.Join(err, r.emptyDisk(node.DataDirectory))
+		}
+	}
+	err = errors.Join(err, r.restoreNodes(devcluster.Witness))
+	r.sleepBetween(5*time.Second, 6*time.Second)
+	return errors.Join(err, r.cluster.Heal(r.ctx))
+}

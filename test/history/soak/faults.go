@@ -1,0 +1,243 @@
+package soak
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/test/history"
+)
+
+const (
+	// refusalWindow is how long a site stays isolated, so that requests fall between its 5 s to refuse and the end.
+	refusalWindow = 7 * time.Second
+	// burstLead is how long before a node resumes, and after, reads are sent without waiting for replies.
+	burstLead = 200 * time.Millisecond
+)
+
+// faults inject a fault, hold it and undo it.
+var faults = map[string]func(*run) error{
+	"kill-metadata":  func(r *run) error { return r.interruptNode(r.chooseNode("metadata"), r.killNodes) },
+	"kill-storage":   func(r *run) error { return r.interruptNode(r.chooseNode("storage"), r.killNodes) },
+	"kill-scheduler": func(r *run) error { return r.interruptNode(r.chooseNode("scheduler"), r.killNodes) },
+	"stop-node":      func(r *run) error { return r.interruptNode(r.chooseNode(""), r.stopNodes) },
+	"pause-node":     func(r *run) error { return r.interruptNode(r.chooseNode(""), r.cluster.Pause) },
+	"pause-storage":  func(r *run) error { return r.interruptNode(r.chooseNode("storage"), r.cluster.Pause) },
+	"pause-metadata": func(r *run) error { return r.pauseMetadata(false) },
+	"resume-alone":   func(r *run) error { return r.pauseMetadata(true) },
+	"gateway-burst":  (*run).interruptGateways,
+	"cut-witness":    (*run).cutWitness,
+	"cut-data-sites": (*run).cutDataSites,
+	"isolate-site":   (*run).isolateSite,
+	"one-way-cut":    (*run).cutOneWay,
+	"flap-links":     (*run).flapLinks,
+	"kill-site":      func(r *run) error { return r.interruptSite(r.killNodes) },
+	"pause-site":     func(r *run) error { return r.interruptSite(r.cluster.Pause) },
+	"kill-all":       (*run).killAll,
+	"overlap":        (*run).overlapFaults,
+
+	"empty-metadata":     func(r *run) error { return r.damageDisk(r.chooseNode("metadata"), r.emptyDisk) },
+	"empty-storage":      func(r *run) error { return r.damageDisk(r.chooseNode("storage"), r.emptyDisk) },
+	"empty-any":          func(r *run) error { return r.damageDisk(r.chooseNode(""), r.emptyDisk) },
+	"roll-back-metadata": func(r *run) error { return r.rollBackDisk(r.chooseNode("metadata")) },
+	"roll-back-storage":  func(r *run) error { return r.rollBackDisk(r.chooseNode("storage")) },
+	"flip-metadata":      func(r *run) error { return r.damageDisk(r.chooseNode("metadata"), r.flipBits) },
+	"flip-storage":       func(r *run) error { return r.damageDisk(r.chooseNode("storage"), r.flipBits) },
+	"forgetful-witness":  (*run).emptyWitnessDuringCut,
+}
+
+func getOtherSite(site string) string { return dataSites[1-slices.Index(dataSites, site)] }
+
+func listLinks(site string) []string {
+	return []string{site + ":" + getOtherSite(site), site + ":" + devcluster.Witness}
+}
+
+func chooseItem[Item any](r *run, items []Item) Item { return items[r.random.IntN(len(items))] }
+
+// chooseNode takes any role if role is empty.
+func (r *run) chooseNode(role string) devcluster.NodeStatus {
+	if role == "" {
+		role = chooseItem(r, []string{"metadata", "storage", "gateway", "scheduler"})
+	}
+	return chooseItem(r, slices.DeleteFunc(slices.Clone(r.nodes), func(node devcluster.NodeStatus) bool { return !node.HasRole(role) }))
+}
+
+func (r *run) sleepBetween(minimum, maximum time.Duration) {
+	history.Sleep(r.ctx, minimum+time.Duration(r.random.Int64N(int64(maximum-minimum))))
+}
+
+func (r *run) killNodes(targets ...string) error { return r.cluster.Kill(r.ctx, targets...) }
+
+func (r *run) stopNodes(targets ...string) error { return r.cluster.Stop(r.ctx, targets...) }
+
+func (r *run) restoreNodes(targets ...string) error {
+	return errors.Join(r.cluster.Resume(targets...), r.cluster.Start(r.ctx, targets...))
+}
+
+// noteTargets adds nodes, sites or links to the fault's description, and excuses their gateways.
+func (r *run) noteTargets(targets ...string) {
+	r.fault.Description += fmt.Sprint(" ", targets)
+	for _, node := range r.nodes {
+		if node.HasRole("gateway") && (slices.Contains(targets, node.Name) || slices.Contains(targets, node.Site)) {
+			index := slices.Index(r.gateways, history.Gateway{Site: node.Site, URL: "http://" + node.HTTPAddress})
+			r.fault.StoppedGateways = append(r.fault.StoppedGateways, index)
+		}
+	}
+}
+
+// holdFault keeps an injected fault for at least minimum, and until the sites that must serve have done so.
+func (r *run) holdFault(minimum time.Duration, readSites, writeSites []string) error {
+	r.fault.Start, r.fault.ReadSites, r.fault.WriteSites = r.recorder.ReadClock(), readSites, writeSites
+	defer func() { r.fault.End = r.recorder.ReadClock() }()
+	r.sleepBetween(minimum, minimum+2*time.Second)
+	isStopped := func(gateway int) bool { return slices.Contains(r.fault.StoppedGateways, gateway) }
+	err := r.waitForService(slices.DeleteFunc(r.recorder.ListGateways(readSites...), isStopped), slices.DeleteFunc(r.recorder.ListGateways(writeSites...), isStopped))
+	if err == nil && r.fault.MinoritySite != "" {
+		r.workload.ReadOnce(r.recorder.ListGateways(r.fault.MinoritySite))
+	}
+	return err
+}
+
+func (r *run) interruptNode(node devcluster.NodeStatus, interrupt func(...string) error) error {
+	r.noteTargets(node.Name)
+	return errors.Join(interrupt(node.Name), r.holdFault(1500*time.Millisecond, dataSites, dataSites), r.restoreNodes(node.Name))
+}
+
+// pauseMetadata pauses a node for about the duration of a lease or an election, and reads while it resumes. With
+// resumeAlone it then can reach no other replica, and is the only one that its site's gateways can reach.
+func (r *run) pauseMetadata(resumeAlone bool) error {
+	node := r.chooseNode("metadata")
+	for resumeAlone && node.Site == devcluster.Witness {
+		node = r.chooseNode("metadata")
+	}
+	r.noteTargets(node.Name)
+	err := r.cluster.Pause(node.Name)
+	r.fault.Start, r.fault.ReadSites, r.fault.WriteSites = r.recorder.ReadClock(), dataSites, dataSites
+	r.sleepBetween(500*time.Millisecond-burstLead, 5*time.Second)
+	r.workload.StartReadBurst(r.recorder.ListGateways(dataSites...), 3*burstLead)
+	history.Sleep(r.ctx, burstLead)
+	r.fault.End = r.recorder.ReadClock()
+	if !resumeAlone {
+		return errors.Join(err, r.cluster.Resume(node.Name))
+	}
+	for _, other := range r.nodes {
+		if other.HasRole("metadata") && other.Site == node.Site {
+			err = errors.Join(err, r.cluster.Pause(other.Name))
+		}
+	}
+	err = errors.Join(err, r.cluster.Partition(r.ctx, listLinks(node.Site)...), r.cluster.Resume(node.Name))
+	r.sleepBetween(time.Second, 2*time.Second)
+	return errors.Join(err, r.cluster.Resume(node.Site), r.cluster.Heal(r.ctx))
+}
+
+// interruptGateways kills and pauses gateways in the middle of their writes.
+func (r *run) interruptGateways() (err error) {
+	for range 5 {
+		node, interrupt := r.chooseNode("gateway"), chooseItem(r, []func(...string) error{r.killNodes, r.cluster.Pause})
+		r.noteTargets(node.Name)
+		err = errors.Join(err, interrupt(node.Name))
+		r.sleepBetween(20*time.Millisecond, 1500*time.Millisecond)
+		err = errors.Join(err, r.restoreNodes(node.Name))
+		r.sleepBetween(100*time.Millisecond, 400*time.Millisecond)
+	}
+	return err
+}
+
+func (r *run) cutLinks(links []string, minimum time.Duration, readSites, writeSites []string) error {
+	r.noteTargets(links...)
+	return errors.Join(r.cluster.Partition(r.ctx, links...), r.holdFault(minimum, readSites, writeSites), r.cluster.Heal(r.ctx))
+}
+
+func (r *run) cutWitness() error {
+	links := chooseItem(r, [][]string{{"east:witness"}, {"west:witness"}, {"east:witness", "west:witness"}})
+	return r.cutLinks(links, 3*time.Second, dataSites, dataSites)
+}
+
+func (r *run) cutDataSites() error {
+	r.fault.SeparatesDataSites = true
+	return r.cutLinks([]string{"east:west"}, 5*time.Second, dataSites, nil)
+}
+
+func (r *run) isolateSite() error {
+	site := chooseItem(r, dataSites)
+	r.fault.SeparatesDataSites, r.fault.MinoritySite = true, site
+	return r.cutLinks(listLinks(site), refusalWindow, []string{getOtherSite(site)}, nil)
+}
+
+// cutOneWay expects what a cut of both directions leaves, but no refusal.
+func (r *run) cutOneWay() error {
+	order := r.random.Perm(len(allSites))
+	from, to, writeSites := allSites[order[0]], allSites[order[1]], dataSites
+	if allSites[order[2]] == devcluster.Witness {
+		writeSites = nil
+	}
+	r.noteTargets(from + ">" + to)
+	err := errors.Join(r.cluster.Partition(r.ctx, from+">"+to), r.holdFault(3*time.Second, dataSites, writeSites), r.cluster.Heal(r.ctx))
+	if writeSites == nil {
+		r.fault.ReadSites = nil // As after a cut of both directions, reads may fail for the first seconds.
+	}
+	return err
+}
+
+func (r *run) cutRandomLinks() error {
+	var links []string
+	for _, from := range allSites {
+		for _, to := range allSites {
+			if from != to && r.random.IntN(3) == 0 {
+				links = append(links, from+">"+to)
+			}
+		}
+	}
+	return r.cluster.Partition(r.ctx, links...)
+}
+
+func (r *run) flapLinks() (err error) {
+	for range 6 {
+		err = errors.Join(err, r.cutRandomLinks())
+		r.sleepBetween(50*time.Millisecond, 2*time.Second)
+		err = errors.Join(err, r.cluster.Heal(r.ctx))
+		r.sleepBetween(10*time.Millisecond, 500*time.Millisecond)
+	}
+	return err
+}
+
+func (r *run) interruptSite(interrupt func(...string) error) error {
+	site := chooseItem(r, dataSites)
+	r.noteTargets(site)
+	r.fault.SeparatesDataSites = true
+	return errors.Join(interrupt(site), r.holdFault(5*time.Second, []string{getOtherSite(site)}, nil), r.restoreNodes(site))
+}
+
+// killAll starts the sites again in a random order.
+func (r *run) killAll() error {
+	r.noteTargets(allSites...)
+	err := r.killNodes(allSites...)
+	for _, index := range r.random.Perm(len(allSites)) {
+		r.sleepBetween(0, time.Second)
+		err = errors.Join(err, r.restoreNodes(allSites[index]))
+	}
+	return err
+}
+
+// overlapFaults kills, pauses and cuts without waiting for recovery. No disk loses synced data, so it may cost only time.
+func (r *run) overlapFaults() (err error) {
+	r.noteTargets(allSites...)
+	for range 16 {
+		switch name := r.chooseNode(chooseItem(r, []string{"metadata", "metadata", "storage", ""})).Name; r.random.IntN(6) {
+		case 0:
+			err = errors.Join(err, r.killNodes(name))
+		case 1:
+			err = errors.Join(err, r.killNodes(name), r.restoreNodes(name))
+		case 2:
+			err = errors.Join(err, r.cluster.Pause(name))
+		case 3:
+			err = errors.Join(err, r.cutRandomLinks())
+		default:
+			err = errors.Join(err, r.cluster.Heal(r.ctx), r.restoreNodes(chooseItem(r, allSites)))
+		}
+		r.sleepBetween(50*time.Millisecond, 1200*time.Millisecond)
+	}
+	return errors.Join(err, r.cluster.Heal(r.ctx), r.restoreNodes(allSites...))
+}
