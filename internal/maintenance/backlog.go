@@ -54,7 +54,7 @@ func CountReferences(ctx context.Context, objects *object.Service, node rpc.Node
 	group, ctx := errgroup.WithContext(ctx)
 	for shardID := range objects.Metadata.GetShardCount() {
 		group.Go(func() error {
-			return objects.Metadata.ScanCopies(ctx, shardID, node, nil, func(page []*metadatapb.BlobRecord) error {
+			return scanCopies(ctx, objects, shardID, node, func(page []*metadatapb.BlobRecord) error {
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, record := range page {
@@ -70,6 +70,12 @@ func CountReferences(ctx context.Context, objects *object.Service, node rpc.Node
 	}
 	err := group.Wait()
 	return references, err
+}
+
+func scanCopies(ctx context.Context, objects *object.Service, shardID uint32, node rpc.NodeID, visit pageVisitor) error {
+	return scanWithTimeout(ctx, func(ctx context.Context, visit pageVisitor) error {
+		return objects.Metadata.ScanCopies(ctx, shardID, node, nil, visit)
+	}, visit)
 }
 
 func hasOtherLiveCopy(objects *object.Service, record *metadatapb.BlobRecord) bool {

@@ -1,10 +1,10 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +25,11 @@ func Collect(ctx context.Context, objects *object.Service) (*api.CollectionRepor
 		return nil, err
 	}
 	member, transport := objects.Member, objects.Member.GetTransport()
+	for _, site := range clusterMap.GetDataSites() {
+		if !member.IsSiteReachable(site) {
+			return nil, rpc.Errorf(rpc.SiteUnreachable, "site %q is unreachable, and a deletion needs both data sites", site)
+		}
+	}
 	report, liveNodes := &api.CollectionReport{SkippedNodes: []string{}}, map[rpc.NodeID]*clusterpb.Node{}
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
 		switch id := rpc.NodeID(node.Id); {
@@ -36,7 +41,7 @@ func Collect(ctx context.Context, objects *object.Service) (*api.CollectionRepor
 		}
 	}
 	err = forEachNode(liveNodes, func(id rpc.NodeID, node *clusterpb.Node) error {
-		ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		_, err := flushWriterMethod.Call(ctx, transport, id, &rpc.Empty{})
 		return annotateWithNode(err, node)
@@ -49,11 +54,10 @@ func Collect(ctx context.Context, objects *object.Service) (*api.CollectionRepor
 	shards, shardContext := errgroup.WithContext(ctx)
 	for shardID := range objects.Metadata.GetShardCount() {
 		shards.Go(func() error {
+			ctx, cancel := context.WithTimeout(shardContext, passTimeout)
+			defer cancel()
 			writers := writerExpiry{objects: objects, shardID: shardID}
-			if err := writers.expireDeadWriters(shardContext); err != nil {
-				return err
-			}
-			if err := emptyDeletedBuckets(shardContext, objects, shardID); err != nil {
+			if err := cmp.Or(writers.expireDeadWriters(ctx), emptyDeletedBuckets(ctx, objects, shardID)); err != nil {
 				return err
 			}
 			count, err := drainGarbage(shardContext, objects, shardID)
@@ -82,9 +86,6 @@ func Collect(ctx context.Context, objects *object.Service) (*api.CollectionRepor
 	report.GarbageCount, report.OrphanCount = garbageCount.Load(), orphanCount.Load()
 	return report, nil
 }
-
-// flushTimeout leaves time to answer within 10 s if a shard has no majority.
-const flushTimeout = 8 * time.Second
 
 func annotateWithNode(err error, node *clusterpb.Node) error {
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,9 +20,10 @@ const (
 	maxAuditInterval      = 7 * 24 * time.Hour
 	// auditRowsPerSecond limits a scan of all records of one shard.
 	auditRowsPerSecond = 50_000
-	// A failed scan is retried after retryIntervalFactor times its own duration, at most maxRetryInterval.
+	// A scan that keeps failing backs off to retryIntervalFactor times its own duration.
 	retryIntervalFactor = 4
-	maxRetryInterval    = time.Minute
+	// maxConcurrentEvacuations bounds the nodes that one shard empties at a time. They share its bandwidth.
+	maxConcurrentEvacuations = 8
 )
 
 // formatPolicy returns a string that changes with the number of copies that any blob needs in any site.
@@ -36,17 +38,14 @@ func formatPolicy(clusterMap *cluster.Map) string {
 	return policy.String()
 }
 
-// observeCluster follows the map and the liveness, on followers too. It cancels the scans that a change makes obsolete.
+// observeCluster follows the map and the liveness, on followers too, and starts and stops the shard's scans.
 func (w *shardWorker) observeCluster(context.Context) error {
 	member := w.objects.Member
 	clusterMap := member.GetMap()
 	t := readTopology(member, clusterMap)
 	w.detector.markLostNodes(t, time.Now())
-	policy, isLeader := formatPolicy(clusterMap), w.isLeader()
-	for _, site := range t.dataSites {
-		isLeader = isLeader && member.IsSiteReachable(site) // No change of a record could be confirmed.
-	}
-	if policy != w.policy {
+	w.topology.Store(&t)
+	if policy := formatPolicy(clusterMap); policy != w.policy {
 		w.audit.stop()
 		w.audit = &scan{}
 		// Without a change, one audit finishes what an earlier leader may have left.
@@ -54,51 +53,52 @@ func (w *shardWorker) observeCluster(context.Context) error {
 			w.audit.schedule.interval = maxAuditInterval
 		}
 		w.policy = policy
-		for _, evacuation := range w.evacuations {
-			evacuation.stop()
-		}
-		clear(w.evacuations)
 	}
-	w.topology.Store(&t)
-	w.audit.advance(w, isLeader, maxAuditInterval, w.auditRecords)
+	// Without both sites, no change of a record could be confirmed.
+	isActive := w.isLeader() && !slices.ContainsFunc(t.dataSites, func(site string) bool { return !member.IsSiteReachable(site) })
+	if isActive {
+		w.audit.collectResult(maxAuditInterval)
+		w.startIfDue(w.audit, w.auditRecords)
+	} else {
+		w.audit.stop()
+	}
+	// The audit covers a removed site, whose nodes share every blob of the shard.
+	w.updateEvacuations(t, func(node nodeState) bool { return isActive && node.leaving && t.isDataSite(node.site) })
+	return nil
+}
 
+// updateEvacuations keeps a recurring scan of the copies of each selected node.
+func (w *shardWorker) updateEvacuations(t topology, isSelected func(nodeState) bool) {
 	runningCount := 0
 	for node, evacuation := range w.evacuations {
-		if !t.nodes[node].leaving {
+		if evacuation.collectResult(maxEvacuationInterval); !isSelected(t.nodes[node]) {
 			evacuation.stop()
 			delete(w.evacuations, node)
-		} else if evacuation.advance(w, isLeader && evacuation.isRunning(), maxEvacuationInterval, nil); evacuation.isRunning() {
+		} else if evacuation.isRunning() {
 			runningCount++
 		}
 	}
 	for node, state := range t.nodes {
-		// The audit covers a removed site, whose nodes share every blob of the shard.
-		if !state.leaving || !t.isDataSite(state.site) || runningCount >= maxConcurrentEvacuations {
+		if !isSelected(state) || runningCount >= maxConcurrentEvacuations {
 			continue
 		}
 		if w.evacuations[node] == nil {
 			w.evacuations[node] = &scan{}
 		}
-		if evacuation := w.evacuations[node]; !evacuation.isRunning() {
-			evacuation.advance(w, isLeader, maxEvacuationInterval, func(ctx context.Context, visit pageVisitor) error {
-				return w.objects.Metadata.ScanCopies(ctx, w.shardID, node, nil, visit)
-			})
-			if evacuation.isRunning() {
-				runningCount++
-			}
+		readRecords := func(ctx context.Context, visit pageVisitor) error {
+			return scanCopies(ctx, w.objects, w.shardID, node, visit)
+		}
+		if w.startIfDue(w.evacuations[node], readRecords) {
+			runningCount++
 		}
 	}
-	return nil
 }
-
-// maxConcurrentEvacuations bounds the nodes that one shard empties at a time. They share its bandwidth.
-const maxConcurrentEvacuations = 8
 
 type pageVisitor = func(page []*metadatapb.BlobRecord) error
 
 // scan is a recurring pass over some of a shard's records. Only observeCluster touches it.
 type scan struct {
-	schedule backoff
+	schedule, retry backoff
 	// cancel and result are set while a pass runs.
 	cancel context.CancelFunc
 	result chan scanResult
@@ -119,28 +119,32 @@ func (c *scan) stop() {
 	}
 }
 
-// advance collects the result of a pass that has ended, or starts one that is due.
-func (c *scan) advance(w *shardWorker, enabled bool, maxInterval time.Duration, readRecords func(context.Context, pageVisitor) error) {
-	switch {
-	case !enabled:
-		c.stop()
-	case c.isRunning():
-		select {
-		case result := <-c.result:
-			c.stop()
-			if result.err == nil && result.misplacedCount == 0 {
-				c.schedule.postpone(minRescanInterval, maxInterval)
-			} else if result.err != nil {
-				c.schedule.dueTime = time.Now().Add(min(max(retryIntervalFactor*result.duration, minRescanInterval), maxRetryInterval))
-			}
-		default:
-		}
-	case c.schedule.isDue():
-		ctx, cancel := context.WithCancel(w.ctx)
-		result := make(chan scanResult, 1)
-		c.cancel, c.result = cancel, result
-		w.goroutines.Go(func() { result <- w.convergeRecords(ctx, readRecords) })
+// collectResult schedules the next pass if the running one has ended. One that moved blobs is repeated at once.
+func (c *scan) collectResult(maxInterval time.Duration) {
+	if !c.isRunning() || len(c.result) == 0 {
+		return
 	}
+	c.stop()
+	result := <-c.result
+	if result.err != nil {
+		c.retry.postpone(minRescanInterval, max(retryIntervalFactor*result.duration, minRescanInterval))
+		return
+	}
+	if c.retry = (backoff{}); result.misplacedCount == 0 {
+		c.schedule.postpone(minRescanInterval, maxInterval)
+	}
+}
+
+// startIfDue reports whether it has started a pass over the records that readRecords visits.
+func (w *shardWorker) startIfDue(c *scan, readRecords func(context.Context, pageVisitor) error) bool {
+	if c.isRunning() || !c.schedule.isDue() || !c.retry.isDue() {
+		return false
+	}
+	ctx, cancel := context.WithCancel(w.ctx)
+	result := make(chan scanResult, 1)
+	c.cancel, c.result = cancel, result
+	w.goroutines.Go(func() { result <- w.convergeRecords(ctx, readRecords) })
+	return true
 }
 
 func (w *shardWorker) auditRecords(ctx context.Context, visit pageVisitor) error {

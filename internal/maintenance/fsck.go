@@ -41,7 +41,10 @@ func (c *Checker) CheckRecords(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for shardID := range c.Objects.Metadata.GetShardCount() {
 		group.Go(func() error {
-			return c.Objects.Metadata.ScanRecords(ctx, shardID, func(page []*metadatapb.BlobRecord) error { return c.checkPage(ctx, page) })
+			scanRecords := func(ctx context.Context, visit pageVisitor) error {
+				return c.Objects.Metadata.ScanRecords(ctx, shardID, visit)
+			}
+			return scanWithTimeout(ctx, scanRecords, func(page []*metadatapb.BlobRecord) error { return c.checkPage(ctx, page) })
 		})
 	}
 	return group.Wait()
@@ -100,7 +103,9 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 			absent = append(absent, stored)
 		}
 	}
-	statuses, err := c.Objects.Metadata.ClassifyCopiesByMajority(ctx, absent)
+	lookupContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	statuses, err := c.Objects.Metadata.ClassifyCopiesByMajority(lookupContext, absent)
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}

@@ -47,7 +47,10 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 	}
 	var mutex sync.Mutex
 	failures := map[rpc.NodeID]error{}
-	err = objects.Metadata.ScanGarbage(ctx, shardID, nodes, func(page []*blobpb.Copy) error {
+	scanQueue := func(ctx context.Context, visit func([]*blobpb.Copy) error) error {
+		return objects.Metadata.ScanGarbage(ctx, shardID, nodes, visit)
+	}
+	err = scanWithTimeout(ctx, scanQueue, func(page []*blobpb.Copy) error {
 		idsByNode := map[rpc.NodeID][]*blobpb.WriteID{}
 		for _, queued := range page {
 			if node := rpc.NodeID(queued.Node); failures[node] == nil && !isRemoved(node) {
@@ -71,6 +74,8 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 			}
 		}
 		deletedCount += int64(len(deleted))
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
 		return objects.Metadata.AcknowledgeGarbage(ctx, shardID, deleted)
 	})
 	for _, failure := range failures {

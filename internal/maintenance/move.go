@@ -33,11 +33,8 @@ func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite ui
 		} else {
 			added, err = s.addCopyInSite(ctx, t, copiesPerSite, stored, next)
 		}
-		if errors.Is(err, metadata.ErrBlobChanged) {
-			return nil
-		}
 		if err != nil {
-			return fmt.Errorf("key %q of bucket %d: %w", record.Key, record.BucketId, err)
+			return ignoreChangedBlob(fmt.Errorf("key %q of bucket %d: %w", record.Key, record.BucketId, err))
 		}
 		stored.Copies = applyStep(stored.Copies, next.remove, added)
 		if added != nil && (t.getHolder(added).site != next.addSite || t.getHolder(added).leaving) {

@@ -58,6 +58,9 @@ func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
 	member := w.objects.Member
 	clusterMap := member.GetMap()
 	ownSite := clusterMap.GetNode(w.self).GetSite()
+	if !slices.Contains(clusterMap.GetDataSites(), ownSite) {
+		return nil
+	}
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		id := rpc.NodeID(node.Id)
 		status := member.GetNodeStatus(id)

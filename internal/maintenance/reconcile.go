@@ -61,7 +61,7 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 		unreferenced[makeCopyKey(stored.ID)] = stored.ID
 		return nil
 	})
-	err = w.objects.Metadata.ScanCopies(ctx, shardID, w.self, nil, func(page []*metadatapb.BlobRecord) error {
+	err = scanCopies(ctx, w.objects, shardID, w.self, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {
 			delete(unreferenced, makeCopyKey(record.Copy.Id))
 			if !isDamage(w.store.CheckCopy(ctx, record.Copy.Id, false)) {

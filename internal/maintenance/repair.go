@@ -73,13 +73,17 @@ func (q *repairQueue) claimDueCopies() (ids []*blobpb.WriteID) {
 	return ids
 }
 
-// finishRepair ends a claim, and returns err.
-func (q *repairQueue) finishRepair(id *blobpb.WriteID, err error) error {
+// finishRepair ends a claim, and returns err. A large blob whose sources are all damaged is retried rarely.
+func (q *repairQueue) finishRepair(id *blobpb.WriteID, size int64, err error) error {
+	maxInterval := maxRepairRetryInterval
+	if isDamage(err) {
+		maxInterval += time.Duration(size/minTransferRate) * time.Second
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if r := q.repairs[makeCopyKey(id)]; r != nil && err != nil {
 		r.isClaimed = false
-		r.retry.postpone(minRepairRetryInterval, maxRepairRetryInterval)
+		r.retry.postpone(minRepairRetryInterval, maxInterval)
 	} else {
 		delete(q.repairs, makeCopyKey(id))
 	}
@@ -118,11 +122,11 @@ func (w *storageWorker) startRestoration(ctx context.Context, pool *transferPool
 
 func (w *storageWorker) startClaimedRestoration(ctx context.Context, pool *transferPool, record *metadatapb.BlobRecord) error {
 	if !hasOtherLiveCopy(w.objects, record) {
-		_ = w.repairs.finishRepair(record.Copy.Id, errNoSource)
+		_ = w.repairs.finishRepair(record.Copy.Id, 0, errNoSource)
 		return nil
 	}
 	return pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
-		return w.repairs.finishRepair(record.Copy.Id, w.restoreCopy(ctx, record))
+		return w.repairs.finishRepair(record.Copy.Id, record.Blob.Size, w.restoreCopy(ctx, record))
 	})
 }
 
@@ -139,7 +143,7 @@ func (w *storageWorker) repairQueuedCopies(ctx context.Context) error {
 	for index, id := range ids {
 		lookups.Go(func() (err error) {
 			if records[index], err = w.objects.Metadata.GetCopyRecord(lookupContext, w.makeLocalCopy(id)); records[index] == nil {
-				return w.repairs.finishRepair(id, err)
+				return w.repairs.finishRepair(id, 0, err)
 			}
 			return nil
 		})
