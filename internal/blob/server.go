@@ -51,9 +51,13 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) {
 	handleCommand(transport, commitMethod, s.handleCommit)
 	handleCommand(transport, renewMethod, s.handleRenew)
 	handleCommand(transport, releaseMethod, s.handleRelease)
-	handleCommand(transport, replicateMethod, s.handleReplicate)
+	handleCommand(transport, replicateMethod, func(ctx context.Context, request *blobpb.ReplicateRequest) error {
+		return store.runUnlessStalled(ctx, func(ctx context.Context) error { return s.handleReplicate(ctx, request) })
+	})
 	handleCommand(transport, composeMethod, func(ctx context.Context, request *blobpb.ComposeRequest) error {
-		return store.compose(ctx, request.Id, request.Sources, request.Checksum)
+		return store.runUnlessStalled(ctx, func(ctx context.Context) error {
+			return store.compose(ctx, request.Id, request.Sources, request.Checksum)
+		})
 	})
 	handleCommand(transport, deleteMethod, func(_ context.Context, request *blobpb.DeleteRequest) error {
 		return store.DeleteCopies(request.Ids)
