@@ -36,6 +36,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return setReplicas(m, operation.SetReplicas)
 	case *clusterpb.Command_SetDataSites:
 		return setDataSites(m, operation.SetDataSites.DataSites)
+	case *clusterpb.Command_ChangeTopology:
+		return changeTopology(m, operation.ChangeTopology)
 	case *clusterpb.Command_CreateBucket:
 		return createBucket(m, newID, operation.CreateBucket)
 	case *clusterpb.Command_BeginBucketDeletion:
@@ -62,7 +64,7 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 // getDurability lets the commands that recover from a site loss commit without that site.
 func getDurability(command *clusterpb.Command) consensus.Durability {
 	switch command.Operation.(type) {
-	case nil, *clusterpb.Command_RegisterNode, *clusterpb.Command_SetReplicas, *clusterpb.Command_SetDataSites:
+	case nil, *clusterpb.Command_RegisterNode, *clusterpb.Command_SetReplicas, *clusterpb.Command_SetDataSites, *clusterpb.Command_ChangeTopology:
 		return consensus.Majority
 	default:
 		return consensus.AllSites

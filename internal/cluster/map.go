@@ -26,15 +26,17 @@ var intermediateBucket = &clusterpb.Bucket{Id: IntermediateBucketID, Name: "_int
 // absent row, and callers must not modify a result. Users and keys are present on
 // gateways and schedulers only.
 type Map struct {
-	version       uint64
-	settings      *clusterpb.Settings
-	groups        map[consensus.GroupID]groupMembers
-	nodes         map[rpc.NodeID]*clusterpb.Node
-	nodesByRole   map[clusterpb.Role][]*clusterpb.Node
-	users         map[uint64]*clusterpb.User
-	accessKeys    map[string]*clusterpb.AccessKey
-	buckets       map[uint64]*clusterpb.Bucket
-	bucketsByName map[string]*clusterpb.Bucket
+	version uint64
+	// topologyVersion is the version of the last change to the settings, a group or a metadata node.
+	topologyVersion uint64
+	settings        *clusterpb.Settings
+	groups          map[consensus.GroupID]groupMembers
+	nodes           map[rpc.NodeID]*clusterpb.Node
+	nodesByRole     map[clusterpb.Role][]*clusterpb.Node
+	users           map[uint64]*clusterpb.User
+	accessKeys      map[string]*clusterpb.AccessKey
+	buckets         map[uint64]*clusterpb.Bucket
+	bucketsByName   map[string]*clusterpb.Bucket
 }
 
 type groupMembers struct{ initialVoters, replicas []rpc.NodeID }
@@ -155,6 +157,9 @@ func (m *Map) applyRows(version uint64, rows []*clusterpb.Row) *Map {
 	users, accessKeys := newTableWriter(&next.users), newTableWriter(&next.accessKeys)
 	buckets, bucketsByName := newTableWriter(&next.buckets), newTableWriter(&next.bucketsByName)
 	for _, row := range rows {
+		if isTopologyRow(row) {
+			next.topologyVersion = max(next.topologyVersion, row.Version)
+		}
 		switch value := row.Value.(type) {
 		case *clusterpb.Row_Settings:
 			next.settings = value.Settings

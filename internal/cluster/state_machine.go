@@ -31,6 +31,8 @@ type stateMachine struct {
 	// working includes the applied commands that are not yet published, and pending holds their rows.
 	working *Map
 	pending []*clusterpb.Row
+	// skippedVersions is set if pending includes a forced topology change.
+	skippedVersions bool
 
 	// mutex guards the stores to published, and the fields after it.
 	mutex     sync.Mutex
@@ -134,6 +136,10 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 		}
 	}
 	rows, rejection := executeCommand(s.working, version, command)
+	if rejection == nil && command.GetChangeTopology().GetForced() {
+		version, s.skippedVersions = version+forcedVersionGap, true
+	}
+	rows = advancePlacementEpoch(s.working, version, command, rows)
 	if err := s.writeRows(batch, version, rows); err != nil {
 		return nil, err
 	}
@@ -205,6 +211,9 @@ func (s *stateMachine) Publish(uint64) {
 	s.changes, s.pending = append(s.changes, s.pending...), nil
 	if excess := len(s.changes) - retainedChangeCount; excess > retainedChangeCount {
 		s.changesBase, s.changes = s.changes[excess-1].Version, slices.Clone(s.changes[excess:])
+	}
+	if s.skippedVersions {
+		s.changesBase, s.changes, s.skippedVersions = s.working.version, nil, false
 	}
 	s.mutex.Unlock()
 	if changed {

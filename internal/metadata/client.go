@@ -41,6 +41,7 @@ const (
 // failovers until ctx ends. Mutations apply at most once and are durable in both sites on success.
 // Reads are linearizable. A transient error (rpc.IsTransient) leaves the outcome unknown.
 type Client struct {
+	member    *cluster.Member
 	transport *rpc.Transport
 	router    *consensus.Router
 	logger    *slog.Logger
@@ -64,7 +65,7 @@ type shardClient struct {
 // NewClient returns a client with a new incarnation. It does no I/O.
 func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 	c := &Client{
-		transport: member.GetTransport(), router: member.GetRouter(), logger: logger,
+		member: member, transport: member.GetTransport(), router: member.GetRouter(), logger: logger,
 		shards: make([]shardClient, member.GetMap().GetShardCount()),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -196,9 +197,9 @@ const (
 	directMajority
 )
 
-// applyMutation sends mutation under ticket and waits out any hold. The outcome is nil for
+// sendMutation sends mutation under ticket and waits out any hold. The outcome is nil for
 // plain success, and accompanies the error of a rejection.
-func (c *Client) applyMutation(ctx context.Context, ticket *Ticket, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
+func (c *Client) sendMutation(ctx context.Context, ticket *Ticket, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
 	id := ticket.ID
 	mutation.Writer, mutation.Sequence = id.Writer, id.Sequence
 	encoded, err := mutation.MarshalVT()

@@ -10,7 +10,9 @@ import (
 // Definitive rejections: the request was not applied and never will be.
 var (
 	// ErrStaleBucket leaves the ticket usable for a retry with a newer generation.
-	ErrStaleBucket        = errors.New("bucket generation is fenced")
+	ErrStaleBucket = errors.New("bucket generation is fenced")
+	// ErrStalePlacement leaves the ticket usable for a retry with copies that the current map allows.
+	ErrStalePlacement     = errors.New("copies were placed under a fenced topology")
 	ErrNoSuchKey          = errors.New("key does not exist")
 	ErrPreconditionFailed = errors.New("precondition failed")
 	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
@@ -35,6 +37,7 @@ var (
 
 var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_STALE_BUCKET:        ErrStaleBucket,
+	metadatapb.Code_CODE_STALE_PLACEMENT:     ErrStalePlacement,
 	metadatapb.Code_CODE_OVERLOADED:          errTooManyDeferred,
 	metadatapb.Code_CODE_SEQUENCE_CLOSED:     ErrTicketExpired,
 	metadatapb.Code_CODE_WRITER_EXPIRED:      ErrTicketExpired,

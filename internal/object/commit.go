@@ -34,7 +34,8 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 	if w.copies.proposed == nil {
 		w.copies.proposed, w.modifiedUnixMs = w.stored.Copies, time.Now().UnixMilli()
 	}
-	if err = w.copies.service.retryStaleBucket(ctx, w.copies.bucket, propose); errors.Is(err, metadata.ErrTicketExpired) {
+	err = w.copies.service.retryStaleBucket(ctx, w.copies.bucket, propose)
+	if err = w.copies.retryStalePlacement(w.ctx, err, w.stored, propose); errors.Is(err, metadata.ErrTicketExpired) {
 		w.err = err
 	}
 	return err

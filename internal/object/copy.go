@@ -53,7 +53,7 @@ func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *
 		Key: request.Key, Blob: stored, Md5: source.Md5, PartCount: source.PartCount, PartRuns: source.PartRuns,
 		ModifiedUnixMs: time.Now().UnixMilli(), Attributes: attributes,
 	}
-	return callWithBucket(ctx, s, request.Bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+	return commitComposed(ctx, &copies, stored, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
 		return object, s.Metadata.PutObject(ctx, copies.ticket, ref, object, request.Condition)
 	})
 }

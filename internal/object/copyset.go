@@ -32,24 +32,16 @@ func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string) copySet {
 	return copySet{service: s, bucket: bucket, ticket: s.Metadata.OpenTicket(s.Metadata.ComputeShard(bucket.Id, key))}
 }
 
-// countRequiredCopies returns the copies that each data site needs. A lone site keeps two.
-func countRequiredCopies(clusterMap *cluster.Map, bucket *clusterpb.Bucket) int {
-	if len(clusterMap.GetDataSites()) == 1 {
-		return 2
-	}
-	return max(int(bucket.CopiesPerSite), 1)
-}
-
 // selectBySite returns the first nodes that make up each data site's share, and whether every share is full.
 func (c *copySet) selectBySite(nodes []rpc.NodeID) (selected []rpc.NodeID, complete bool) {
 	clusterMap := c.service.Member.GetMap()
-	required := countRequiredCopies(clusterMap, c.bucket)
+	required := clusterMap.CountCopiesPerSite(c.bucket.Id)
 	sites := clusterMap.GetDataSites()
 	selected = make([]rpc.NodeID, 0, required*len(sites))
 	for _, site := range sites {
 		count := 0
 		for _, node := range nodes {
-			if count < required && clusterMap.GetNode(node).GetSite() == site && !slices.Contains(selected, node) {
+			if count < required && clusterMap.GetNode(node).GetSite() == site && clusterMap.AcceptsCopies(node) && !slices.Contains(selected, node) {
 				selected = append(selected, node)
 				count++
 			}
@@ -65,8 +57,7 @@ func (c *copySet) selectPreferred(preferred []rpc.NodeID) []rpc.NodeID {
 	}
 	member := c.service.Member
 	selected, _ := c.selectBySite(slices.DeleteFunc(slices.Clone(preferred), func(node rpc.NodeID) bool {
-		return member.GetMap().GetNode(node).GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE ||
-			!member.IsLive(node) || member.GetTransport().IsSuspect(node) || slices.Contains(c.excluded, node)
+		return !member.IsLive(node) || member.GetTransport().IsSuspect(node) || slices.Contains(c.excluded, node)
 	}))
 	return selected
 }
@@ -75,7 +66,7 @@ func (c *copySet) selectPreferred(preferred []rpc.NodeID) []rpc.NodeID {
 func (c *copySet) chooseNodes(size int64, chosen []rpc.NodeID) ([]rpc.NodeID, error) {
 	chosen, _ = c.selectBySite(chosen)
 	return c.service.Member.ChooseNodes(cluster.PlacementRequest{
-		Size: max(size, 0), CopiesPerSite: max(int(c.bucket.CopiesPerSite), 1), Chosen: chosen, Exclude: c.excluded,
+		Size: max(size, 0), CopiesPerSite: c.service.Member.GetMap().CountCopiesPerSite(c.bucket.Id), Chosen: chosen, Exclude: c.excluded,
 	})
 }
 

@@ -115,7 +115,7 @@ func (s *Service) completeParts(ctx context.Context, request CompleteRequest, pa
 		return nil, err
 	}
 	object.Blob, object.Md5, object.ModifiedUnixMs = stored, digest.Sum(nil), time.Now().UnixMilli()
-	return callWithBucket(ctx, s, request.Bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+	return commitComposed(ctx, &copies, stored, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
 		return s.Metadata.CompleteUpload(ctx, copies.ticket, ref, request.UploadID, parts, object, request.Condition)
 	})
 }

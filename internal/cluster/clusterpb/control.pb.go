@@ -30,10 +30,15 @@ type Settings struct {
 	// The two data sites of the static configuration.
 	ConfiguredDataSites []string `protobuf:"bytes,3,rep,name=configured_data_sites,json=configuredDataSites,proto3" json:"configured_data_sites,omitempty"`
 	// The sites that hold copies now: both, or one after a site removal.
-	DataSites     []string `protobuf:"bytes,4,rep,name=data_sites,json=dataSites,proto3" json:"data_sites,omitempty"`
-	WitnessSite   string   `protobuf:"bytes,5,opt,name=witness_site,json=witnessSite,proto3" json:"witness_site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DataSites   []string `protobuf:"bytes,4,rep,name=data_sites,json=dataSites,proto3" json:"data_sites,omitempty"`
+	WitnessSite string   `protobuf:"bytes,5,opt,name=witness_site,json=witnessSite,proto3" json:"witness_site,omitempty"`
+	// A removed site that is being restored. It receives replicas, then enters data_sites,
+	// and stops joining once every blob has a copy there.
+	JoiningSite string `protobuf:"bytes,6,opt,name=joining_site,json=joiningSite,proto3" json:"joining_site,omitempty"`
+	// The map version of the last change to where copies may be placed. The shards are fenced with it.
+	PlacementEpoch uint64 `protobuf:"varint,7,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -99,6 +104,20 @@ func (x *Settings) GetWitnessSite() string {
 		return x.WitnessSite
 	}
 	return ""
+}
+
+func (x *Settings) GetJoiningSite() string {
+	if x != nil {
+		return x.JoiningSite
+	}
+	return ""
+}
+
+func (x *Settings) GetPlacementEpoch() uint64 {
+	if x != nil {
+		return x.PlacementEpoch
+	}
+	return 0
 }
 
 type Group struct {
@@ -491,6 +510,86 @@ func (x *CreateUser) GetAccessKey() *AccessKey {
 	return nil
 }
 
+// TopologyChange changes the sites and the replica assignments atomically.
+type TopologyChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The change is rejected unless the map still has this topology version.
+	BaseTopologyVersion uint64   `protobuf:"varint,1,opt,name=base_topology_version,json=baseTopologyVersion,proto3" json:"base_topology_version,omitempty"`
+	DataSites           []string `protobuf:"bytes,2,rep,name=data_sites,json=dataSites,proto3" json:"data_sites,omitempty"`
+	JoiningSite         string   `protobuf:"bytes,3,opt,name=joining_site,json=joiningSite,proto3" json:"joining_site,omitempty"`
+	// id and replicas of the groups that change.
+	Groups []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Follows a recovery without a quorum. Members may hold map versions that the recovery has discarded.
+	Forced        bool `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopologyChange) Reset() {
+	*x = TopologyChange{}
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyChange) ProtoMessage() {}
+
+func (x *TopologyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
+func (*TopologyChange) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TopologyChange) GetBaseTopologyVersion() uint64 {
+	if x != nil {
+		return x.BaseTopologyVersion
+	}
+	return 0
+}
+
+func (x *TopologyChange) GetDataSites() []string {
+	if x != nil {
+		return x.DataSites
+	}
+	return nil
+}
+
+func (x *TopologyChange) GetJoiningSite() string {
+	if x != nil {
+		return x.JoiningSite
+	}
+	return ""
+}
+
+func (x *TopologyChange) GetGroups() []*Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *TopologyChange) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same in every resend.
@@ -516,6 +615,7 @@ type Command struct {
 	//	*Command_DeleteUser
 	//	*Command_AddAccessKey
 	//	*Command_RevokeAccessKey
+	//	*Command_ChangeTopology
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -523,7 +623,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +635,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +648,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetId() []byte {
@@ -696,6 +796,15 @@ func (x *Command) GetRevokeAccessKey() string {
 	return ""
 }
 
+func (x *Command) GetChangeTopology() *TopologyChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ChangeTopology); ok {
+			return x.ChangeTopology
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -757,6 +866,10 @@ type Command_RevokeAccessKey struct {
 	RevokeAccessKey string `protobuf:"bytes,16,opt,name=revoke_access_key,json=revokeAccessKey,proto3,oneof"`
 }
 
+type Command_ChangeTopology struct {
+	ChangeTopology *TopologyChange `protobuf:"bytes,40,opt,name=change_topology,json=changeTopology,proto3,oneof"`
+}
+
 func (*Command_RegisterNode) isCommand_Operation() {}
 
 func (*Command_SetNodeState) isCommand_Operation() {}
@@ -783,6 +896,8 @@ func (*Command_AddAccessKey) isCommand_Operation() {}
 
 func (*Command_RevokeAccessKey) isCommand_Operation() {}
 
+func (*Command_ChangeTopology) isCommand_Operation() {}
+
 // Outcome is the result of a command's first application.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -797,7 +912,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +924,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +937,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetCode() uint32 {
@@ -858,7 +973,7 @@ type MapCursor struct {
 
 func (x *MapCursor) Reset() {
 	*x = MapCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +985,7 @@ func (x *MapCursor) String() string {
 func (*MapCursor) ProtoMessage() {}
 
 func (x *MapCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +998,7 @@ func (x *MapCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapCursor.ProtoReflect.Descriptor instead.
 func (*MapCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MapCursor) GetVersion() uint64 {
@@ -910,7 +1025,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1037,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1050,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProposeRequest) GetCommand() *Command {
@@ -962,7 +1077,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1089,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1102,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProposeResponse) GetOutcome() *Outcome {
@@ -1016,7 +1131,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1143,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1156,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Heartbeat) GetStatus() *NodeStatus {
@@ -1067,7 +1182,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1194,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1207,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatResponse) GetMapVersion() uint64 {
@@ -1113,7 +1228,7 @@ type LivenessCursor struct {
 
 func (x *LivenessCursor) Reset() {
 	*x = LivenessCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1240,7 @@ func (x *LivenessCursor) String() string {
 func (*LivenessCursor) ProtoMessage() {}
 
 func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1253,7 @@ func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessCursor.ProtoReflect.Descriptor instead.
 func (*LivenessCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LivenessCursor) GetTable() uint64 {
@@ -1169,7 +1284,7 @@ type LivenessEntry struct {
 
 func (x *LivenessEntry) Reset() {
 	*x = LivenessEntry{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1296,7 @@ func (x *LivenessEntry) String() string {
 func (*LivenessEntry) ProtoMessage() {}
 
 func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1309,7 @@ func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessEntry.ProtoReflect.Descriptor instead.
 func (*LivenessEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LivenessEntry) GetNode() uint32 {
@@ -1236,7 +1351,7 @@ type LivenessDelta struct {
 
 func (x *LivenessDelta) Reset() {
 	*x = LivenessDelta{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1363,7 @@ func (x *LivenessDelta) String() string {
 func (*LivenessDelta) ProtoMessage() {}
 
 func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1376,7 @@ func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessDelta.ProtoReflect.Descriptor instead.
 func (*LivenessDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LivenessDelta) GetCursor() *LivenessCursor {
@@ -1290,7 +1405,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1417,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1430,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRequest) GetMap() *MapCursor {
@@ -1349,7 +1464,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1476,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1489,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchResponse) GetMap() *MapDelta {
@@ -1395,7 +1510,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a$internal/cluster/clusterpb/map.proto\"\xc0\x01\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a$internal/cluster/clusterpb/map.proto\"\x8c\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1404,7 +1519,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x15configured_data_sites\x18\x03 \x03(\tR\x13configuredDataSites\x12\x1d\n" +
 	"\n" +
 	"data_sites\x18\x04 \x03(\tR\tdataSites\x12!\n" +
-	"\fwitness_site\x18\x05 \x01(\tR\vwitnessSite\"Z\n" +
+	"\fwitness_site\x18\x05 \x01(\tR\vwitnessSite\x12!\n" +
+	"\fjoining_site\x18\x06 \x01(\tR\vjoiningSite\x12'\n" +
+	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
@@ -1433,7 +1550,14 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"CreateUser\x12(\n" +
 	"\x04user\x18\x01 \x01(\v2\x14.mobula.cluster.UserR\x04user\x128\n" +
 	"\n" +
-	"access_key\x18\x02 \x01(\v2\x19.mobula.cluster.AccessKeyR\taccessKey\"\xbf\a\n" +
+	"access_key\x18\x02 \x01(\v2\x19.mobula.cluster.AccessKeyR\taccessKey\"\xcd\x01\n" +
+	"\x0eTopologyChange\x122\n" +
+	"\x15base_topology_version\x18\x01 \x01(\x04R\x13baseTopologyVersion\x12\x1d\n" +
+	"\n" +
+	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
+	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
+	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\x8a\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -1453,7 +1577,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\vdelete_user\x18\x0e \x01(\x04H\x00R\n" +
 	"deleteUser\x12A\n" +
 	"\x0eadd_access_key\x18\x0f \x01(\v2\x19.mobula.cluster.AccessKeyH\x00R\faddAccessKey\x12,\n" +
-	"\x11revoke_access_key\x18\x10 \x01(\tH\x00R\x0frevokeAccessKeyB\v\n" +
+	"\x11revoke_access_key\x18\x10 \x01(\tH\x00R\x0frevokeAccessKey\x12I\n" +
+	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopologyB\v\n" +
 	"\toperation\"^\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -1505,7 +1630,7 @@ func file_internal_cluster_clusterpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*Settings)(nil),          // 0: mobula.cluster.Settings
 	(*Group)(nil),             // 1: mobula.cluster.Group
@@ -1513,63 +1638,66 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*MapDelta)(nil),          // 3: mobula.cluster.MapDelta
 	(*BucketGeneration)(nil),  // 4: mobula.cluster.BucketGeneration
 	(*CreateUser)(nil),        // 5: mobula.cluster.CreateUser
-	(*Command)(nil),           // 6: mobula.cluster.Command
-	(*Outcome)(nil),           // 7: mobula.cluster.Outcome
-	(*MapCursor)(nil),         // 8: mobula.cluster.MapCursor
-	(*ProposeRequest)(nil),    // 9: mobula.cluster.ProposeRequest
-	(*ProposeResponse)(nil),   // 10: mobula.cluster.ProposeResponse
-	(*Heartbeat)(nil),         // 11: mobula.cluster.Heartbeat
-	(*HeartbeatResponse)(nil), // 12: mobula.cluster.HeartbeatResponse
-	(*LivenessCursor)(nil),    // 13: mobula.cluster.LivenessCursor
-	(*LivenessEntry)(nil),     // 14: mobula.cluster.LivenessEntry
-	(*LivenessDelta)(nil),     // 15: mobula.cluster.LivenessDelta
-	(*WatchRequest)(nil),      // 16: mobula.cluster.WatchRequest
-	(*WatchResponse)(nil),     // 17: mobula.cluster.WatchResponse
-	(*Node)(nil),              // 18: mobula.cluster.Node
-	(*User)(nil),              // 19: mobula.cluster.User
-	(*AccessKey)(nil),         // 20: mobula.cluster.AccessKey
-	(*Bucket)(nil),            // 21: mobula.cluster.Bucket
-	(*NodeStatus)(nil),        // 22: mobula.cluster.NodeStatus
+	(*TopologyChange)(nil),    // 6: mobula.cluster.TopologyChange
+	(*Command)(nil),           // 7: mobula.cluster.Command
+	(*Outcome)(nil),           // 8: mobula.cluster.Outcome
+	(*MapCursor)(nil),         // 9: mobula.cluster.MapCursor
+	(*ProposeRequest)(nil),    // 10: mobula.cluster.ProposeRequest
+	(*ProposeResponse)(nil),   // 11: mobula.cluster.ProposeResponse
+	(*Heartbeat)(nil),         // 12: mobula.cluster.Heartbeat
+	(*HeartbeatResponse)(nil), // 13: mobula.cluster.HeartbeatResponse
+	(*LivenessCursor)(nil),    // 14: mobula.cluster.LivenessCursor
+	(*LivenessEntry)(nil),     // 15: mobula.cluster.LivenessEntry
+	(*LivenessDelta)(nil),     // 16: mobula.cluster.LivenessDelta
+	(*WatchRequest)(nil),      // 17: mobula.cluster.WatchRequest
+	(*WatchResponse)(nil),     // 18: mobula.cluster.WatchResponse
+	(*Node)(nil),              // 19: mobula.cluster.Node
+	(*User)(nil),              // 20: mobula.cluster.User
+	(*AccessKey)(nil),         // 21: mobula.cluster.AccessKey
+	(*Bucket)(nil),            // 22: mobula.cluster.Bucket
+	(*NodeStatus)(nil),        // 23: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
 	1,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
-	18, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
-	19, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
-	20, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
-	21, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
+	19, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
+	20, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
+	21, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
+	22, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
 	2,  // 6: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	19, // 7: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	20, // 8: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	2,  // 9: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	18, // 10: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	18, // 11: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
-	1,  // 12: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
-	0,  // 13: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	21, // 14: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
-	4,  // 15: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	4,  // 16: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	21, // 17: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
-	5,  // 18: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	20, // 19: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
-	2,  // 20: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	6,  // 21: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	8,  // 22: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	7,  // 23: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 24: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	22, // 25: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	22, // 26: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	13, // 27: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	14, // 28: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	8,  // 29: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	13, // 30: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 31: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	15, // 32: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 7: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	21, // 8: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	1,  // 9: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
+	2,  // 10: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
+	19, // 11: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	19, // 12: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	1,  // 13: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
+	0,  // 14: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
+	22, // 15: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	4,  // 16: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	4,  // 17: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	22, // 18: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	5,  // 19: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
+	21, // 20: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	6,  // 21: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
+	2,  // 22: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	7,  // 23: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	9,  // 24: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	8,  // 25: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 26: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	23, // 27: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	23, // 28: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	14, // 29: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	15, // 30: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	9,  // 31: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	14, // 32: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 33: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	16, // 34: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -1586,7 +1714,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Row_AccessKey)(nil),
 		(*Row_Bucket)(nil),
 	}
-	file_internal_cluster_clusterpb_control_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_cluster_clusterpb_control_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_RegisterNode)(nil),
 		(*Command_SetNodeState)(nil),
 		(*Command_SetReplicas)(nil),
@@ -1600,6 +1728,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_DeleteUser)(nil),
 		(*Command_AddAccessKey)(nil),
 		(*Command_RevokeAccessKey)(nil),
+		(*Command_ChangeTopology)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1607,7 +1736,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_control_proto_rawDesc), len(file_internal_cluster_clusterpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

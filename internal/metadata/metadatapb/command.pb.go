@@ -29,9 +29,10 @@ type Code int32
 const (
 	Code_CODE_OK Code = 0
 	// These codes leave the sequence undecided.
-	Code_CODE_INVALID      Code = 1
-	Code_CODE_STALE_BUCKET Code = 2
-	Code_CODE_OVERLOADED   Code = 3
+	Code_CODE_INVALID         Code = 1
+	Code_CODE_STALE_BUCKET    Code = 2
+	Code_CODE_OVERLOADED      Code = 3
+	Code_CODE_STALE_PLACEMENT Code = 40
 	// The mutation waits in the shard for the end of a hold.
 	Code_CODE_DEFERRED Code = 4
 	// These codes say nothing of an earlier delivery of the mutation.
@@ -58,6 +59,7 @@ var (
 		1:  "CODE_INVALID",
 		2:  "CODE_STALE_BUCKET",
 		3:  "CODE_OVERLOADED",
+		40: "CODE_STALE_PLACEMENT",
 		4:  "CODE_DEFERRED",
 		5:  "CODE_SEQUENCE_CLOSED",
 		6:  "CODE_WRITER_EXPIRED",
@@ -78,6 +80,7 @@ var (
 		"CODE_INVALID":             1,
 		"CODE_STALE_BUCKET":        2,
 		"CODE_OVERLOADED":          3,
+		"CODE_STALE_PLACEMENT":     40,
 		"CODE_DEFERRED":            4,
 		"CODE_SEQUENCE_CLOSED":     5,
 		"CODE_WRITER_EXPIRED":      6,
@@ -304,9 +307,12 @@ type Mutation struct {
 	//	*Mutation_ChangeCopy
 	//	*Mutation_AcknowledgeGarbage
 	//	*Mutation_ExpireWriter
-	Operation     isMutation_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*Mutation_FencePlacement
+	Operation isMutation_Operation `protobuf_oneof:"operation"`
+	// The placement epoch of a cluster map that allows the mutation's new copies, or zero.
+	PlacementEpoch uint64 `protobuf:"varint,41,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -565,6 +571,22 @@ func (x *Mutation) GetExpireWriter() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetFencePlacement() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_FencePlacement); ok {
+			return x.FencePlacement
+		}
+	}
+	return 0
+}
+
+func (x *Mutation) GetPlacementEpoch() uint64 {
+	if x != nil {
+		return x.PlacementEpoch
+	}
+	return 0
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -659,6 +681,11 @@ type Mutation_ExpireWriter struct {
 	ExpireWriter uint64 `protobuf:"fixed64,25,opt,name=expire_writer,json=expireWriter,proto3,oneof"`
 }
 
+type Mutation_FencePlacement struct {
+	// A placement epoch.
+	FencePlacement uint64 `protobuf:"varint,40,opt,name=fence_placement,json=fencePlacement,proto3,oneof"`
+}
+
 func (*Mutation_PutObject) isMutation_Operation() {}
 
 func (*Mutation_DeleteObject) isMutation_Operation() {}
@@ -702,6 +729,8 @@ func (*Mutation_ChangeCopy) isMutation_Operation() {}
 func (*Mutation_AcknowledgeGarbage) isMutation_Operation() {}
 
 func (*Mutation_ExpireWriter) isMutation_Operation() {}
+
+func (*Mutation_FencePlacement) isMutation_Operation() {}
 
 type PutObject struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1907,8 +1936,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12%\n" +
-	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\"\xd1\n" +
-	"\n" +
+	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\"\xa5\v\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -1941,7 +1969,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\vchange_copy\x18\x17 \x01(\v2\x1b.mobula.metadata.ChangeCopyH\x00R\n" +
 	"changeCopy\x12L\n" +
 	"\x13acknowledge_garbage\x18\x18 \x01(\v2\x19.mobula.metadata.CopyListH\x00R\x12acknowledgeGarbage\x12%\n" +
-	"\rexpire_writer\x18\x19 \x01(\x06H\x00R\fexpireWriterB\v\n" +
+	"\rexpire_writer\x18\x19 \x01(\x06H\x00R\fexpireWriter\x12)\n" +
+	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12'\n" +
+	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpochB\v\n" +
 	"\toperation\"v\n" +
 	"\tPutObject\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +
@@ -2026,12 +2056,13 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x18.mobula.metadata.CommandR\acommand\x12\x1a\n" +
 	"\bmajority\x18\x03 \x01(\bR\bmajority\"'\n" +
 	"\x0fProposeResponse\x12\x14\n" +
-	"\x05reply\x18\x01 \x01(\fR\x05reply*\x9d\x03\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply*\xb7\x03\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
 	"\x11CODE_STALE_BUCKET\x10\x02\x12\x13\n" +
-	"\x0fCODE_OVERLOADED\x10\x03\x12\x11\n" +
+	"\x0fCODE_OVERLOADED\x10\x03\x12\x18\n" +
+	"\x14CODE_STALE_PLACEMENT\x10(\x12\x11\n" +
 	"\rCODE_DEFERRED\x10\x04\x12\x18\n" +
 	"\x14CODE_SEQUENCE_CLOSED\x10\x05\x12\x17\n" +
 	"\x13CODE_WRITER_EXPIRED\x10\x06\x12\x14\n" +
@@ -2181,6 +2212,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_ChangeCopy)(nil),
 		(*Mutation_AcknowledgeGarbage)(nil),
 		(*Mutation_ExpireWriter)(nil),
+		(*Mutation_FencePlacement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -52,6 +52,11 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlacementEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementEpoch))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.LastNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastNumber))
 		i--
@@ -555,6 +560,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.LastNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastNumber))
 	}
+	if m.PlacementEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -830,6 +838,25 @@ func (m *Header) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementEpoch", wireType)
+			}
+			m.PlacementEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2158,6 +2185,25 @@ func (m *Header) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementEpoch", wireType)
+			}
+			m.PlacementEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -174,7 +174,7 @@ func (m *Machine) tryResumeMutation(deferred deferredMutation) bool {
 	m.deleteRow(makeKey(tableDeferred, deferred.number, ""))
 	if _, open := findSequence(m.getWriter(mutation.Writer, false), mutation.Sequence); !open {
 		m.queueGarbage(m.getNewCopies(mutation))
-	} else if m.isFenced(mutation.Bucket) {
+	} else if m.isFenced(mutation.Bucket) || m.isPlacementFenced(mutation) {
 		m.setSequenceState(mutation, sequenceUndecided)
 	} else {
 		m.decideMutation(mutation)

@@ -45,6 +45,9 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 	if m.isFenced(mutation.Bucket) {
 		return newOutcome(metadatapb.Code_CODE_STALE_BUCKET)
 	}
+	if m.isPlacementFenced(mutation) {
+		return newOutcome(metadatapb.Code_CODE_STALE_PLACEMENT)
+	}
 	if m.findYoungestBlocker(mutation) != nil {
 		return m.deferMutation(mutation)
 	}
@@ -110,6 +113,8 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		}
 	case *metadatapb.Mutation_ExpireWriter:
 		m.expireWriter(operation.ExpireWriter)
+	case *metadatapb.Mutation_FencePlacement:
+		m.fencePlacement(operation.FencePlacement)
 	}
 	return nil
 }

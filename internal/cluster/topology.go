@@ -1,0 +1,117 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// forcedVersionGap is the number of map versions that a forced topology change skips, so that its
+// map supersedes any that the lost replicas have produced. Commands in flight do not expire over it.
+const forcedVersionGap = retainedOutcomeCount / 2
+
+// GetTopologyVersion returns the version of the last change to the settings, a group or a metadata node.
+func (m *Map) GetTopologyVersion() uint64 { return m.topologyVersion }
+
+// GetPlacementEpoch returns the version of the last change to the data sites, a node's state or a bucket's copy count.
+func (m *Map) GetPlacementEpoch() uint64 { return m.settings.GetPlacementEpoch() }
+
+// GetConfiguredDataSites returns both data sites, removed or not.
+func (m *Map) GetConfiguredDataSites() []string { return m.settings.GetConfiguredDataSites() }
+
+// GetJoiningSite returns the site that is being restored, or "". It may already be a data site.
+func (m *Map) GetJoiningSite() string { return m.settings.GetJoiningSite() }
+
+// ListGroups returns the control group and the shards' groups.
+func (m *Map) ListGroups() []consensus.GroupID {
+	groups := []consensus.GroupID{ControlGroup}
+	for shard := range m.GetShardCount() {
+		groups = append(groups, GetShardGroup(shard))
+	}
+	return groups
+}
+
+// AcceptsCopies reports whether a node is active and in a data site.
+func (m *Map) AcceptsCopies(id rpc.NodeID) bool {
+	node := m.nodes[id]
+	return node != nil && node.State == clusterpb.NodeState_NODE_STATE_ACTIVE && slices.Contains(m.GetDataSites(), node.Site)
+}
+
+// CountCopiesPerSite returns the copies that a blob of the bucket needs in each data site. A lone site keeps two.
+func (m *Map) CountCopiesPerSite(bucketID uint64) int {
+	if len(m.GetDataSites()) == 1 {
+		return maxCopiesPerSite
+	}
+	return max(int(m.GetBucketByID(bucketID).GetCopiesPerSite()), 1)
+}
+
+// HasCopiesInEachSite reports whether nodes, which are distinct, include every data site's share of a blob of the bucket.
+func (m *Map) HasCopiesInEachSite(bucketID uint64, nodes []rpc.NodeID) bool {
+	for _, site := range m.GetDataSites() {
+		missingCount := m.CountCopiesPerSite(bucketID)
+		for _, id := range nodes {
+			if m.nodes[id].GetSite() == site {
+				missingCount--
+			}
+		}
+		if missingCount > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// isTopologyRow selects the rows that a node needs to find the Raft groups.
+func isTopologyRow(row *clusterpb.Row) bool {
+	return row.GetSettings() != nil || row.GetGroup() != nil || row.GetNode().HasRole(clusterpb.Role_ROLE_METADATA)
+}
+
+// advancePlacementEpoch returns the rows of command, with a new placement epoch if they change where copies may be placed.
+func advancePlacementEpoch(m *Map, version uint64, command *clusterpb.Command, rows []*clusterpb.Row) []*clusterpb.Row {
+	if len(rows) == 0 {
+		return rows
+	}
+	if settings := rows[0].GetSettings(); settings != nil {
+		if !slices.Equal(settings.DataSites, m.GetDataSites()) || command.GetChangeTopology().GetForced() {
+			settings.PlacementEpoch = version
+		}
+	} else if command.GetSetNodeState() != nil || command.GetSetCopiesPerSite() != nil {
+		settings = proto.CloneOf(m.settings)
+		settings.PlacementEpoch = version
+		rows = append(rows, newSettingsRow(settings))
+	}
+	return rows
+}
+
+func changeTopology(m *Map, change *clusterpb.TopologyChange) ([]*clusterpb.Row, error) {
+	if change.BaseTopologyVersion != m.topologyVersion {
+		return nil, rpc.Errorf(rpc.Stale, "the topology has version %d, and the change was planned for %d", m.topologyVersion, change.BaseTopologyVersion)
+	}
+	if change.JoiningSite != "" && !slices.Contains(m.GetConfiguredDataSites(), change.JoiningSite) {
+		return nil, rpc.Errorf(rpc.Invalid, "joining site is %q, expected one of %q", change.JoiningSite, m.GetConfiguredDataSites())
+	}
+	rows, err := setDataSites(m, change.DataSites)
+	if err != nil {
+		return nil, err
+	}
+	rows[0].GetSettings().JoiningSite = change.JoiningSite
+	next := m.applyRows(m.version, rows)
+	for _, group := range change.Groups {
+		groupRows, err := setReplicas(next, group)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, groupRows...)
+	}
+	return rows, nil
+}
+
+// ChangeTopology applies change with a majority. It fails with Stale if the topology has changed since it was planned.
+func (m *Member) ChangeTopology(ctx context.Context, change *clusterpb.TopologyChange) error {
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_ChangeTopology{ChangeTopology: change}})
+}

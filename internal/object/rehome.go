@@ -1,0 +1,37 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// retryStalePlacement continues a commit whose proposal ended with err. While the shard rejects the placement
+// of stored, it adds the copies that the current map requires, updates stored.Copies and proposes again.
+func (c *copySet) retryStalePlacement(ctx context.Context, err error, stored *blobpb.Blob, propose func(context.Context, *metadatapb.BucketRef) error) error {
+	for errors.Is(err, metadata.ErrStalePlacement) {
+		var rehomed *blobpb.Blob
+		// Replication takes time in proportion to the size, so it has no timeout.
+		if rehomed, err = c.replicateMissing(ctx, stored.Size, stored.Checksum); err != nil {
+			return err
+		}
+		// The earlier copies stay: a delivery from before the fence may have linked them.
+		stored.Copies, c.proposed = rehomed.Copies, slices.Concat(c.proposed, rehomed.Copies)
+		err = c.service.WithBucket(ctx, c.bucket, propose)
+	}
+	return err
+}
+
+// commitComposed runs propose, which links stored, under the current bucket generation and topology.
+func commitComposed(ctx context.Context, c *copySet, stored *blobpb.Blob, propose func(context.Context, *metadatapb.BucketRef) (*metadatapb.Object, error)) (object *metadatapb.Object, err error) {
+	proposeObject := func(ctx context.Context, ref *metadatapb.BucketRef) (err error) {
+		object, err = propose(ctx, ref)
+		return err
+	}
+	err = c.retryStalePlacement(ctx, c.service.WithBucket(ctx, c.bucket, proposeObject), stored, proposeObject)
+	return object, err
+}
