@@ -62,6 +62,12 @@ func (t *leaseTable[Resource]) acquire(id uint64, create func() Resource) (Resou
 	return existing.resource, nil
 }
 
+func (t *leaseTable[Resource]) countLeases() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.leases)
+}
+
 // take ends lease id and makes the caller responsible for releasing its resource.
 func (t *leaseTable[Resource]) take(id uint64) (Resource, bool) {
 	t.mutex.Lock()

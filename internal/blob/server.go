@@ -29,11 +29,12 @@ type server struct {
 	readers *leaseTable[*largeCopy]
 
 	readSlots, replicationSlots chan struct{}
-	chunkCount                  atomic.Int32
+	chunkCount, commitCount     atomic.Int32
 }
 
 // Serve registers the store's methods on transport. client fetches the sources of Replicate.
-func Serve(transport *rpc.Transport, store *Store, client *Client) {
+// countUploads returns the number of streamed copies that have begun and are not committed.
+func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads func() int) {
 	s := &server{
 		store:            store,
 		client:           client,
@@ -62,6 +63,12 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) {
 	handleCommand(transport, deleteMethod, func(_ context.Context, request *blobpb.DeleteRequest) error {
 		return store.DeleteCopies(request.Ids)
 	})
+	return s.countUploads
+}
+
+func (s *server) countUploads() int {
+	// A committing upload moves from the first count to the second.
+	return s.uploads.countLeases() + int(s.commitCount.Load())
 }
 
 // handleCommand registers a handler whose response is empty.
@@ -95,6 +102,8 @@ func (s *server) handleChunk(_ context.Context, _ rpc.NodeID, request *blobpb.Ch
 }
 
 func (s *server) handleCommit(_ context.Context, request *blobpb.CommitRequest) error {
+	s.commitCount.Add(1)
+	defer s.commitCount.Add(-1)
 	if request.Size == 0 {
 		return s.store.Put(request.Id, nil, request.Checksum)
 	}

@@ -41,7 +41,7 @@ func newNodeCommand() *cobra.Command {
 	flags.IntVar(&config.TaskSlots, "task-slots", 0, "cores offered to tasks (0: all)")
 	readMaintenanceFlags := addMaintenanceFlags(command, &config.Maintenance)
 	flags.DurationVar(&config.DrainDelay, "drain-delay", 0, "after SIGTERM, how long a gateway reports that it is not ready and still serves; set it above a load balancer's detection time")
-	flags.DurationVar(&config.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout, "how long requests in progress may then delay the stop")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout, "how long requests and uploads in progress may then delay the stop")
 	flags.StringVar(&config.MetricsListenAddress, "metrics-listen", "", "HOST:PORT of unauthenticated Prometheus metrics and probes")
 	flags.StringVar(&config.PprofListenAddress, "pprof-listen", "", "HOST:PORT of unauthenticated Go profiles")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,8 @@ type Config struct {
 	AccessLog bool
 	// DrainDelay is how long a stopping gateway reports that it is not ready while it still accepts requests.
 	DrainDelay time.Duration
-	// DrainTimeout is how long requests in progress may then delay the stop. The default is DefaultDrainTimeout.
+	// DrainTimeout is how long requests in progress, or a storage node's uploads, may then delay the stop.
+	// The default is DefaultDrainTimeout.
 	DrainTimeout time.Duration
 	// MetricsListenAddress, if set, serves Prometheus metrics and the probes without authentication.
 	MetricsListenAddress string
@@ -76,6 +78,8 @@ type Config struct {
 }
 
 func (c *Config) hasRole(role clusterpb.Role) bool { return slices.Contains(c.Roles, role) }
+
+func (c *Config) getDrainTimeout() time.Duration { return cmp.Or(c.DrainTimeout, DefaultDrainTimeout) }
 
 // resolveAdvertiseAddress returns the address for the node's row.
 func (c *Config) resolveAdvertiseAddress(clusterConfig *cluster.Config, listener net.Listener) string {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/api"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/gateway/console"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/gateway/s3"
 	"github.com/mobula-store/mobula/internal/job"
@@ -61,9 +61,9 @@ func (n *Node) startGateway() error {
 	s3Handler.SetDomains(n.config.HTTPDomains)
 	requestMonitor := n.startMonitor()
 	monitoredAPI, monitoredS3 := requestMonitor.Wrap(monitor.JSON, apiHandler), requestMonitor.Wrap(monitor.S3, s3Handler)
-	drainTimeout := cmp.Or(n.config.DrainTimeout, DefaultDrainTimeout)
+	consoleHandler := console.NewHandler()
 	// http.ServeMux would redirect the paths of keys that contain "//" or "..".
-	n.serveHTTP("HTTP", n.config.HTTPListener, drainTimeout, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	n.serveHTTP("HTTP", n.config.HTTPListener, n.config.getDrainTimeout(), http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if n.isStopping.Load() {
 			// Closing an idle connection instead would race with the client's next request.
 			response.Header().Set("Connection", "close")
@@ -71,10 +71,12 @@ func (n *Node) startGateway() error {
 		switch path := request.URL.Path; {
 		case strings.HasPrefix(path, apiPathPrefix):
 			monitoredAPI.ServeHTTP(response, request)
-		case path == HealthPath && isProbe(request):
+		case path == HealthPath && isUnsignedRead(request):
 			serveHealth(response, request)
-		case path == ReadyPath && isProbe(request):
+		case path == ReadyPath && isUnsignedRead(request):
 			n.serveReadiness(response, request)
+		case console.HasPath(path) && isUnsignedRead(request):
+			consoleHandler.ServeHTTP(response, request)
 		default:
 			monitoredS3.ServeHTTP(response, request)
 		}
@@ -95,8 +97,8 @@ func serveHealth(response http.ResponseWriter, _ *http.Request) {
 	writeJSON(response, http.StatusOK, map[string]bool{"healthy": true})
 }
 
-// isProbe excludes signed requests: with virtual-hosted addressing, their path is an object's key.
-func isProbe(request *http.Request) bool {
+// isUnsignedRead excludes signed requests: with virtual-hosted addressing, their path is an object's key.
+func isUnsignedRead(request *http.Request) bool {
 	return (request.Method == http.MethodGet || request.Method == http.MethodHead) &&
 		request.Header.Get("Authorization") == "" && request.URL.RawQuery == ""
 }

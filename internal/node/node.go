@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -31,6 +32,8 @@ import (
 	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+const uploadPollInterval = 50 * time.Millisecond
 
 // Node is a running node. A field is nil unless one of the node's roles needs it.
 type Node struct {
@@ -53,6 +56,7 @@ type Node struct {
 	raftHost      *consensus.Host
 	taskAgent     *agent.Agent
 	jobScheduler  *scheduler.Scheduler
+	countUploads  func() int
 	// isStopping is set when Close begins.
 	isStopping atomic.Bool
 
@@ -262,7 +266,7 @@ func (n *Node) startStorage() error {
 	if n.Store == nil {
 		return nil
 	}
-	blob.Serve(n.transport, n.Store, n.Objects.Blobs)
+	n.countUploads = blob.Serve(n.transport, n.Store, n.Objects.Blobs)
 	n.Member.AddStatusSource(func(status *clusterpb.NodeStatus) {
 		usage := n.Store.GetUsage()
 		// Placement takes a capacity of 0 for unknown, and this store's usage is known.
@@ -305,6 +309,20 @@ func (n *Node) startScheduler() error {
 func (n *Node) joinCluster() error {
 	n.runListener("RPC", func() error { return n.transport.Serve(n.config.Listener) })
 	n.Member.Start()
+	n.addCloser(n.waitForUploads)
 	n.addCloser(n.Member.Leave)
 	return nil
+}
+
+// waitForUploads lets a leaving storage node finish its streams. A writer survives the loss of one
+// of its nodes, but a rolling restart would otherwise end the second during a long upload.
+func (n *Node) waitForUploads() {
+	if n.countUploads == nil || n.countUploads() == 0 {
+		return
+	}
+	n.logger.Info("waiting for uploads in progress", "upload_count", n.countUploads())
+	// The last sleep lets the reply to the last commit leave.
+	for deadline, isBusy := time.Now().Add(n.config.getDrainTimeout()), true; isBusy && time.Now().Before(deadline); time.Sleep(uploadPollInterval) {
+		isBusy = n.countUploads() > 0
+	}
 }

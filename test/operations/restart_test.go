@@ -3,7 +3,9 @@ package operations
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -12,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -27,8 +31,7 @@ type balancedGateway struct {
 	isEnabled atomic.Bool
 }
 
-// startLoadBalancer returns a function that chooses a gateway. A gateway is enabled when it
-// reports that it is ready, and disabled when it reports that it is stopping or does not answer.
+// startLoadBalancer returns a function that chooses a gateway whose last readiness probe succeeded.
 func startLoadBalancer(ctx context.Context, c *harness.Cluster) func() *client.Client {
 	var gateways []*balancedGateway
 	for _, endpoints := range c.Status.Endpoints {
@@ -161,4 +164,44 @@ func TestRollingRestartFailsNoRequestAndNoTask(t *testing.T) {
 	}
 	isDone.Store(true)
 	require.NoError(t, load.Wait())
+}
+
+// With one storage node in a site, an upload can only succeed if that node waits for it.
+func TestStoppingNodesFinishAnUploadInProgress(t *testing.T) {
+	c := harness.StartCluster(t, devcluster.Options{StorageNodes: 1})
+	require.NoError(t, c.East.CreateBucket(t.Context(), "runs"))
+	// The first half exceeds all buffers between the client and the storage nodes.
+	data := generateBytes(1, 96<<20)
+	body, sender := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, c.Status.Endpoints[devcluster.East][0]+"/runs/large", body)
+	require.NoError(t, err)
+	request.ContentLength = int64(len(data))
+	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	credentials := aws.Credentials{AccessKeyID: c.Status.AccessKey, SecretAccessKey: c.Status.SecretKey}
+	require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "mobula", time.Now()))
+	var upload errgroup.Group
+	upload.Go(func() error {
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if text, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s: %s", response.Status, text)
+		}
+		return nil
+	})
+	_, err = sender.Write(data[:len(data)/2])
+	require.NoError(t, err)
+
+	upload.Go(func() error { return c.Stop(t.Context(), "east-gateway-1", "west-storage-1") })
+	waitUntil(t, func(t *assert.CollectT) {
+		_, readiness := fetchText(c.Status.Endpoints[devcluster.West][0] + "/_mobula/ready")
+		assert.Contains(t, readiness, "has no live storage node")
+	})
+	_, writeErr := sender.Write(data[len(data)/2:])
+	require.NoError(t, errors.Join(writeErr, sender.Close(), upload.Wait()))
+	stored, _, err := c.West.GetObject(t.Context(), "runs", "large")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(data, stored))
 }

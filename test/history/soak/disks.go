@@ -46,7 +46,9 @@ func (r *run) rollBackDisk(node devcluster.NodeStatus) error {
 		return err
 	}
 	r.sleepBetween(time.Second, 4*time.Second)
-	return r.damageDisk(node, func(directory string) error { return errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)) })
+	return r.damageDisk(node, func(directory string) error {
+		return errors.Join(os.RemoveAll(directory), os.Rename(backup, directory))
+	})
 }
 
 // flipBits damages a random share of the files. It skips zero bytes, most of which are preallocated space.

@@ -1,0 +1,94 @@
+// The administrators' view: capacity, traffic, sites, shards and nodes.
+
+import { fetchJson } from "./api.js";
+import {
+  createBadge, createBanner, createBar, createCard, createElement, createFigure, createNote, createTable, formatBytes, formatCount, sumValues,
+} from "./elements.js";
+import { createPlot } from "./plot.js";
+
+const maxListedNodes = 100;
+const nearlyFullFraction = 0.85;
+// rateIntervalCount is the number of intervals over which the present request rate is averaged.
+const rateIntervalCount = 5;
+
+export async function renderCluster(credentials) {
+  const [status, traffic] = await Promise.all([fetchJson(credentials, "admin/status"), fetchJson(credentials, "admin/traffic")]);
+  const nodes = status.nodes.filter((node) => node.state !== "removed");
+  return [
+    createBanner("warn", status.warning),
+    createElement("div.columns", createFigures(nodes, traffic)),
+    createElement("div.columns.wide", createTrafficPlots(traffic)),
+    createElement("div.columns", status.sites.map((site) => createSite(site, nodes.filter((node) => node.site === site.name)))),
+    createNodes(nodes),
+  ];
+}
+
+function createUsage(nodes) {
+  const capacity = sumValues(nodes, (node) => node.capacity_bytes), free = sumValues(nodes, (node) => node.free_bytes);
+  return capacity > 0 && [
+    createBar(capacity, [capacity - free > nearlyFullFraction * capacity ? "bad" : "accent", capacity - free]),
+    createNote(`${formatBytes(free)} free of ${formatBytes(capacity)}`),
+  ];
+}
+
+function createFigures(nodes, traffic) {
+  const downCount = nodes.filter((node) => !node.live).length;
+  const recent = traffic.intervals.slice(-rateIntervalCount);
+  const formatRate = (getCount) => formatCount(sumValues(recent, getCount) / Math.max(recent.length * traffic.interval_seconds, 1));
+  const formatSum = (field) => formatCount(sumValues(nodes, (node) => node[field]));
+  return [
+    createFigure("Live nodes", `${formatCount(nodes.length - downCount)} of ${formatCount(nodes.length)}`,
+      downCount > 0 ? createBadge("bad", `${formatCount(downCount)} down`) : createBadge("good", "all live")),
+    createFigure("Requests per second", formatRate(({ reads, writes }) => reads.count + writes.count),
+      createNote(`${formatRate((interval) => interval.error_count)} failing, ${traffic.gateway_count} gateways`)),
+    createFigure("Stored copies", formatSum("copy_count"), createUsage(nodes)),
+    createFigure("Running tasks", formatSum("running_task_count"), createNote(`${formatSum("queued_task_count")} queued`)),
+  ];
+}
+
+function createTrafficPlots({ intervals, interval_seconds: seconds }) {
+  const selectRate = (getCount) => intervals.map((interval) => getCount(interval) / seconds);
+  const selectLatency = (kind, field) => intervals.map((interval) => (interval[kind].count > 0 ? interval[kind][field] : null));
+  return [
+    createPlot("Requests per second", seconds, [
+      { label: "failed", className: "bad", values: selectRate((interval) => interval.error_count) },
+      { label: "reads", className: "accent", values: selectRate((interval) => interval.reads.count) },
+      { label: "writes", className: "second", values: selectRate((interval) => interval.writes.count) },
+    ]),
+    createPlot("Latency in milliseconds", seconds, [
+      { label: "read p50", className: "accent", values: selectLatency("reads", "p50_ms") },
+      { label: "p99", className: "accent.dashed", values: selectLatency("reads", "p99_ms") },
+      { label: "write p50", className: "second", values: selectLatency("writes", "p50_ms") },
+      { label: "p99", className: "second.dashed", values: selectLatency("writes", "p99_ms") },
+    ]),
+  ];
+}
+
+function createSite(site, nodes) {
+  return createCard(site.name, site.reachable ? createBadge("good", "reachable") : createBadge("bad", "unreachable"),
+    createElement("div", `${formatCount(site.live_node_count)} of ${formatCount(site.node_count)} nodes live`),
+    site.witness ? createNote("The witness holds metadata only.") : createUsage(nodes));
+}
+
+function createNodeState(node) {
+  if (!node.live) return createBadge("bad", "down");
+  return node.state === "active" ? createBadge("good", "live") : createBadge("warn", node.state);
+}
+
+// createNodes lists the nodes that need attention first, and then the storage nodes.
+function createNodes(nodes) {
+  const computeRank = (node) => (!node.live ? 0 : node.state !== "active" ? 1 : node.capacity_bytes > 0 ? 2 : 3);
+  const listed = nodes.toSorted((a, b) => computeRank(a) - computeRank(b)).slice(0, maxListedNodes);
+  const renderStorageCount = (field) => (node) => node.capacity_bytes > 0 && formatCount(node[field] ?? 0);
+  return createCard("Nodes", listed.length < nodes.length && createNote(`${listed.length} of ${formatCount(nodes.length)}; mobula admin status lists all.`),
+    createTable(listed, [
+      ["Name", (node) => node.name],
+      ["State", createNodeState],
+      ["Site", (node) => node.site],
+      ["Roles", (node) => createNote(node.roles.join(", "))],
+      ["Address", (node) => createElement("code.muted", node.address)],
+      ["Space", (node) => createUsage([node])],
+      ["Copies", renderStorageCount("copy_count"), "number"],
+      ["Tasks", renderStorageCount("running_task_count"), "number"],
+    ]));
+}
