@@ -35,3 +35,12 @@ The price: chunks arrive out of order, and a reader needs a lease to survive a d
 `BenchmarkCall`, 8 cores of a machine that was busy with other builds: 9.7 µs of wall time and 40 µs of CPU
 a call for both ends, 5 allocations. The benchmark's heap is a few megabytes, so it collects garbage
 constantly; it was not profiled further.
+
+## Pings on sparse connections
+
+The first monitor ticked every 50 ms for ever, and pinged after any silent tick that followed a send, even
+if the call had been answered. On 100 real one-core storage nodes an idle node used 1.6% of a core, against
+a goal of 1%. Reading the code for the cause showed something worse for large clusters: a connection with
+fewer than 20 calls a second, which is every gateway-to-node connection at 1,000 nodes, carried a ping and a
+pong for each call. Now a ping needs two silent ticks with something unanswered, a long poll is pinged twice a
+second, and the monitor sleeps while nothing is awaited. The cost is 50 ms more to suspect a paused peer.

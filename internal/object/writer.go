@@ -101,7 +101,7 @@ func (w *Writer) ReadFrom(reader io.Reader) (total int64, err error) {
 		count, err := reader.Read(free)
 		w.extendBuffer(count)
 		total += int64(count)
-		if err == io.EOF {
+		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated source, not its end.
 			return total, w.err
 		}
 		if err != nil {

@@ -11,20 +11,6 @@ import (
 	"time"
 )
 
-// Silence is counted in monitor ticks and not by the clock, so a process that
-// was paused does not blame its peers when it resumes.
-const (
-	monitorInterval = 50 * time.Millisecond
-	// A ping goes out after one silent tick; these count the ticks after it.
-	suspectTicks     = 3
-	failureTicks     = 60
-	bulkFailureTicks = 120
-	// dialSuspectTicks allows for the three round trips of a handshake.
-	dialSuspectTicks = 10
-	// keepAliveTicks keeps the path to an idle peer warm.
-	keepAliveTicks = 200
-)
-
 // completion receives a call's response payload or error. It must not block.
 type completion func(payload []byte, err error)
 
@@ -38,20 +24,12 @@ type outboundConnection struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	suspect atomic.Bool
-	// probeRequested asks the monitor to ping if the peer stays silent.
-	probeRequested atomic.Bool
+	liveness
 
 	mutex      sync.Mutex
 	calls      map[uint64]completion
 	lastCallID uint64
 	err        error
-
-	// Owned by the monitor.
-	lastReadCount uint64
-	idleTicks     int
-	// pingTicks counts from the unanswered ping, and is zero if there is none.
-	pingTicks int
 }
 
 func newOutboundConnection(peer *peerState, class Class, slot *atomic.Pointer[outboundConnection]) *outboundConnection {
@@ -64,6 +42,7 @@ func (c *outboundConnection) run() {
 	outbound := &c.peer.transport.outbound
 	outbound.Store(c, struct{}{})
 	defer outbound.Delete(c)
+	c.peer.transport.wakeMonitor()
 
 	stream, err := c.dialPeer()
 	if err == nil {
@@ -164,9 +143,7 @@ func (c *outboundConnection) startCall(header frameHeader, request encodable, co
 }
 
 func (c *outboundConnection) sendFrame(header frameHeader, payload encodable) error {
-	if !c.probeRequested.Load() {
-		c.probeRequested.Store(true)
-	}
+	c.noteSend(header.kind == oneWayFrame)
 	return c.queue.enqueueFrame(header, payload)
 }
 
@@ -182,37 +159,4 @@ func (c *outboundConnection) hasCalls() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.calls) > 0
-}
-
-// checkLiveness runs once per monitor tick.
-func (c *outboundConnection) checkLiveness() {
-	c.idleTicks++
-	stream := c.stream.Load()
-	if stream == nil {
-		if c.idleTicks == dialSuspectTicks {
-			c.suspect.Store(true)
-		}
-		return
-	}
-	if readCount := stream.socket.readCount.Load(); readCount != c.lastReadCount {
-		c.lastReadCount, c.idleTicks, c.pingTicks = readCount, 0, 0
-		c.suspect.Store(false)
-		return
-	}
-	if c.pingTicks == 0 {
-		if c.probeRequested.Swap(false) || c.idleTicks >= keepAliveTicks || c.hasCalls() {
-			c.pingTicks = 1
-			_ = c.queue.enqueueFrame(frameHeader{kind: pingFrame}, &Empty{}) // exempt from the queue's bound
-		}
-		return
-	}
-	limit := failureTicks
-	if c.class == Bulk {
-		limit = bulkFailureTicks
-	}
-	c.suspect.Store(c.pingTicks >= suspectTicks)
-	if c.pingTicks >= limit {
-		c.cancel(fmt.Errorf("no reply for %s", time.Duration(limit)*monitorInterval))
-	}
-	c.pingTicks++
 }

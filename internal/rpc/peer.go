@@ -60,7 +60,7 @@ func (p *peerState) isSuspect() bool {
 		if time.Since(failure.time) > probeInterval {
 			class := min(failure.class, Data)
 			if connection, err := p.getConnection(class); err == nil {
-				connection.probeRequested.Store(true)
+				connection.noteSend(true)
 			}
 		}
 		return true

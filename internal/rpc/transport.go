@@ -21,7 +21,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // NodeID identifies a node. It is a hash of the node's name, and never zero.
@@ -71,7 +70,8 @@ type Transport struct {
 	peers    sync.Map // NodeID -> *peerState
 	handlers sync.Map // method ID -> handler
 	// outbound holds the connections that monitorConnections watches.
-	outbound sync.Map // *outboundConnection -> struct{}
+	outbound       sync.Map // *outboundConnection -> struct{}
+	monitorWakeups chan struct{}
 
 	work            chan func()
 	idleWorkerCount atomic.Int32
@@ -87,7 +87,7 @@ func NewTransport(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	t := &Transport{config: config, work: make(chan func())}
+	t := &Transport{config: config, work: make(chan func()), monitorWakeups: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.SetPeer(config.Self)
 	go t.monitorConnections()
@@ -131,8 +131,8 @@ func (t *Transport) getPeerState(id NodeID) *peerState {
 	return nil
 }
 
-// IsSuspect reports whether the last connection to id failed, or id has left a
-// ping unanswered for 150 ms. Asking about a failed peer reconnects to it in the
+// IsSuspect reports whether the last connection to id failed, or id has been silent
+// for about 250 ms after a send. Asking about a failed peer reconnects to it in the
 // background, so a caller that avoids suspects still learns of their return.
 func (t *Transport) IsSuspect(id NodeID) bool {
 	state := t.getPeerState(id)
@@ -150,22 +150,6 @@ func (t *Transport) getConnection(id NodeID, class Class) (*outboundConnection, 
 		return nil, Errorf(Unreachable, "node %08x has no known address", uint32(id))
 	}
 	return state.getConnection(class)
-}
-
-func (t *Transport) monitorConnections() {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-			t.outbound.Range(func(connection, _ any) bool {
-				connection.(*outboundConnection).checkLiveness()
-				return true
-			})
-		}
-	}
 }
 
 // maxIdleWorkers bounds the goroutines that are kept for their grown stacks.
