@@ -100,6 +100,9 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	}
 	if r.runLoad() {
 		r.runStep("settling", r.settleCluster)
+	} else {
+		// A cluster that does not recover may also have lost data.
+		r.recorder.RunPass(ctx, "after a stall", devcluster.East, r.RecoveryTimeout)
 	}
 	r.runStep("a search of the logs", r.findCrashes)
 	return r.recorder.Close(), ctx.Err()

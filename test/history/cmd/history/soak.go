@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mobula-store/mobula/test/harness"
 	"github.com/mobula-store/mobula/test/history"
+	"github.com/mobula-store/mobula/test/history/mutation"
 	"github.com/mobula-store/mobula/test/history/soak"
 )
 
@@ -38,7 +38,7 @@ func newSoakCommand() *cobra.Command {
 			if config.Binary == "" {
 				config.Binary = filepath.Join(directory, "mobula")
 				defer os.Remove(config.Binary)
-				if err := harness.BuildBinary(config.Binary); err != nil {
+				if err := mutation.BuildBinary(config.Binary); err != nil {
 					return err
 				}
 			}
@@ -61,7 +61,7 @@ func newSoakCommand() *cobra.Command {
 	flags.IntVar(&config.FaultCount, "fault-count", 0, "faults in each run (default: each once)")
 	flags.IntVar(&config.GroupCount, "groups", 4, "groups of 10 clients")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", time.Minute, "how long the cluster may take to serve again or to heal")
-	flags.StringVar(&config.Binary, "binary", "", "mobula executable (default: built from the source tree)")
+	flags.StringVar(&config.Binary, "binary", "", "mobula executable (default: a build in which a killed node loses its unsynced writes)")
 	flags.BoolVar(&options.WithTiming, "timing", false, "also run the checks that depend on speed")
 	return command
 }

@@ -1,0 +1,71 @@
+package mutation
+
+import "github.com/mobula-store/mobula/test/history"
+
+var lostWriteChecks = []history.Check{history.CheckLinearizability, history.CheckDurability}
+
+// Mutants lists the deliberate bugs.
+var Mutants = []Mutant{
+	{
+		Name:   "no-segment-sync",
+		Edits:  []Edit{{"internal/blob/appender.go", "g.file.SyncData()", "error(nil)"}},
+		Checks: lostWriteChecks, Faults: []string{"kill-scheduler"},
+	},
+	{
+		Name:   "no-log-sync",
+		Edits:  []Edit{{"internal/consensus/wal/wal.go", "return l.file.SyncData()", "return nil"}},
+		Checks: lostWriteChecks, Faults: []string{"kill-all"},
+	},
+	{
+		// A restarted replica votes at once, whatever its disk has lost.
+		Name: "no-restart-fence",
+		Edits: []Edit{
+			{"internal/consensus/recovery.go", "return r.survey.evaluate(r.self, r.buildSurveyReply(), r.group.getDesiredVoters())", "return surveyComplete"},
+		},
+		Checks: lostWriteChecks, Faults: []string{"forgetful-witness"},
+	},
+	{
+		// A copy counts as an orphan before its write has been fenced.
+		Name: "no-orphan-fence",
+		Edits: []Edit{
+			{"internal/maintenance/orphans.go", "undecided = append(undecided, ids[index])", "orphans = append(orphans, ids[index])"},
+		},
+		Checks: lostWriteChecks, Faults: []string{"pause-metadata"},
+	},
+	{
+		Name:   "no-write-deduplication",
+		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "switch writer.States[position] {", "switch writer.States[position] & 1 {"}},
+		Checks: lostWriteChecks, Faults: []string{"pause-metadata"},
+	},
+	{
+		Name:   "no-read-quorum",
+		Edits:  []Edit{{"internal/consensus/group.go", "if g.openRead == nil {", "if g.status.AppliedIndex > 1 {\ng.mutex.Unlock()\nreturn g.store.view(0, view)\n} else if g.openRead == nil {"}},
+		Checks: []history.Check{history.CheckMinority}, Faults: []string{"isolate-site"},
+	},
+	{
+		// A Raft majority confirms a write.
+		Name:   "no-two-site-commit",
+		Edits:  []Edit{{"internal/metadata/server.go", "durability := consensus.AllSites", "durability := consensus.Majority"}},
+		Checks: []history.Check{history.CheckTwoSites}, Faults: []string{"kill-site"},
+	},
+	{
+		Name:   "no-put-condition",
+		Edits:  []Edit{{"internal/metadata/shard/objects.go", `etag != "*" && etag != current.FormatETag()`, "false"}},
+		Checks: lostWriteChecks, Faults: []string{"kill-scheduler"},
+	},
+	{
+		// Every attempt of a task commits its output.
+		Name: "no-result-condition",
+		Edits: []Edit{
+			{"internal/metadata/shard/jobs.go", "; winner != nil {", "; winner != nil && false {"},
+			{"internal/metadata/shard/jobs.go", "if !m.getJobState(result.JobId, false).Open {", "if false {"},
+		},
+		Checks: []history.Check{history.CheckExactlyOnce}, Faults: []string{"pause-storage", "kill-scheduler"},
+	},
+	{
+		// Each shard pins its own instant, and holds no writes.
+		Name:   "no-snapshot-barrier",
+		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "if m.findYoungestBlocker(mutation) != nil {", "if false {"}},
+		Checks: []history.Check{history.CheckSnapshot}, Faults: []string{"pause-metadata"},
+	},
+}

@@ -1,0 +1,76 @@
+// Package mutation builds mobula with a safeguard removed, to show that the history checker notices.
+// The changes exist only in a "go build -overlay", so the product has no switches for them.
+package mutation
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/test/harness"
+	"github.com/mobula-store/mobula/test/history"
+)
+
+const modulePath = "github.com/mobula-store/mobula"
+
+// Edit replaces the only occurrence of Old in a source file, whose path is relative to the module.
+type Edit struct{ Path, Old, New string }
+
+// Mutant is a deliberate bug, the faults that expose it, and the checks of which one must fail.
+type Mutant struct {
+	Name   string
+	Edits  []Edit
+	Faults []string
+	Checks []history.Check
+}
+
+// volatileEdits make a killed node lose its unsynced writes.
+var volatileEdits = []Edit{
+	{"internal/node/timed_fs.go", "import (", "import (\n\"" + modulePath + "/test/history/mutation/volatile\""},
+	{"internal/node/timed_fs.go", "vfs.Default", "volatile.FS{FS: vfs.Default}"},
+}
+
+// BuildBinary builds the mobula command with edits, on a file system that loses unsynced writes.
+func BuildBinary(path string, edits ...Edit) error {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", modulePath).Output()
+	if err != nil {
+		return fmt.Errorf("find the source of %s from the working directory: %w", modulePath, err)
+	}
+	directory, err := os.MkdirTemp("", "mobula-overlay-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	replacements := map[string]string{}
+	for index, edit := range slices.Concat(volatileEdits, edits) {
+		original := filepath.Join(strings.TrimSpace(string(root)), edit.Path)
+		source := original
+		if edited, exists := replacements[original]; exists {
+			source = edited
+		}
+		text, err := os.ReadFile(source)
+		if err != nil {
+			return err
+		}
+		if count := strings.Count(string(text), edit.Old); count != 1 {
+			return fmt.Errorf("%s contains %q %d times, expected once; update the edit in test/history/mutation", edit.Path, edit.Old, count)
+		}
+		replacements[original] = filepath.Join(directory, fmt.Sprint(index, ".go"))
+		if err := os.WriteFile(replacements[original], []byte(strings.Replace(string(text), edit.Old, edit.New, 1)), 0o644); err != nil {
+			return err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		return err
+	}
+	overlayPath := filepath.Join(directory, "overlay.json")
+	if err := os.WriteFile(overlayPath, overlay, 0o644); err != nil {
+		return err
+	}
+	return harness.BuildBinary(path, "-overlay", overlayPath)
+}

@@ -1,0 +1,33 @@
+package soak
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/test/history"
+	"github.com/mobula-store/mobula/test/history/mutation"
+)
+
+// The run waits for states instead of times, and leaves out the timing checks, so it passes on a slow machine.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	directory, err := os.MkdirTemp("", "mobula-soak-")
+	require.NoError(t, err)
+	config := Config{
+		Directory: filepath.Join(directory, "cluster"), Binary: filepath.Join(directory, "mobula"), Seed: 1, GroupCount: 2, Log: t.Output(),
+		Faults: []string{"pause-metadata", "pause-storage", "gateway-burst", "isolate-site", "roll-back-metadata", "flip-storage", "kill-all"},
+	}
+	require.NoError(t, mutation.BuildBinary(config.Binary))
+	h, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	violations := h.FindViolations(history.Options{WithJobs: true})
+	h.WriteVerdict(t.Output(), violations)
+	if len(violations) > 0 {
+		require.NoError(t, h.WriteFile(filepath.Join(directory, "history.json.gz")))
+		t.Fatalf("%d violations; the history and the logs are in %s", len(violations), directory)
+	}
+	require.Len(t, h.Faults, len(config.Faults))
+	require.NoError(t, os.RemoveAll(directory))
+}
