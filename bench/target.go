@@ -21,6 +21,8 @@ type Config struct {
 	// Endpoints holds each site's gateway URLs. Requests alternate between the sites.
 	Endpoints            map[string][]string
 	AccessKey, SecretKey string
+	// CABundle, if set, is the file with the authorities of HTTPS endpoints.
+	CABundle string
 	// Seed determines the bucket and all keys and bytes. The client machines of one run share it.
 	Seed uint64
 	// ClientIndex of ClientCount selects this machine's share of a data set, and its own keys for writes.
@@ -42,8 +44,14 @@ type Target struct {
 // Connect creates the run's bucket.
 func Connect(ctx context.Context, config Config) (*Target, error) {
 	t := &Target{config: config, bucket: fmt.Sprintf("bench-%x", config.Seed), sites: slices.Sorted(maps.Keys(config.Endpoints))}
+	tlsConfig, err := client.LoadCABundle(config.CABundle)
+	if err != nil {
+		return nil, err
+	}
 	for _, site := range t.sites {
-		siteClient, err := client.New(client.Config{Endpoints: config.Endpoints[site], AccessKey: config.AccessKey, SecretKey: config.SecretKey, RoundRobin: true})
+		siteClient, err := client.New(client.Config{
+			Endpoints: config.Endpoints[site], AccessKey: config.AccessKey, SecretKey: config.SecretKey, RoundRobin: true, TLS: tlsConfig,
+		})
 		if err != nil {
 			return nil, err
 		}

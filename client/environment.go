@@ -50,17 +50,25 @@ func LoadConfig() (Config, error) {
 	if settings.AccessKey == "" || settings.SecretKey == "" {
 		return Config{}, errors.New("no access key is configured: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE")
 	}
-	if bundlePath != "" {
-		bundle, err := os.ReadFile(bundlePath)
-		if err != nil {
-			return Config{}, fmt.Errorf("read CA bundle: %w", err)
-		}
-		settings.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !settings.TLS.RootCAs.AppendCertsFromPEM(bundle) {
-			return Config{}, fmt.Errorf("CA bundle %s holds no PEM certificate", bundlePath)
-		}
+	var err error
+	settings.TLS, err = LoadCABundle(bundlePath)
+	return settings, err
+}
+
+// LoadCABundle returns a value for Config.TLS that trusts only the PEM certificates in path, or nil if path is empty.
+func LoadCABundle(path string) (*tls.Config, error) {
+	if path == "" {
+		return nil, nil
 	}
-	return settings, nil
+	bundle, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read CA bundle: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(bundle) {
+		return nil, fmt.Errorf("CA bundle %s holds no PEM certificate", path)
+	}
+	return &tls.Config{RootCAs: authorities}, nil
 }
 
 // loadProfile returns the selected AWS profile. Only the default profile may be absent.

@@ -71,7 +71,7 @@ func newWorkloadCommand(name, summary string, run workload) *cobra.Command {
 }
 
 func setSiteEndpoints(config *bench.Config, sites []string) error {
-	config.Endpoints = map[string][]string{}
+	config.Endpoints, config.CABundle = map[string][]string{}, os.Getenv("AWS_CA_BUNDLE")
 	config.AccessKey, config.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	for _, site := range sites {
 		name, endpoints, found := strings.Cut(site, "=")
@@ -91,6 +91,7 @@ func setLocalEndpoints(config *bench.Config, directory string) error {
 	status, err := cluster.GetStatus()
 	if err == nil {
 		config.Endpoints, config.AccessKey, config.SecretKey = status.Endpoints, status.AccessKey, status.SecretKey
+		config.CABundle = status.CABundle
 	}
 	return err
 }

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strconv"
 
+	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/pki"
 )
@@ -116,13 +116,7 @@ func (c *Cluster) getEndpoint(gateway Node) string {
 
 // LoadClientTLS returns a configuration that trusts the cluster's CA.
 func (c *Cluster) LoadClientTLS() (*tls.Config, error) {
-	certificates, err := pki.ReadCertificates(c.getConfigDirectory())
-	if err != nil {
-		return nil, err
-	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	config.RootCAs.AddCert(certificates[pki.Authority])
-	return config, nil
+	return client.LoadCABundle(pki.Authority.GetCertificatePath(c.getConfigDirectory()))
 }
 
 // sendRequest returns the body of a 200 response. It ignores the environment's proxy settings.

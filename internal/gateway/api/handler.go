@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"log/slog"
 	"math"
 	"net/http"
 	"reflect"
@@ -41,7 +40,6 @@ type handler struct {
 	authenticator *auth.Authenticator
 	objects       *object.Service
 	jobs          *job.Service
-	logger        *slog.Logger
 }
 
 // call is one authenticated request.
@@ -87,8 +85,8 @@ func (h *handler) listRoutes() []route {
 }
 
 // NewHandler returns the handler of every path under /_mobula/.
-func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service, logger *slog.Logger) http.Handler {
-	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, logger: logger}
+func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service) http.Handler {
+	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs}
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {
 		name := route.method + " " + route.path

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -82,7 +81,7 @@ func (f *fixture) newClient(endpoint string, configure ...func(*awss3.Options)) 
 // startTLSGateway serves the east gateway's objects over TLS, where the SDK sends checksums in trailers.
 func (f *fixture) startTLSGateway(domains ...string) string {
 	objects := f.GetGateway(clustertest.East).Objects
-	handler := s3.NewHandler(auth.NewAuthenticator(objects), objects, slog.New(slog.DiscardHandler))
+	handler := s3.NewHandler(auth.NewAuthenticator(objects), objects)
 	handler.SetDomains(domains)
 	server := httptest.NewTLSServer(handler)
 	f.t.Cleanup(server.Close)

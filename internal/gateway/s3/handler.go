@@ -13,7 +13,6 @@ package s3
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"strings"
 	"time"
@@ -38,17 +37,15 @@ type Handler struct {
 	domains        []string
 	authenticator  *auth.Authenticator
 	objects        *object.Service
-	logger         *slog.Logger
 	admission      *admission
 	keepAliveDelay time.Duration
 }
 
 // NewHandler returns the S3 endpoint. It must receive request paths unmodified, so it cannot be mounted on an http.ServeMux.
-func NewHandler(authenticator *auth.Authenticator, objects *object.Service, logger *slog.Logger) *Handler {
+func NewHandler(authenticator *auth.Authenticator, objects *object.Service) *Handler {
 	return &Handler{
 		authenticator:  authenticator,
 		objects:        objects,
-		logger:         logger,
 		admission:      newAdmission(maxConcurrentRequests, maxBufferBytes),
 		keepAliveDelay: defaultKeepAliveDelay,
 	}
