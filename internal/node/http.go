@@ -57,7 +57,7 @@ func (n *Node) startGateway() error {
 	}
 	n.Jobs = job.NewService(n.Objects, n.logger)
 	authenticator := auth.NewAuthenticator(n.Objects)
-	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs), s3.NewHandler(authenticator, n.Objects)
+	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, n.logger), s3.NewHandler(authenticator, n.Objects)
 	s3Handler.SetDomains(n.config.HTTPDomains)
 	requestMonitor := n.startMonitor()
 	monitoredAPI, monitoredS3 := requestMonitor.Wrap(monitor.JSON, apiHandler), requestMonitor.Wrap(monitor.S3, s3Handler)

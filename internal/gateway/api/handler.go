@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"log/slog"
 	"math"
 	"net/http"
 	"reflect"
@@ -40,6 +41,7 @@ type handler struct {
 	authenticator *auth.Authenticator
 	objects       *object.Service
 	jobs          *job.Service
+	logger        *slog.Logger
 }
 
 // call is one authenticated request.
@@ -85,8 +87,8 @@ func (h *handler) listRoutes() []route {
 }
 
 // NewHandler returns the handler of every path under /_mobula/.
-func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service) http.Handler {
-	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs}
+func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service, logger *slog.Logger) http.Handler {
+	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, logger: logger}
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {
 		name := route.method + " " + route.path
