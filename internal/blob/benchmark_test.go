@@ -62,7 +62,7 @@ func BenchmarkPut4K(b *testing.B) {
 			b.ResetTimer()
 			runConcurrently(b, writerCount, b.N, func(i int) error {
 				result := make(chan error, 1)
-				client.StartPut(node.id, makeScatteredID(i), data, checksum.Compute(data), func(err error) { result <- err })
+				client.StartPut(node.id, makeScatteredID(i), data, checksum.Compute(data), func(_ uint64, err error) { result <- err })
 				return <-result
 			})
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "puts/s")

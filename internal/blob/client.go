@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,9 @@ type Client struct {
 	progressTimeout time.Duration
 	damageHandler   atomic.Pointer[func(*blobpb.Blob, *blobpb.Copy)]
 
+	// incarnations maps an rpc.NodeID to the incarnation in its latest acknowledgement.
+	incarnations sync.Map
+
 	writeWindowBytes, readWindowBytes atomic.Int64
 }
 
@@ -40,9 +44,15 @@ func (c *Client) SetDamageHandler(handler func(blob *blobpb.Blob, damaged *blobp
 }
 
 // StartPut stores a small copy without blocking. data may be reused on return.
-// done runs exactly once and must not block.
-func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, checksum uint64, done func(error)) {
-	putMethod.Start(c.transport, node, &blobpb.PutRequest{Id: id, Data: data, Checksum: checksum}, func(_ *rpc.Empty, err error) { done(err) })
+// done runs exactly once and must not block. incarnation is zero if a probe has refused the copy.
+func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, checksum uint64, done func(incarnation uint64, err error)) {
+	putMethod.Start(c.transport, node, &blobpb.PutRequest{Id: id, Data: data, Checksum: checksum}, func(response *blobpb.PutResponse, err error) {
+		incarnation := response.GetIncarnation()
+		if incarnation != 0 && incarnation != c.GetIncarnation(node) {
+			c.incarnations.Store(node, incarnation)
+		}
+		done(incarnation, err)
+	})
 }
 
 // Range is a range of one copy. Length is at most MaxSmallSize.

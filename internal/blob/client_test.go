@@ -134,10 +134,10 @@ func TestBatchCalls(t *testing.T) {
 	small, large := makeData(1, 4000), makeData(2, 2*chunkSize)
 	results := make(chan error, 1)
 	buffer := slices.Clone(small)
-	c.client.StartPut(c.east.id, makeID(1), buffer, checksum.Compute(small), func(err error) { results <- err })
+	c.client.StartPut(c.east.id, makeID(1), buffer, checksum.Compute(small), func(_ uint64, err error) { results <- err })
 	clear(buffer)
 	require.NoError(t, <-results)
-	c.client.StartPut(c.east.id, makeID(3), buffer, checksum.Compute(small), func(err error) { results <- err })
+	c.client.StartPut(c.east.id, makeID(3), buffer, checksum.Compute(small), func(_ uint64, err error) { results <- err })
 	requireCode(t, rpc.Corrupt, <-results)
 	require.NoError(t, storeData(c.east.store, 2, large))
 

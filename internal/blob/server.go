@@ -23,10 +23,11 @@ const (
 )
 
 type server struct {
-	store   *Store
-	client  *Client
-	uploads *leaseTable[*upload]
-	readers *leaseTable[*largeCopy]
+	store    *Store
+	client   *Client
+	uploads  *leaseTable[*upload]
+	readers  *leaseTable[*largeCopy]
+	refusals *refusalTable
 
 	readSlots, replicationSlots chan struct{}
 	chunkCount, commitCount     atomic.Int32
@@ -40,10 +41,12 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 		client:           client,
 		uploads:          newLeaseTable[*upload](store.tuning.leaseTimeout),
 		readers:          newLeaseTable[*largeCopy](store.tuning.leaseTimeout),
+		refusals:         newRefusalTable(maxRefusalCount),
 		readSlots:        make(chan struct{}, maxConcurrentReads),
 		replicationSlots: make(chan struct{}, maxConcurrentReplications),
 	}
 	putMethod.HandleInline(transport, s.handlePut)
+	probeMethod.Handle(transport, s.handleProbe)
 	chunkMethod.Handle(transport, s.handleChunk)
 	readMethod.Handle(transport, s.handleRead)
 	readBulkMethod.Handle(transport, s.handleRead)
@@ -78,8 +81,10 @@ func handleCommand[Request any](transport *rpc.Transport, method *rpc.Method[Req
 	})
 }
 
-func (s *server) handlePut(_ rpc.NodeID, request *blobpb.PutRequest, reply func(*rpc.Empty, error)) {
-	s.store.StartPut(request.Id, request.Data, request.Checksum, func(err error) { reply(&rpc.Empty{}, err) })
+func (s *server) handlePut(_ rpc.NodeID, request *blobpb.PutRequest, reply func(*blobpb.PutResponse, error)) {
+	s.store.StartPut(request.Id, request.Data, request.Checksum, func(err error) {
+		reply(&blobpb.PutResponse{Incarnation: s.refusals.getAcknowledgement(makeKey(request.Id))}, err)
+	})
 }
 
 func (s *server) handleChunk(_ context.Context, _ rpc.NodeID, request *blobpb.ChunkRequest) (*blobpb.ChunkResponse, error) {

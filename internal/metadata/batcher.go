@@ -45,11 +45,20 @@ type batch[Item, Response any] struct {
 
 // submitItem returns the response to the batch that carried item, and item's position in it.
 func (b *batcher[Item, Response]) submitItem(ctx context.Context, item Item, size int) (response Response, position int, err error) {
+	current, position, err := b.enqueueItem(item, size)
+	if err == nil {
+		response, err = b.waitForBatch(ctx, current)
+	}
+	return response, position, err
+}
+
+// enqueueItem does not block. Either waitForBatch or leaveBatch follows its success.
+func (b *batcher[Item, Response]) enqueueItem(item Item, size int) (current *batch[Item, Response], position int, err error) {
 	b.mutex.Lock()
 	if last := len(b.queue) - 1; last < 0 || len(b.queue[last].items) == maxBatchItemCount || b.queue[last].size+size > maxBatchSize {
 		if len(b.queue) == maxQueuedBatchCount {
 			b.mutex.Unlock()
-			return response, 0, b.explainFailure(rpc.Errorf(rpc.Overloaded, "%d batches wait for one metadata shard", maxQueuedBatchCount))
+			return nil, 0, b.explainFailure(rpc.Errorf(rpc.Overloaded, "%d batches wait for one metadata shard", maxQueuedBatchCount))
 		}
 		b.queue = append(b.queue, &batch[Item, Response]{done: make(chan struct{})})
 		if b.senderCount < maxBatchesInFlight {
@@ -57,24 +66,31 @@ func (b *batcher[Item, Response]) submitItem(ctx context.Context, item Item, siz
 			go b.sendBatches()
 		}
 	}
-	current := b.queue[len(b.queue)-1]
+	current = b.queue[len(b.queue)-1]
 	position = len(current.items)
 	current.items = append(current.items, item)
 	current.size += size
 	current.callerCount++
 	b.mutex.Unlock()
+	return current, position, nil
+}
 
+func (b *batcher[Item, Response]) waitForBatch(ctx context.Context, current *batch[Item, Response]) (response Response, err error) {
 	select {
 	case <-current.done:
-		return current.response, position, current.err
+		return current.response, current.err
 	case <-ctx.Done():
+		b.leaveBatch(current)
+		return response, b.explainFailure(rpc.Errorf(rpc.Unreachable, "metadata shard did not answer: %w", ctx.Err()))
 	}
+}
+
+func (b *batcher[Item, Response]) leaveBatch(current *batch[Item, Response]) {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if current.callerCount--; current.callerCount == 0 && current.cancel != nil {
 		current.cancel()
 	}
-	b.mutex.Unlock()
-	return response, 0, b.explainFailure(rpc.Errorf(rpc.Unreachable, "metadata shard did not answer: %w", ctx.Err()))
 }
 
 func (b *batcher[Item, Response]) sendBatches() {

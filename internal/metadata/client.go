@@ -19,6 +19,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -55,9 +56,10 @@ type Client struct {
 }
 
 type shardClient struct {
-	writer    writer
-	mutations batcher[[]byte, *metadatapb.Reply]
-	lookups   batcher[*metadatapb.NamedKey, *metadatapb.Answer]
+	writer      writer
+	mutations   batcher[[]byte, *metadatapb.Reply]
+	lookups     batcher[*metadatapb.NamedKey, *metadatapb.Answer]
+	resolutions resolutionQueue
 	// reporting is set while the progress reporter has a command in flight.
 	reporting atomic.Bool
 }
@@ -73,6 +75,7 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 	for position := range c.shards {
 		shardID, state := uint32(position), &c.shards[position]
 		state.writer.id = writerID
+		state.resolutions.flush = func() { c.flushResolutions(shardID) }
 		state.mutations.ctx, state.lookups.ctx = c.ctx, c.ctx
 		state.mutations.send = func(ctx context.Context, mutations [][]byte, recordFailure func(error)) (*metadatapb.Reply, error) {
 			return c.sendCommand(ctx, shardID, mutations, consensus.AllSites, recordFailure)
@@ -89,6 +92,7 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 // Close ends the client's background work and fails its batched requests. The shards keep its
 // open tickets until ExpireWriter.
 func (c *Client) Close() {
+	c.sendLastResolutions()
 	c.mutex.Lock()
 	c.cancel()
 	c.mutex.Unlock()
@@ -167,14 +171,18 @@ func callShard[Request, Response any](ctx context.Context, c *Client, shardID ui
 	})
 }
 
-// sendCommand proposes mutations together with the writer's current progress.
+// sendCommand proposes mutations together with the writer's current progress and queued resolutions.
 func (c *Client) sendCommand(ctx context.Context, shardID uint32, mutations [][]byte, durability consensus.Durability, recordFailure func(error)) (*metadatapb.Reply, error) {
 	w := &c.shards[shardID].writer
 	command := &metadatapb.Command{Version: shard.FormatVersion, Node: uint32(c.transport.Self().ID), UnixMs: time.Now().UnixMilli(), Mutations: mutations}
 	command.Writer, command.Progress = w.getProgress()
+	command.Resolutions = c.shards[shardID].resolutions.takeAll()
 	request := &metadatapb.ProposeRequest{Shard: shardID, Command: command, Majority: durability == consensus.Majority}
 	response, err := callShard(ctx, c, shardID, proposeMethod, request, recordFailure)
 	if err != nil {
+		if durability != consensus.Majority && len(command.Resolutions) > 0 {
+			c.shards[shardID].resolutions.add(0, command.Resolutions...)
+		}
 		return nil, err
 	}
 	reply := new(metadatapb.Reply)
@@ -201,13 +209,9 @@ const (
 // plain success, and accompanies the error of a rejection.
 func (c *Client) sendMutation(ctx context.Context, ticket *Ticket, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
 	id := ticket.ID
-	mutation.Writer, mutation.Sequence = id.Writer, id.Sequence
-	encoded, err := mutation.MarshalVT()
+	encoded, err := encodeMutation(id, mutation)
 	if err != nil {
 		return nil, err
-	}
-	if len(encoded) > MaxMutationSize {
-		return nil, rpc.Errorf(rpc.Invalid, "metadata record has %d bytes, the limit is %d", len(encoded), MaxMutationSize)
 	}
 	for {
 		var reply *metadatapb.Reply
@@ -223,20 +227,39 @@ func (c *Client) sendMutation(ctx context.Context, ticket *Ticket, mutation *met
 		if err != nil {
 			return nil, err
 		}
-		outcomePosition, found := slices.BinarySearch(reply.Positions, uint32(position))
-		if !found {
-			return nil, nil
-		}
-		outcome := reply.Outcomes[outcomePosition]
-		if outcome.Code != metadatapb.Code_CODE_DEFERRED {
-			return outcome, convertCode(outcome.Code, outcome.Message)
+		outcome := findOutcome(reply, position)
+		if outcome.GetCode() != metadatapb.Code_CODE_DEFERRED {
+			return outcome, convertCode(outcome.GetCode(), outcome.GetMessage())
 		}
 		// The resend fetches the outcome and confirms that both sites hold the entry that decided it.
-		wait := &metadatapb.Query{Shard: id.Shard, MinimumIndex: outcome.Index, Operation: &metadatapb.Query_WaitForMutation{WaitForMutation: id}}
-		if _, err := c.runQuery(ctx, lookupMethod, wait); err != nil {
+		if err := c.waitForDeferred(ctx, id, outcome); err != nil {
 			return nil, err
 		}
 	}
+}
+
+func encodeMutation(id *blobpb.WriteID, mutation *metadatapb.Mutation) ([]byte, error) {
+	mutation.Writer, mutation.Sequence = id.Writer, id.Sequence
+	encoded, err := mutation.MarshalVT()
+	if len(encoded) > MaxMutationSize {
+		return nil, rpc.Errorf(rpc.Invalid, "metadata record has %d bytes, the limit is %d", len(encoded), MaxMutationSize)
+	}
+	return encoded, err
+}
+
+// findOutcome returns the outcome of the mutation at position, or nil for plain success.
+func findOutcome(reply *metadatapb.Reply, position int) *metadatapb.Outcome {
+	if outcomePosition, found := slices.BinarySearch(reply.Positions, uint32(position)); found {
+		return reply.Outcomes[outcomePosition]
+	}
+	return nil
+}
+
+// waitForDeferred returns once the mutation with the CODE_DEFERRED outcome no longer waits.
+func (c *Client) waitForDeferred(ctx context.Context, id *blobpb.WriteID, outcome *metadatapb.Outcome) error {
+	wait := &metadatapb.Query{Shard: id.Shard, MinimumIndex: outcome.Index, Operation: &metadatapb.Query_WaitForMutation{WaitForMutation: id}}
+	_, err := c.runQuery(ctx, lookupMethod, wait)
+	return err
 }
 
 // applyToKey is applyMutation for a caller's ticket, which must belong to the key's shard.

@@ -31,7 +31,9 @@ var ErrTicketExpired = rpc.Errorf(rpc.NotReady, "write ticket is closed or its w
 
 var (
 	errHoldLapsed      = errors.New("snapshot hold has lapsed")
-	errTooManyDeferred = rpc.Errorf(rpc.Overloaded, "too many writes wait for job snapshots")
+	errTooManyDeferred = rpc.Errorf(rpc.Overloaded, "too many writes wait for job snapshots or staged writes")
+	errStagingAborted  = rpc.Errorf(rpc.NotReady, "staged write was aborted")
+	errUnverified      = rpc.Errorf(rpc.SiteUnreachable, "write was applied while one of its storage nodes was unreachable, and is not yet durable in both sites")
 	errClientClosed    = rpc.Errorf(rpc.NotReady, "metadata client is closed")
 )
 
@@ -41,6 +43,8 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_OVERLOADED:          errTooManyDeferred,
 	metadatapb.Code_CODE_SEQUENCE_CLOSED:     ErrTicketExpired,
 	metadatapb.Code_CODE_WRITER_EXPIRED:      ErrTicketExpired,
+	metadatapb.Code_CODE_STAGING_ABORTED:     errStagingAborted,
+	metadatapb.Code_CODE_UNVERIFIED:          errUnverified,
 	metadatapb.Code_CODE_NO_SUCH_KEY:         ErrNoSuchKey,
 	metadatapb.Code_CODE_PRECONDITION_FAILED: ErrPreconditionFailed,
 	metadatapb.Code_CODE_NO_SUCH_UPLOAD:      ErrNoSuchUpload,

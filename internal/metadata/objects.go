@@ -44,7 +44,16 @@ func (c *Client) applyWithoutBlob(ctx context.Context, key string, mutation *met
 
 // GetObject returns the key's current version or ErrNoSuchKey.
 func (c *Client) GetObject(ctx context.Context, bucket *metadatapb.BucketRef, key string) (*metadatapb.Object, error) {
-	answer, position, err := c.shards[c.ComputeShard(bucket.Id, key)].lookups.submitItem(ctx, &metadatapb.NamedKey{Bucket: bucket, Key: key}, len(key))
+	shardID, named := c.ComputeShard(bucket.Id, key), &metadatapb.NamedKey{Bucket: bucket, Key: key}
+	answer, position, err := c.shards[shardID].lookups.submitItem(ctx, named, len(key))
+	if err == nil && answer.Lookups[position].Code == metadatapb.Code_CODE_DEFERRED {
+		// The key has a pending write. It waits in a call of its own, so that it delays no batch.
+		position = 0
+		answer, err = c.runQuery(ctx, lookupMethod, &metadatapb.Query{
+			Shard: shardID, MinimumIndex: answer.AppliedIndex,
+			Operation: &metadatapb.Query_GetObjects{GetObjects: &metadatapb.KeyList{Keys: []*metadatapb.NamedKey{named}}},
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

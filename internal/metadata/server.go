@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -39,6 +40,9 @@ type Server struct {
 	member *cluster.Member
 	logger *slog.Logger
 	self   rpc.NodeID
+	// records and blobs serve the resolvers.
+	records *Client
+	blobs   *blob.Client
 	// replicas is indexed by shard; an element is nil without a local replica.
 	replicas []atomic.Pointer[replica]
 
@@ -47,9 +51,10 @@ type Server struct {
 }
 
 type replica struct {
-	group   *consensus.Group
-	machine *shard.Machine
-	cancel  context.CancelFunc
+	group    *consensus.Group
+	machine  *shard.Machine
+	resolver *resolver
+	cancel   context.CancelFunc
 }
 
 // NewServer starts the assigned replicas and follows the map. It does not wait for peers.
@@ -58,6 +63,7 @@ func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger
 	transport := member.GetTransport()
 	s := &Server{
 		host: host, member: member, logger: logger, self: transport.Self().ID, cancel: cancel,
+		records: NewClient(member, logger), blobs: blob.NewClient(transport),
 		replicas: make([]atomic.Pointer[replica], member.GetMap().GetShardCount()),
 	}
 	changed := member.WatchChanges()
@@ -68,6 +74,7 @@ func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger
 	proposeMethod.Handle(transport, s.handlePropose)
 	lookupMethod.Handle(transport, s.handleQuery)
 	scanMethod.Handle(transport, s.handleQuery)
+	blob.ServeProbeRelay(transport)
 	s.goroutines.Go(func() {
 		for {
 			select {
@@ -89,6 +96,7 @@ func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger
 func (s *Server) Close() {
 	s.cancel()
 	s.goroutines.Wait()
+	s.records.Close()
 }
 
 // GetStatus returns the status of each local replica, by shard.
@@ -141,7 +149,9 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	local := &replica{group: group, machine: machine, cancel: cancel}
+	local.resolver = newResolver(s, shardID, local)
 	s.replicas[shardID].Store(local)
+	s.goroutines.Go(func() { local.resolver.run(ctx) })
 	s.goroutines.Go(func() { s.expireHolds(ctx, local) })
 	return nil
 }
@@ -191,31 +201,53 @@ func (s *Server) handleQuery(ctx context.Context, _ rpc.NodeID, query *metadatap
 	}
 	var answer *metadatapb.Answer
 	var published shard.Published
+	var blockers []*shard.Pending
+	// The query waits for the pending writes up to horizon, and never for later ones.
+	horizon := query.MinimumIndex
 	view := func(database *pebble.DB) (err error) {
-		published = local.machine.GetPublished()
-		answer, err = shard.RunQuery(database, query)
+		// A write leaves Pending only after the database has it, so this precedes the read.
+		if published = local.machine.GetPublished(); horizon == 0 {
+			horizon = published.GetHorizon()
+		}
+		if answer, err = shard.RunQuery(database, query); err == nil {
+			blockers, err = shard.FindBlockers(database, query, answer, published.Pending, horizon)
+		}
 		return err
 	}
-	for {
-		if query.MinimumIndex == 0 {
-			err = local.group.Read(ctx, view)
+	if query.MinimumIndex == 0 {
+		err = local.group.Read(ctx, view)
+	} else {
+		err = local.group.View(ctx, query.MinimumIndex, view)
+	}
+	for err == nil && (len(blockers) > 0 || answer.Waiting) {
+		if len(blockers) > 0 {
+			err = local.waitForPending(ctx, blockers, !shard.IsAdvisory(query))
 		} else {
-			err = local.group.View(ctx, query.MinimumIndex, view)
+			err = waitForChange(ctx, published.HoldsChanged, reconcileInterval) // The replica may stop.
 		}
-		if err != nil {
-			return nil, s.convertQueryError(query.Shard, err)
+		if err == nil {
+			err = local.group.View(ctx, horizon, view)
 		}
-		if !answer.Waiting {
-			answer.AppliedIndex = published.AppliedIndex
-			return answer, nil
-		}
-		select {
-		case <-published.HoldsChanged:
-		case <-time.After(reconcileInterval): // The replica may have stopped.
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if shard.IsAdvisory(query) {
+			break
 		}
 	}
+	if err != nil {
+		return nil, s.convertQueryError(query.Shard, err)
+	}
+	answer.AppliedIndex = horizon
+	return answer, nil
+}
+
+// waitForChange fails only if ctx ends before changed is closed or timeout has passed.
+func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Duration) error {
+	select {
+	case <-changed:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
 }
 
 // convertQueryError makes the client try another replica if this one cannot read its database.

@@ -108,7 +108,7 @@ func (s *smallStore) startCopies(preferred []rpc.NodeID) {
 		if !slices.Contains(s.attempted, node) {
 			s.attempted = append(s.attempted, node)
 		}
-		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, func(err error) { outcomes <- copyOutcome{node, err} })
+		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, func(_ uint64, err error) { outcomes <- copyOutcome{node, err} })
 	}
 }
 

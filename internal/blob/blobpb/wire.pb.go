@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Presence is what a probe has found.
+type Presence int32
+
+const (
+	// The node did not answer.
+	Presence_PRESENCE_UNKNOWN Presence = 0
+	Presence_PRESENCE_DURABLE Presence = 1
+	// The named incarnation has not acknowledged the copy, and never will.
+	Presence_PRESENCE_REFUSED Presence = 2
+	// The node has no intact copy, and may have acknowledged one.
+	Presence_PRESENCE_MISSING Presence = 3
+)
+
+// Enum value maps for Presence.
+var (
+	Presence_name = map[int32]string{
+		0: "PRESENCE_UNKNOWN",
+		1: "PRESENCE_DURABLE",
+		2: "PRESENCE_REFUSED",
+		3: "PRESENCE_MISSING",
+	}
+	Presence_value = map[string]int32{
+		"PRESENCE_UNKNOWN": 0,
+		"PRESENCE_DURABLE": 1,
+		"PRESENCE_REFUSED": 2,
+		"PRESENCE_MISSING": 3,
+	}
+)
+
+func (x Presence) Enum() *Presence {
+	p := new(Presence)
+	*p = x
+	return p
+}
+
+func (x Presence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Presence) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_blob_blobpb_wire_proto_enumTypes[0].Descriptor()
+}
+
+func (Presence) Type() protoreflect.EnumType {
+	return &file_internal_blob_blobpb_wire_proto_enumTypes[0]
+}
+
+func (x Presence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Presence.Descriptor instead.
+func (Presence) EnumDescriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{0}
+}
+
 type PutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -882,6 +938,157 @@ func (x *DeleteRequest) GetIds() []*WriteID {
 	return nil
 }
 
+type PutResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's incarnation, or zero if it has refused the copy in a probe.
+	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutResponse) Reset() {
+	*x = PutResponse{}
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutResponse) ProtoMessage() {}
+
+func (x *PutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
+func (*PutResponse) Descriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PutResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type ProbeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The incarnation that the staged write names.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// If set, the receiver forwards the probe to this node.
+	RelayTo       uint32 `protobuf:"fixed32,3,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ProbeRequest) GetId() *WriteID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ProbeRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ProbeRequest) GetRelayTo() uint32 {
+	if x != nil {
+		return x.RelayTo
+	}
+	return 0
+}
+
+type ProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Presence      Presence               `protobuf:"varint,1,opt,name=presence,proto3,enum=mobula.blob.Presence" json:"presence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProbeResponse) GetPresence() Presence {
+	if x != nil {
+		return x.Presence
+	}
+	return Presence_PRESENCE_UNKNOWN
+}
+
 var File_internal_blob_blobpb_wire_proto protoreflect.FileDescriptor
 
 const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
@@ -941,7 +1148,20 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\"7\n" +
 	"\rDeleteRequest\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03idsB5Z3github.com/mobula-store/mobula/internal/blob/blobpbb\x06proto3"
+	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\"/\n" +
+	"\vPutResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"q\n" +
+	"\fProbeRequest\x12$\n" +
+	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x19\n" +
+	"\brelay_to\x18\x03 \x01(\aR\arelayTo\"B\n" +
+	"\rProbeResponse\x121\n" +
+	"\bpresence\x18\x01 \x01(\x0e2\x15.mobula.blob.PresenceR\bpresence*b\n" +
+	"\bPresence\x12\x14\n" +
+	"\x10PRESENCE_UNKNOWN\x10\x00\x12\x14\n" +
+	"\x10PRESENCE_DURABLE\x10\x01\x12\x14\n" +
+	"\x10PRESENCE_REFUSED\x10\x02\x12\x14\n" +
+	"\x10PRESENCE_MISSING\x10\x03B5Z3github.com/mobula-store/mobula/internal/blob/blobpbb\x06proto3"
 
 var (
 	file_internal_blob_blobpb_wire_proto_rawDescOnce sync.Once
@@ -955,45 +1175,52 @@ func file_internal_blob_blobpb_wire_proto_rawDescGZIP() []byte {
 	return file_internal_blob_blobpb_wire_proto_rawDescData
 }
 
-var file_internal_blob_blobpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_blob_blobpb_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_blob_blobpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_blob_blobpb_wire_proto_goTypes = []any{
-	(*PutRequest)(nil),       // 0: mobula.blob.PutRequest
-	(*ChunkRequest)(nil),     // 1: mobula.blob.ChunkRequest
-	(*ChunkResponse)(nil),    // 2: mobula.blob.ChunkResponse
-	(*CommitRequest)(nil),    // 3: mobula.blob.CommitRequest
-	(*LeaseRequest)(nil),     // 4: mobula.blob.LeaseRequest
-	(*ReadRequest)(nil),      // 5: mobula.blob.ReadRequest
-	(*ReadResponse)(nil),     // 6: mobula.blob.ReadResponse
-	(*Range)(nil),            // 7: mobula.blob.Range
-	(*RangesRequest)(nil),    // 8: mobula.blob.RangesRequest
-	(*Result)(nil),           // 9: mobula.blob.Result
-	(*BatchResponse)(nil),    // 10: mobula.blob.BatchResponse
-	(*ComposeRequest)(nil),   // 11: mobula.blob.ComposeRequest
-	(*ReplicateRequest)(nil), // 12: mobula.blob.ReplicateRequest
-	(*CheckRequest)(nil),     // 13: mobula.blob.CheckRequest
-	(*DeleteRequest)(nil),    // 14: mobula.blob.DeleteRequest
-	(*WriteID)(nil),          // 15: mobula.blob.WriteID
-	(*Blob)(nil),             // 16: mobula.blob.Blob
+	(Presence)(0),            // 0: mobula.blob.Presence
+	(*PutRequest)(nil),       // 1: mobula.blob.PutRequest
+	(*ChunkRequest)(nil),     // 2: mobula.blob.ChunkRequest
+	(*ChunkResponse)(nil),    // 3: mobula.blob.ChunkResponse
+	(*CommitRequest)(nil),    // 4: mobula.blob.CommitRequest
+	(*LeaseRequest)(nil),     // 5: mobula.blob.LeaseRequest
+	(*ReadRequest)(nil),      // 6: mobula.blob.ReadRequest
+	(*ReadResponse)(nil),     // 7: mobula.blob.ReadResponse
+	(*Range)(nil),            // 8: mobula.blob.Range
+	(*RangesRequest)(nil),    // 9: mobula.blob.RangesRequest
+	(*Result)(nil),           // 10: mobula.blob.Result
+	(*BatchResponse)(nil),    // 11: mobula.blob.BatchResponse
+	(*ComposeRequest)(nil),   // 12: mobula.blob.ComposeRequest
+	(*ReplicateRequest)(nil), // 13: mobula.blob.ReplicateRequest
+	(*CheckRequest)(nil),     // 14: mobula.blob.CheckRequest
+	(*DeleteRequest)(nil),    // 15: mobula.blob.DeleteRequest
+	(*PutResponse)(nil),      // 16: mobula.blob.PutResponse
+	(*ProbeRequest)(nil),     // 17: mobula.blob.ProbeRequest
+	(*ProbeResponse)(nil),    // 18: mobula.blob.ProbeResponse
+	(*WriteID)(nil),          // 19: mobula.blob.WriteID
+	(*Blob)(nil),             // 20: mobula.blob.Blob
 }
 var file_internal_blob_blobpb_wire_proto_depIdxs = []int32{
-	15, // 0: mobula.blob.PutRequest.id:type_name -> mobula.blob.WriteID
-	15, // 1: mobula.blob.CommitRequest.id:type_name -> mobula.blob.WriteID
-	15, // 2: mobula.blob.LeaseRequest.id:type_name -> mobula.blob.WriteID
-	15, // 3: mobula.blob.ReadRequest.id:type_name -> mobula.blob.WriteID
-	15, // 4: mobula.blob.Range.id:type_name -> mobula.blob.WriteID
-	7,  // 5: mobula.blob.RangesRequest.ranges:type_name -> mobula.blob.Range
-	9,  // 6: mobula.blob.BatchResponse.results:type_name -> mobula.blob.Result
-	15, // 7: mobula.blob.ComposeRequest.id:type_name -> mobula.blob.WriteID
-	15, // 8: mobula.blob.ComposeRequest.sources:type_name -> mobula.blob.WriteID
-	15, // 9: mobula.blob.ReplicateRequest.id:type_name -> mobula.blob.WriteID
-	16, // 10: mobula.blob.ReplicateRequest.source:type_name -> mobula.blob.Blob
-	15, // 11: mobula.blob.CheckRequest.ids:type_name -> mobula.blob.WriteID
-	15, // 12: mobula.blob.DeleteRequest.ids:type_name -> mobula.blob.WriteID
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 0: mobula.blob.PutRequest.id:type_name -> mobula.blob.WriteID
+	19, // 1: mobula.blob.CommitRequest.id:type_name -> mobula.blob.WriteID
+	19, // 2: mobula.blob.LeaseRequest.id:type_name -> mobula.blob.WriteID
+	19, // 3: mobula.blob.ReadRequest.id:type_name -> mobula.blob.WriteID
+	19, // 4: mobula.blob.Range.id:type_name -> mobula.blob.WriteID
+	8,  // 5: mobula.blob.RangesRequest.ranges:type_name -> mobula.blob.Range
+	10, // 6: mobula.blob.BatchResponse.results:type_name -> mobula.blob.Result
+	19, // 7: mobula.blob.ComposeRequest.id:type_name -> mobula.blob.WriteID
+	19, // 8: mobula.blob.ComposeRequest.sources:type_name -> mobula.blob.WriteID
+	19, // 9: mobula.blob.ReplicateRequest.id:type_name -> mobula.blob.WriteID
+	20, // 10: mobula.blob.ReplicateRequest.source:type_name -> mobula.blob.Blob
+	19, // 11: mobula.blob.CheckRequest.ids:type_name -> mobula.blob.WriteID
+	19, // 12: mobula.blob.DeleteRequest.ids:type_name -> mobula.blob.WriteID
+	19, // 13: mobula.blob.ProbeRequest.id:type_name -> mobula.blob.WriteID
+	0,  // 14: mobula.blob.ProbeResponse.presence:type_name -> mobula.blob.Presence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_blob_blobpb_wire_proto_init() }
@@ -1007,13 +1234,14 @@ func file_internal_blob_blobpb_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_blob_blobpb_wire_proto_rawDesc), len(file_internal_blob_blobpb_wire_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   15,
+			NumEnums:      1,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_blob_blobpb_wire_proto_goTypes,
 		DependencyIndexes: file_internal_blob_blobpb_wire_proto_depIdxs,
+		EnumInfos:         file_internal_blob_blobpb_wire_proto_enumTypes,
 		MessageInfos:      file_internal_blob_blobpb_wire_proto_msgTypes,
 	}.Build()
 	File_internal_blob_blobpb_wire_proto = out.File

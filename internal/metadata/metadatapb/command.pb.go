@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Verdict int32
+
+const (
+	// Every copy in the record is durable.
+	Verdict_VERDICT_FINALIZE Verdict = 0
+	// The write has not been confirmed as staged, and never will be.
+	Verdict_VERDICT_ABORT Verdict = 1
+	// Some copy is durable, and the write may have been confirmed. VERDICT_FINALIZE follows the repair.
+	Verdict_VERDICT_FINALIZE_UNVERIFIED Verdict = 2
+)
+
+// Enum value maps for Verdict.
+var (
+	Verdict_name = map[int32]string{
+		0: "VERDICT_FINALIZE",
+		1: "VERDICT_ABORT",
+		2: "VERDICT_FINALIZE_UNVERIFIED",
+	}
+	Verdict_value = map[string]int32{
+		"VERDICT_FINALIZE":            0,
+		"VERDICT_ABORT":               1,
+		"VERDICT_FINALIZE_UNVERIFIED": 2,
+	}
+)
+
+func (x Verdict) Enum() *Verdict {
+	p := new(Verdict)
+	*p = x
+	return p
+}
+
+func (x Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_metadata_metadatapb_command_proto_enumTypes[0].Descriptor()
+}
+
+func (Verdict) Type() protoreflect.EnumType {
+	return &file_internal_metadata_metadatapb_command_proto_enumTypes[0]
+}
+
+func (x Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict.Descriptor instead.
+func (Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{0}
+}
+
 type Code int32
 
 const (
@@ -38,6 +90,10 @@ const (
 	// These codes say nothing of an earlier delivery of the mutation.
 	Code_CODE_SEQUENCE_CLOSED Code = 5
 	Code_CODE_WRITER_EXPIRED  Code = 6
+	// The staged write was aborted. The ticket can still carry it unstaged.
+	Code_CODE_STAGING_ABORTED Code = 30
+	// The staged write was finalized, and one of its copies may be missing.
+	Code_CODE_UNVERIFIED Code = 31
 	// These codes are final.
 	Code_CODE_NO_SUCH_KEY         Code = 7
 	Code_CODE_PRECONDITION_FAILED Code = 8
@@ -63,6 +119,8 @@ var (
 		4:  "CODE_DEFERRED",
 		5:  "CODE_SEQUENCE_CLOSED",
 		6:  "CODE_WRITER_EXPIRED",
+		30: "CODE_STAGING_ABORTED",
+		31: "CODE_UNVERIFIED",
 		7:  "CODE_NO_SUCH_KEY",
 		8:  "CODE_PRECONDITION_FAILED",
 		9:  "CODE_NO_SUCH_UPLOAD",
@@ -84,6 +142,8 @@ var (
 		"CODE_DEFERRED":            4,
 		"CODE_SEQUENCE_CLOSED":     5,
 		"CODE_WRITER_EXPIRED":      6,
+		"CODE_STAGING_ABORTED":     30,
+		"CODE_UNVERIFIED":          31,
 		"CODE_NO_SUCH_KEY":         7,
 		"CODE_PRECONDITION_FAILED": 8,
 		"CODE_NO_SUCH_UPLOAD":      9,
@@ -109,11 +169,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_metadata_metadatapb_command_proto_enumTypes[0].Descriptor()
+	return file_internal_metadata_metadatapb_command_proto_enumTypes[1].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_internal_metadata_metadatapb_command_proto_enumTypes[0]
+	return &file_internal_metadata_metadatapb_command_proto_enumTypes[1]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -122,21 +182,23 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{0}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{1}
 }
 
 // Command is one Raft proposal: a batch of one writer's mutations.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Zero in a replica's own commands, which carry only EndHold.
+	// Zero in a replica's own commands, which carry only EndHold and resolutions.
 	Writer uint64 `protobuf:"fixed64,2,opt,name=writer,proto3" json:"writer,omitempty"`
 	Node   uint32 `protobuf:"fixed32,3,opt,name=node,proto3" json:"node,omitempty"`
 	// The proposer's clock. No promise depends on it.
 	UnixMs   int64     `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Progress *Progress `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Encoded Mutation messages.
-	Mutations     [][]byte `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	Mutations [][]byte `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// Applied before mutations, whether or not the writer has expired.
+	Resolutions   []*Resolution `protobuf:"bytes,20,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +275,74 @@ func (x *Command) GetMutations() [][]byte {
 	return nil
 }
 
+func (x *Command) GetResolutions() []*Resolution {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
+}
+
+// Resolution decides a staged write. The first one in the log counts.
+type Resolution struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Verdict       Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=mobula.metadata.Verdict" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resolution) Reset() {
+	*x = Resolution{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resolution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resolution) ProtoMessage() {}
+
+func (x *Resolution) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
+func (*Resolution) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Resolution) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *Resolution) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Resolution) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_FINALIZE
+}
+
 // Progress states which of a writer's sequences are closed: those below mark
 // that are not listed as open.
 type Progress struct {
@@ -228,7 +358,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +370,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +383,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Progress) GetRevision() uint64 {
@@ -317,7 +447,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +459,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +472,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mutation) GetWriter() uint64 {
@@ -733,16 +863,19 @@ func (*Mutation_ExpireWriter) isMutation_Operation() {}
 func (*Mutation_FencePlacement) isMutation_Operation() {}
 
 type PutObject struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Object        *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	Condition     *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Object    *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Condition *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	// If set, the write is staged: its copies may not exist yet. For each copy, the
+	// incarnation of the store whose acknowledgement the writer awaits, or zero.
+	Incarnations  []uint64 `protobuf:"fixed64,20,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutObject) Reset() {
 	*x = PutObject{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +887,7 @@ func (x *PutObject) String() string {
 func (*PutObject) ProtoMessage() {}
 
 func (x *PutObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +900,7 @@ func (x *PutObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObject.ProtoReflect.Descriptor instead.
 func (*PutObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutObject) GetObject() *Object {
@@ -784,6 +917,13 @@ func (x *PutObject) GetCondition() *Condition {
 	return nil
 }
 
+func (x *PutObject) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 type DeleteObject struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -794,7 +934,7 @@ type DeleteObject struct {
 
 func (x *DeleteObject) Reset() {
 	*x = DeleteObject{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +946,7 @@ func (x *DeleteObject) String() string {
 func (*DeleteObject) ProtoMessage() {}
 
 func (x *DeleteObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +959,7 @@ func (x *DeleteObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObject.ProtoReflect.Descriptor instead.
 func (*DeleteObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteObject) GetKey() string {
@@ -846,7 +986,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +998,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1011,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitResult) GetResult() *TaskResult {
@@ -898,7 +1038,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1050,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1063,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetTags) GetKey() string {
@@ -949,7 +1089,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1101,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1114,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -995,7 +1135,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1147,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1160,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -1047,7 +1187,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1199,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1212,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UploadName) GetKey() string {
@@ -1099,7 +1239,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1251,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1264,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -1151,7 +1291,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1303,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1316,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -1205,7 +1345,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1357,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1370,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -1272,7 +1412,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1424,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1437,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -1333,7 +1473,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1485,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1498,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -1422,7 +1562,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1574,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1587,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -1485,7 +1625,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1637,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1650,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -1543,7 +1683,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1695,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1708,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -1589,7 +1729,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1741,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1754,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -1662,7 +1802,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1814,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1827,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -1766,7 +1906,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1918,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1931,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -1827,7 +1967,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1979,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1992,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -1886,7 +2026,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2038,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2051,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -1925,14 +2065,20 @@ var File_internal_metadata_metadatapb_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xbd\x01\n" +
+	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xfc\x01\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\aR\x04node\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x125\n" +
 	"\bprogress\x18\x05 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x1c\n" +
-	"\tmutations\x18\x06 \x03(\fR\tmutations\"a\n" +
+	"\tmutations\x18\x06 \x03(\fR\tmutations\x12=\n" +
+	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\"t\n" +
+	"\n" +
+	"Resolution\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
+	"\averdict\x18\x03 \x01(\x0e2\x18.mobula.metadata.VerdictR\averdict\"a\n" +
 	"\bProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12%\n" +
@@ -1972,10 +2118,11 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\rexpire_writer\x18\x19 \x01(\x06H\x00R\fexpireWriter\x12)\n" +
 	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12'\n" +
 	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpochB\v\n" +
-	"\toperation\"v\n" +
+	"\toperation\"\x9a\x01\n" +
 	"\tPutObject\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +
-	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\"Z\n" +
+	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12\"\n" +
+	"\fincarnations\x18\x14 \x03(\x06R\fincarnations\"Z\n" +
 	"\fDeleteObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\"t\n" +
@@ -2056,7 +2203,11 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x18.mobula.metadata.CommandR\acommand\x12\x1a\n" +
 	"\bmajority\x18\x03 \x01(\bR\bmajority\"'\n" +
 	"\x0fProposeResponse\x12\x14\n" +
-	"\x05reply\x18\x01 \x01(\fR\x05reply*\xb7\x03\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply*S\n" +
+	"\aVerdict\x12\x14\n" +
+	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
+	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
+	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02*\xe6\x03\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -2065,7 +2216,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x14CODE_STALE_PLACEMENT\x10(\x12\x11\n" +
 	"\rCODE_DEFERRED\x10\x04\x12\x18\n" +
 	"\x14CODE_SEQUENCE_CLOSED\x10\x05\x12\x17\n" +
-	"\x13CODE_WRITER_EXPIRED\x10\x06\x12\x14\n" +
+	"\x13CODE_WRITER_EXPIRED\x10\x06\x12\x18\n" +
+	"\x14CODE_STAGING_ABORTED\x10\x1e\x12\x13\n" +
+	"\x0fCODE_UNVERIFIED\x10\x1f\x12\x14\n" +
 	"\x10CODE_NO_SUCH_KEY\x10\a\x12\x1c\n" +
 	"\x18CODE_PRECONDITION_FAILED\x10\b\x12\x17\n" +
 	"\x13CODE_NO_SUCH_UPLOAD\x10\t\x12\x15\n" +
@@ -2091,96 +2244,100 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_command_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
-	(Code)(0),               // 0: mobula.metadata.Code
-	(*Command)(nil),         // 1: mobula.metadata.Command
-	(*Progress)(nil),        // 2: mobula.metadata.Progress
-	(*Mutation)(nil),        // 3: mobula.metadata.Mutation
-	(*PutObject)(nil),       // 4: mobula.metadata.PutObject
-	(*DeleteObject)(nil),    // 5: mobula.metadata.DeleteObject
-	(*CommitResult)(nil),    // 6: mobula.metadata.CommitResult
-	(*SetTags)(nil),         // 7: mobula.metadata.SetTags
-	(*FenceBucket)(nil),     // 8: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),    // 9: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),      // 10: mobula.metadata.UploadName
-	(*PutPart)(nil),         // 11: mobula.metadata.PutPart
-	(*PartVersion)(nil),     // 12: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),  // 13: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),      // 14: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),       // 15: mobula.metadata.BeginHold
-	(*EndHold)(nil),         // 16: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),      // 17: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),        // 18: mobula.metadata.CopyList
-	(*PhaseCount)(nil),      // 19: mobula.metadata.PhaseCount
-	(*Outcome)(nil),         // 20: mobula.metadata.Outcome
-	(*Reply)(nil),           // 21: mobula.metadata.Reply
-	(*ProposeRequest)(nil),  // 22: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil), // 23: mobula.metadata.ProposeResponse
-	(*BucketRef)(nil),       // 24: mobula.metadata.BucketRef
-	(*Upload)(nil),          // 25: mobula.metadata.Upload
-	(*Job)(nil),             // 26: mobula.metadata.Job
-	(*Object)(nil),          // 27: mobula.metadata.Object
-	(*Condition)(nil),       // 28: mobula.metadata.Condition
-	(*TaskResult)(nil),      // 29: mobula.metadata.TaskResult
-	(*Pair)(nil),            // 30: mobula.metadata.Pair
-	(*Part)(nil),            // 31: mobula.metadata.Part
-	(*blobpb.WriteID)(nil),  // 32: mobula.blob.WriteID
-	(*NamedKey)(nil),        // 33: mobula.metadata.NamedKey
-	(*Selector)(nil),        // 34: mobula.metadata.Selector
-	(*blobpb.Blob)(nil),     // 35: mobula.blob.Blob
-	(*blobpb.Copy)(nil),     // 36: mobula.blob.Copy
+	(Verdict)(0),            // 0: mobula.metadata.Verdict
+	(Code)(0),               // 1: mobula.metadata.Code
+	(*Command)(nil),         // 2: mobula.metadata.Command
+	(*Resolution)(nil),      // 3: mobula.metadata.Resolution
+	(*Progress)(nil),        // 4: mobula.metadata.Progress
+	(*Mutation)(nil),        // 5: mobula.metadata.Mutation
+	(*PutObject)(nil),       // 6: mobula.metadata.PutObject
+	(*DeleteObject)(nil),    // 7: mobula.metadata.DeleteObject
+	(*CommitResult)(nil),    // 8: mobula.metadata.CommitResult
+	(*SetTags)(nil),         // 9: mobula.metadata.SetTags
+	(*FenceBucket)(nil),     // 10: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),    // 11: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),      // 12: mobula.metadata.UploadName
+	(*PutPart)(nil),         // 13: mobula.metadata.PutPart
+	(*PartVersion)(nil),     // 14: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),  // 15: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),      // 16: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),       // 17: mobula.metadata.BeginHold
+	(*EndHold)(nil),         // 18: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),      // 19: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),        // 20: mobula.metadata.CopyList
+	(*PhaseCount)(nil),      // 21: mobula.metadata.PhaseCount
+	(*Outcome)(nil),         // 22: mobula.metadata.Outcome
+	(*Reply)(nil),           // 23: mobula.metadata.Reply
+	(*ProposeRequest)(nil),  // 24: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil), // 25: mobula.metadata.ProposeResponse
+	(*BucketRef)(nil),       // 26: mobula.metadata.BucketRef
+	(*Upload)(nil),          // 27: mobula.metadata.Upload
+	(*Job)(nil),             // 28: mobula.metadata.Job
+	(*Object)(nil),          // 29: mobula.metadata.Object
+	(*Condition)(nil),       // 30: mobula.metadata.Condition
+	(*TaskResult)(nil),      // 31: mobula.metadata.TaskResult
+	(*Pair)(nil),            // 32: mobula.metadata.Pair
+	(*Part)(nil),            // 33: mobula.metadata.Part
+	(*blobpb.WriteID)(nil),  // 34: mobula.blob.WriteID
+	(*NamedKey)(nil),        // 35: mobula.metadata.NamedKey
+	(*Selector)(nil),        // 36: mobula.metadata.Selector
+	(*blobpb.Blob)(nil),     // 37: mobula.blob.Blob
+	(*blobpb.Copy)(nil),     // 38: mobula.blob.Copy
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
-	2,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
-	24, // 1: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
-	4,  // 2: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
-	5,  // 3: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
-	6,  // 4: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	7,  // 5: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	8,  // 6: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	9,  // 7: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	25, // 8: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	11, // 9: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	13, // 10: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	10, // 11: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	14, // 12: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	15, // 13: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	16, // 14: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	26, // 15: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	17, // 16: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	18, // 17: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	27, // 18: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	28, // 19: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	28, // 20: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	29, // 21: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	27, // 22: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	30, // 23: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	24, // 24: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	10, // 25: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	31, // 26: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	32, // 27: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	12, // 28: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	27, // 29: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	28, // 30: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	33, // 31: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	34, // 32: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	33, // 33: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	35, // 34: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	36, // 35: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	36, // 36: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	0,  // 37: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	27, // 38: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	29, // 39: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
-	19, // 40: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	20, // 41: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	1,  // 42: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
+	3,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
+	0,  // 2: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
+	26, // 3: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	6,  // 4: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
+	7,  // 5: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
+	8,  // 6: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
+	9,  // 7: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	10, // 8: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	11, // 9: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	27, // 10: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	13, // 11: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	15, // 12: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	12, // 13: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	16, // 14: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	17, // 15: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	18, // 16: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	28, // 17: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	19, // 18: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	20, // 19: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	29, // 20: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	30, // 21: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	30, // 22: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	31, // 23: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	29, // 24: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	32, // 25: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	26, // 26: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	12, // 27: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	33, // 28: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	34, // 29: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	14, // 30: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	29, // 31: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	30, // 32: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	35, // 33: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	36, // 34: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	35, // 35: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	37, // 36: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	38, // 37: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	38, // 38: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 39: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	29, // 40: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	31, // 41: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
+	21, // 42: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	22, // 43: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 44: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -2189,7 +2346,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		return
 	}
 	file_internal_metadata_metadatapb_records_proto_init()
-	file_internal_metadata_metadatapb_command_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_metadata_metadatapb_command_proto_msgTypes[3].OneofWrappers = []any{
 		(*Mutation_PutObject)(nil),
 		(*Mutation_DeleteObject)(nil),
 		(*Mutation_CommitResult)(nil),
@@ -2219,8 +2376,8 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -694,6 +694,148 @@ func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
 	return nil
 }
 
+// PendingWrite is a staged write, or a mutation that waits behind one for the same key.
+type PendingWrite struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Mutation *Mutation              `protobuf:"bytes,1,opt,name=mutation,proto3" json:"mutation,omitempty"`
+	// Orders the pending writes of a shard.
+	Order uint64 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	// The entry that delivered the mutation.
+	ArrivalIndex uint64 `protobuf:"varint,3,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
+	// The index at which the write takes effect. Zero while a hold defers it.
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Staged writes only. An executed write stays pending only while it is unverified.
+	Finalized     bool `protobuf:"varint,5,opt,name=finalized,proto3" json:"finalized,omitempty"`
+	Unverified    bool `protobuf:"varint,6,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Executed      bool `protobuf:"varint,7,opt,name=executed,proto3" json:"executed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingWrite) Reset() {
+	*x = PendingWrite{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingWrite) ProtoMessage() {}
+
+func (x *PendingWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
+func (*PendingWrite) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PendingWrite) GetMutation() *Mutation {
+	if x != nil {
+		return x.Mutation
+	}
+	return nil
+}
+
+func (x *PendingWrite) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *PendingWrite) GetArrivalIndex() uint64 {
+	if x != nil {
+		return x.ArrivalIndex
+	}
+	return 0
+}
+
+func (x *PendingWrite) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PendingWrite) GetFinalized() bool {
+	if x != nil {
+		return x.Finalized
+	}
+	return false
+}
+
+func (x *PendingWrite) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
+}
+
+func (x *PendingWrite) GetExecuted() bool {
+	if x != nil {
+		return x.Executed
+	}
+	return false
+}
+
+// PendingList has the writes that one command made pending and that still are.
+type PendingList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        []*PendingWrite        `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingList) Reset() {
+	*x = PendingList{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingList) ProtoMessage() {}
+
+func (x *PendingList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
+func (*PendingList) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PendingList) GetWrites() []*PendingWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
@@ -752,7 +894,19 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x10superseded_index\x18\x03 \x01(\x04R\x0fsupersededIndex\x12\x1b\n" +
 	"\tpin_count\x18\x04 \x01(\rR\bpinCount\"?\n" +
 	"\fRetainedList\x12/\n" +
-	"\bblob_ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\ablobIds*\x91\x01\n" +
+	"\bblob_ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\ablobIds\"\xf0\x01\n" +
+	"\fPendingWrite\x125\n" +
+	"\bmutation\x18\x01 \x01(\v2\x19.mobula.metadata.MutationR\bmutation\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\x04R\x05order\x12#\n" +
+	"\rarrival_index\x18\x03 \x01(\x04R\farrivalIndex\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tfinalized\x18\x05 \x01(\bR\tfinalized\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x06 \x01(\bR\n" +
+	"unverified\x12\x1a\n" +
+	"\bexecuted\x18\a \x01(\bR\bexecuted\"D\n" +
+	"\vPendingList\x125\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1d.mobula.metadata.PendingWriteR\x06writes*\x91\x01\n" +
 	"\bPinState\x12\x17\n" +
 	"\x13PIN_STATE_PREPARING\x10\x00\x12\x14\n" +
 	"\x10PIN_STATE_QUEUED\x10\x01\x12\x12\n" +
@@ -774,7 +928,7 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),           // 0: mobula.metadata.PinState
 	(*Header)(nil),          // 1: mobula.metadata.Header
@@ -785,25 +939,30 @@ var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(*Pin)(nil),             // 6: mobula.metadata.Pin
 	(*RetainedVersion)(nil), // 7: mobula.metadata.RetainedVersion
 	(*RetainedList)(nil),    // 8: mobula.metadata.RetainedList
-	(*Progress)(nil),        // 9: mobula.metadata.Progress
-	(*PhaseCount)(nil),      // 10: mobula.metadata.PhaseCount
-	(*Selector)(nil),        // 11: mobula.metadata.Selector
-	(*Object)(nil),          // 12: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),  // 13: mobula.blob.WriteID
+	(*PendingWrite)(nil),    // 9: mobula.metadata.PendingWrite
+	(*PendingList)(nil),     // 10: mobula.metadata.PendingList
+	(*Progress)(nil),        // 11: mobula.metadata.Progress
+	(*PhaseCount)(nil),      // 12: mobula.metadata.PhaseCount
+	(*Selector)(nil),        // 13: mobula.metadata.Selector
+	(*Object)(nil),          // 14: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),  // 15: mobula.blob.WriteID
+	(*Mutation)(nil),        // 16: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
-	9,  // 0: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	10, // 1: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	11, // 0: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	12, // 1: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
 	0,  // 2: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	11, // 3: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	13, // 3: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
 	5,  // 4: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	12, // 5: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	13, // 6: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 5: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	15, // 6: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	16, // 7: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	9,  // 8: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -819,7 +978,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,7 @@ import (
 )
 
 // A hold is a shared lock on the keys of a pin. A mutation of such a key is stored as deferred,
-// and the entry that ends its last hold applies it.
+// and the entry that ends its last hold applies it. A staged write waits in the pending table instead.
 //
 // A new hold queues behind a deferred mutation of its keys, unless one of that mutation's blockers
 // is a barrier at least as young. So a barrier waits only for older ones, which excludes deadlock
@@ -90,7 +90,7 @@ func (m *Machine) deferMutation(mutation *metadatapb.Mutation) *metadatapb.Outco
 	m.putRow(makeKey(tableDeferred, number, ""), mutation)
 	m.deferred = append(m.deferred, deferredMutation{number, mutation})
 	m.setSequenceState(mutation, sequenceDeferred)
-	return &metadatapb.Outcome{Code: metadatapb.Code_CODE_DEFERRED, Index: m.index}
+	return m.newDeferredOutcome()
 }
 
 func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
@@ -121,10 +121,12 @@ func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
 }
 
 func (m *Machine) tryGrantHold(pin *metadatapb.Pin) bool {
-	for _, deferred := range m.deferred {
-		if m.changesPinnedKey(deferred.mutation, pin) && m.findYoungestBlocker(deferred.mutation).Priority < pin.Priority {
-			return false
-		}
+	hasPrecedence := func(mutation *metadatapb.Mutation) bool {
+		return m.changesPinnedKey(mutation, pin) && m.findYoungestBlocker(mutation).Priority < pin.Priority
+	}
+	if slices.ContainsFunc(m.deferred, func(deferred deferredMutation) bool { return hasPrecedence(deferred.mutation) }) ||
+		slices.ContainsFunc(m.pending.writes, func(write *pendingWrite) bool { return write.Index == 0 && hasPrecedence(write.Mutation) }) {
+		return false
 	}
 	pin.State, pin.Index = metadatapb.PinState_PIN_STATE_HELD, m.index
 	m.indexPin(pin)
@@ -158,6 +160,7 @@ func (m *Machine) liftHold(pin *metadatapb.Pin, state metadatapb.PinState) {
 		return
 	}
 	m.holds, m.holdsChanged = slices.DeleteFunc(m.holds, func(other *metadatapb.Pin) bool { return other == pin }), true
+	m.releaseHeldWrites()
 	m.deferred = slices.DeleteFunc(m.deferred, m.tryResumeMutation)
 	for _, queued := range m.holds {
 		if queued.State == metadatapb.PinState_PIN_STATE_QUEUED {
@@ -172,6 +175,16 @@ func (m *Machine) tryResumeMutation(deferred deferredMutation) bool {
 		return false
 	}
 	m.deleteRow(makeKey(tableDeferred, deferred.number, ""))
+	if m.hasQueue(mutation) {
+		m.addPending(mutation, false)
+	} else {
+		m.resumeMutation(mutation)
+	}
+	return true
+}
+
+// resumeMutation decides a mutation that has waited, unless its sequence has been closed or fenced since.
+func (m *Machine) resumeMutation(mutation *metadatapb.Mutation) {
 	if _, open := findSequence(m.getWriter(mutation.Writer, false), mutation.Sequence); !open {
 		m.queueGarbage(m.getNewCopies(mutation))
 	} else if m.isFenced(mutation.Bucket) || m.isPlacementFenced(mutation) {
@@ -179,5 +192,4 @@ func (m *Machine) tryResumeMutation(deferred deferredMutation) bool {
 	} else {
 		m.decideMutation(mutation)
 	}
-	return true
 }

@@ -73,6 +73,9 @@ func (r *rowReader) getOwner(ownerKey []byte) (record *metadatapb.BlobRecord, ow
 
 // changeCopy finds the blob through the copy index, because a version may have become a retained one since the proposer read it.
 func (m *Machine) changeCopy(request *metadatapb.ChangeCopy, added []*blobpb.Copy) *metadatapb.Outcome {
+	if write := m.pending.findStaged(request.Blob.GetId().GetWriter(), request.Blob.GetId().GetSequence()); write != nil && !write.Executed {
+		return m.changeStagedCopy(write, request, added)
+	}
 	for _, knownCopy := range request.Blob.GetCopies() {
 		ownerKey, found := m.getValue(makeCopyKey(tableCopy, knownCopy))
 		if !found {

@@ -27,6 +27,7 @@ const (
 	tablePinKey           = 'k'
 	tablePinRetained      = 'l'
 	tableDeferred         = 'd'
+	tablePending          = 'v'
 	tableJob              = 'j'
 	tableActiveJob        = 'a'
 	tableJobState         = 't'

@@ -7,13 +7,14 @@
 //   - A mutation can link only copies that have its own write ID. So the copies of a rejected
 //     mutation are unreferenced, and no duplicate or late command can queue a referenced copy.
 //   - Each linked copy is in the copy index or, from the entry that unlinks it, in the garbage queue.
-//   - No version under a granted hold changes until the hold ends.
+//   - No write takes effect under a granted hold until the hold ends.
+//   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
 //   - A superseded version stays linked while a pin that matches its key can read it.
 //
 // # Concurrency
 //
 // Load, Apply and Publish run on one goroutine. Memory holds only what Load rebuilds from the rows.
-// Queries read the database and never the Machine.
+// Queries read the database and Published, and never the Machine.
 //
 // # Layout, format version 1
 //
@@ -36,12 +37,13 @@
 //	k pin bucket key               a named key: 1 if it is for lookup only, else 0
 //	l pin bucket key               RetainedList
 //	d number                       Mutation, deferred by a hold
+//	v slot                         PendingList: staged writes, and the mutations behind them
 //	j job                          Job
 //	a job                          empty: the job is active
 //	t job                          JobState
 //	r <job> phase task             TaskResult
 //
-// Noncurrent and staged versions can get tables of their own with the suffix of o.
+// Noncurrent versions can get a table of their own with the suffix of o.
 package shard
 
 import (
@@ -80,12 +82,15 @@ type Machine struct {
 	holds        []*metadatapb.Pin
 	holdsChanged bool
 	deferred     []deferredMutation
+	pending      pendingTable
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
 	oldestCompletionMs int64
 
 	mutex     sync.Mutex
 	published Published
 	changed   chan struct{}
+	// publishedAgain, if not nil, is closed by the next Publish.
+	publishedAgain chan struct{}
 }
 
 // Published is the state that other goroutines may read.
@@ -95,6 +100,8 @@ type Published struct {
 	Holds        []Hold
 	// HoldsChanged is closed once a hold has begun, been granted or ended.
 	HoldsChanged <-chan struct{}
+	// Pending has the pending writes in order. It is replaced, never modified.
+	Pending []*Pending
 }
 
 type cachedRow struct {
@@ -119,6 +126,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	}
 	m.loadPins()
 	m.loadDeferred()
+	m.loadPending()
 	m.loadOldestCompletion()
 	m.holdsChanged = true
 	m.Publish(0)
@@ -142,6 +150,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 
 	var reply metadatapb.Reply
 	reply.WriterExpired = command.Writer != 0 && !m.recordProgress(&command)
+	for _, resolution := range command.Resolutions {
+		m.resolveStaged(resolution)
+	}
 	for position, mutation := range command.Mutations {
 		if outcome := m.applyMutation(command.Writer, mutation); outcome != nil {
 			reply.Positions = append(reply.Positions, uint32(position))
@@ -149,6 +160,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 		}
 	}
 	m.expireCompletions()
+	m.flushPending()
 	m.flushCache()
 	if m.err != nil {
 		return nil, fmt.Errorf("apply index %d of shard %d: %w", index, m.shard, m.err)
@@ -161,6 +173,13 @@ func (m *Machine) Publish(appliedIndex uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.published.AppliedIndex = appliedIndex
+	if m.pending.changed {
+		m.pending.changed, m.published.Pending = false, m.pending.listViews()
+	}
+	if m.publishedAgain != nil {
+		close(m.publishedAgain)
+		m.publishedAgain = nil
+	}
 	if m.holdsChanged {
 		m.holdsChanged = false
 		close(m.changed)
@@ -174,6 +193,21 @@ func (m *Machine) GetPublished() Published {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.published
+}
+
+// WatchPublished returns a channel that is closed once the published index differs from appliedIndex.
+func (m *Machine) WatchPublished(appliedIndex uint64) <-chan struct{} {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.published.AppliedIndex != appliedIndex {
+		closed := make(chan struct{})
+		close(closed)
+		return closed
+	}
+	if m.publishedAgain == nil {
+		m.publishedAgain = make(chan struct{})
+	}
+	return m.publishedAgain
 }
 
 func (m *Machine) allocateNumber() uint64 {

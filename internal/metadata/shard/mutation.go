@@ -40,7 +40,11 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 	case sequenceHasOutcome:
 		return getReferencedRow[metadatapb.Outcome](&m.rowReader, makeSequenceKey(tableOutcome, writer.Id, mutation.Sequence))
 	case sequenceDeferred:
-		return &metadatapb.Outcome{Code: metadatapb.Code_CODE_DEFERRED, Index: m.index}
+		return m.newDeferredOutcome()
+	case sequenceStaged, sequenceAborted, sequenceUnverified:
+		if outcome, answered := m.redeliverStaged(mutation, writer.States[position]); answered {
+			return outcome
+		}
 	}
 	if m.isFenced(mutation.Bucket) {
 		return newOutcome(metadatapb.Code_CODE_STALE_BUCKET)
@@ -48,10 +52,20 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 	if m.isPlacementFenced(mutation) {
 		return newOutcome(metadatapb.Code_CODE_STALE_PLACEMENT)
 	}
-	if m.findYoungestBlocker(mutation) != nil {
+	isHeld := m.findYoungestBlocker(mutation) != nil
+	switch {
+	case isHeld && !isStaged(mutation):
 		return m.deferMutation(mutation)
+	case !isStaged(mutation) && !m.hasQueue(mutation):
+		return m.decideMutation(mutation)
+	case len(m.pending.writes) >= maxPendingCount:
+		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
 	}
-	return m.decideMutation(mutation)
+	return m.addPending(mutation, isHeld)
+}
+
+func (m *Machine) newDeferredOutcome() *metadatapb.Outcome {
+	return &metadatapb.Outcome{Code: metadatapb.Code_CODE_DEFERRED, Index: m.index}
 }
 
 // decideMutation executes mutation, records its outcome and queues the copies that it did not link.
@@ -156,6 +170,11 @@ func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
 		if output != nil && (output.Key != result.OutputKey || mutation.Bucket.GetId() != result.OutputBucketId) {
 			return fmt.Errorf("output is key %q of bucket %d, but the result names key %q of bucket %d",
 				output.Key, mutation.Bucket.GetId(), result.OutputKey, result.OutputBucketId)
+		}
+	case *metadatapb.Mutation_PutObject:
+		request := operation.PutObject
+		if count := len(request.Incarnations); count > 0 && (request.Condition != nil || count != len(request.Object.GetBlob().GetCopies())) {
+			return fmt.Errorf("staged write has a condition, or its %d incarnations do not match its copies", count)
 		}
 	case *metadatapb.Mutation_BeginHold:
 		return ValidateSelectors(operation.BeginHold.Selectors)

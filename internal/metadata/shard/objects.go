@@ -20,7 +20,7 @@ func (m *Machine) isFenced(bucket *metadatapb.BucketRef) bool {
 func (m *Machine) fenceBucket(reference *metadatapb.BucketRef) *metadatapb.Outcome {
 	bucket := m.getBucket(reference.GetId(), true)
 	bucket.FencedGeneration = max(bucket.FencedGeneration, reference.GetGeneration())
-	return &metadatapb.Outcome{More: bucket.ObjectCount > 0}
+	return &metadatapb.Outcome{More: bucket.ObjectCount > 0 || m.findFirstPendingKey(bucket.Id, "", nil) != nil}
 }
 
 // checkCondition evaluates condition against current, which is nil for an absent key.
@@ -90,6 +90,7 @@ func (m *Machine) setTags(bucketID uint64, request *metadatapb.SetTags) *metadat
 }
 
 // deletePrefix runs one bounded step. Objects sort before uploads, so one cursor serves both tables.
+// The step ends before a key with a pending write, which a later step deletes.
 func (m *Machine) deletePrefix(bucketID uint64, request *metadatapb.DeletePrefix) *metadatapb.Outcome {
 	unlinkCount := 0
 	deleteRecord := func(key, value []byte) bool {
@@ -106,9 +107,17 @@ func (m *Machine) deletePrefix(bucketID uint64, request *metadatapb.DeletePrefix
 		}
 		return true
 	}
+	pendingKey := m.findFirstPendingKey(bucketID, request.Prefix, request.Cursor)
 	for _, prefix := range [][]byte{makeKey(tableObject, bucketID, request.Prefix), makeKey(tableUpload, bucketID, escapeString(request.Prefix))} {
-		if cursor := m.scanRange(selectLaterKey(prefix, request.Cursor), computePrefixEnd(prefix), deleteRecord); cursor != nil {
+		upper := pendingKey
+		if upper == nil {
+			upper = computePrefixEnd(prefix)
+		}
+		if cursor := m.scanRange(selectLaterKey(prefix, request.Cursor), upper, deleteRecord); cursor != nil {
 			return &metadatapb.Outcome{More: true, Cursor: cursor}
+		}
+		if pendingKey != nil {
+			return &metadatapb.Outcome{More: true, Cursor: pendingKey}
 		}
 	}
 	return nil

@@ -107,7 +107,7 @@ func (m *Machine) putPinKeys(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 func (m *Machine) retainVersion(bucketID uint64, object *metadatapb.Object) bool {
 	var pinCount uint32
 	for _, pin := range m.pinsByBucket[bucketID] {
-		if object.Index > pin.Index || !m.isPinned(pin, bucketID, object.Key) {
+		if object.Index > pin.Index || m.index <= pin.Index || !m.isPinned(pin, bucketID, object.Key) {
 			continue
 		}
 		key := makePinRowKey(tablePinRetained, pin.Number, bucketID, object.Key)

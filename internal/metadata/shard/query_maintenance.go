@@ -34,7 +34,7 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		writer  *metadatapb.Writer
 		expired bool
 	}
-	writers := map[uint64]writerState{}
+	writers, pendingCopies := map[uint64]writerState{}, q.collectPendingCopies()
 	for _, blobCopy := range copies {
 		id := blobCopy.Id
 		if id == nil || id.Shard != q.query.Shard {
@@ -49,9 +49,9 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		}
 		_, open := findSequence(state.writer, id.Sequence)
 		status := metadatapb.CopyStatus_COPY_STATUS_UNDECIDED
-		if q.hasRow(makeCopyKey(tableCopy, blobCopy)) {
+		if key := makeCopyKey(tableCopy, blobCopy); q.hasRow(key) {
 			status = metadatapb.CopyStatus_COPY_STATUS_REFERENCED
-		} else if state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark() {
+		} else if !pendingCopies[string(key)] && (state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark()) {
 			status = metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE
 		}
 		q.answer.CopyStatuses = append(q.answer.CopyStatuses, status)

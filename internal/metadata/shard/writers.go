@@ -14,6 +14,12 @@ const (
 	sequenceSucceeded
 	// sequenceHasOutcome has a row in tableOutcome.
 	sequenceHasOutcome
+	// sequenceStaged has a pending write that is not finalized.
+	sequenceStaged
+	// sequenceAborted is undecided, except that it cannot be staged.
+	sequenceAborted
+	// sequenceUnverified is finalized, and one of its copies may be missing.
+	sequenceUnverified
 )
 
 // getWriter returns a row with ID 0 for a writer that is unknown or expired.
@@ -59,7 +65,7 @@ func (m *Machine) recordProgress(command *metadatapb.Command) bool {
 	return true
 }
 
-// setSequenceState does nothing if the mutation has expired its own writer.
+// setSequenceState does nothing if the sequence is closed or its writer has expired.
 func (m *Machine) setSequenceState(mutation *metadatapb.Mutation, state byte) bool {
 	position, open := findSequence(m.getWriter(mutation.Writer, false), mutation.Sequence)
 	if open {

@@ -1,0 +1,289 @@
+package metadata
+
+// A resolver decides the staged writes whose writers have died or stalled, by probing their copies.
+// Any replica may run one at any time: each verdict rests on a fact that stays true, and the first
+// in the log counts. test/model/parallel_commit.pml is the model.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// blockedResolutionDelay is how long a request waits for a staged write's own writer.
+	// It exceeds the delay after which that writer aborts because of a slow copy.
+	blockedResolutionDelay = 250 * time.Millisecond
+	// backgroundResolutionInterval is the period of the leader's pass over the writes that were pending in its previous one.
+	backgroundResolutionInterval = time.Second
+	// probeTimeout and replacementTimeout bound the waits for a storage node.
+	probeTimeout       = 750 * time.Millisecond
+	replacementTimeout = 1500 * time.Millisecond
+	// maxConcurrentResolutions bounds one replica's resolutions in progress. Background ones take at most half.
+	maxConcurrentResolutions = 512
+)
+
+// resolutionStep is what the answers of a staged write's nodes call for.
+type resolutionStep uint8
+
+const (
+	stepRetry resolutionStep = iota
+	stepAbort
+	stepFinalize
+	// stepReplace makes new copies from the durable ones before it finalizes.
+	stepReplace
+)
+
+// planResolution aborts only a write that was never confirmed, or that has lost every copy.
+func planResolution(presences []blobpb.Presence) resolutionStep {
+	hasAny := func(presence blobpb.Presence) bool { return slices.Contains(presences, presence) }
+	switch hasDurable, hasUnknown := hasAny(blobpb.Presence_PRESENCE_DURABLE), hasAny(blobpb.Presence_PRESENCE_UNKNOWN); {
+	case hasAny(blobpb.Presence_PRESENCE_REFUSED), !hasDurable && !hasUnknown:
+		return stepAbort
+	case !hasDurable:
+		return stepRetry
+	case hasUnknown || hasAny(blobpb.Presence_PRESENCE_MISSING):
+		return stepReplace
+	default:
+		return stepFinalize
+	}
+}
+
+type resolver struct {
+	server  *Server
+	shardID uint32
+	local   *replica
+	// requests carries the keys for which a request is blocked.
+	requests chan []*shard.Pending
+
+	mutex sync.Mutex
+	// running maps each write that is being resolved to whether a request waits for it.
+	running map[shard.WriteKey]bool
+}
+
+func newResolver(server *Server, shardID uint32, local *replica) *resolver {
+	return &resolver{server: server, shardID: shardID, local: local, requests: make(chan []*shard.Pending), running: map[shard.WriteKey]bool{}}
+}
+
+// waitForPending returns once each of blockers has changed, or after blockedResolutionDelay.
+// In the second case, with resolve, it has the undecided writes of their keys resolved.
+func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending, resolve bool) error {
+	unchanged := make(map[*shard.Pending]bool, len(blockers))
+	for _, write := range blockers {
+		unchanged[write] = true
+	}
+	timeout := time.NewTimer(blockedResolutionDelay)
+	defer timeout.Stop()
+	var requests chan<- []*shard.Pending
+	for {
+		published := r.machine.GetPublished()
+		remaining := slices.DeleteFunc(slices.Clone(published.Pending), func(write *shard.Pending) bool { return !unchanged[write] })
+		if len(remaining) == 0 {
+			return nil
+		}
+		select {
+		case <-r.machine.WatchPublished(published.AppliedIndex):
+		case requests <- remaining:
+			return nil
+		case <-timeout.C:
+			if !resolve || requests != nil { // The resolver stops with its replica.
+				return nil
+			}
+			requests = r.resolver.requests
+			timeout.Reset(blockedResolutionDelay)
+		case <-ctx.Done():
+			return rpc.Errorf(rpc.NotReady, "an earlier write of key %q is not resolved: %w", remaining[0].Key, ctx.Err())
+		}
+	}
+}
+
+func (r *resolver) run(ctx context.Context) {
+	var resolutions sync.WaitGroup
+	defer resolutions.Wait()
+	start := func(write *shard.Pending, isBlocking bool) {
+		if r.claimWrite(write.ID, isBlocking) {
+			resolutions.Go(func() { r.runResolution(ctx, write) })
+		}
+	}
+	ticker := time.NewTicker(backgroundResolutionInterval)
+	defer ticker.Stop()
+	for previousHorizon := uint64(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case blockers := <-r.requests:
+			for _, write := range listUndecidedPredecessors(r.local.machine.GetPublished().Pending, blockers) {
+				start(write, true)
+			}
+		case <-ticker.C:
+			published, isLeader := r.local.machine.GetPublished(), r.server.IsLeader(r.shardID)
+			for _, write := range published.Pending {
+				if isLeader && write.Index <= previousHorizon && (write.IsUndecided() || write.Unverified) {
+					start(write, false)
+				}
+			}
+			previousHorizon = published.GetHorizon()
+		}
+	}
+}
+
+// listUndecidedPredecessors returns the undecided writes that are among blockers or queued before them.
+func listUndecidedPredecessors(pending, blockers []*shard.Pending) []*shard.Pending {
+	type objectKey struct {
+		bucketID uint64
+		key      string
+	}
+	lastIndexes := map[objectKey]uint64{}
+	for _, write := range blockers {
+		key := objectKey{write.BucketID, write.Key}
+		lastIndexes[key] = max(lastIndexes[key], write.Index)
+	}
+	return slices.DeleteFunc(slices.Clone(pending), func(write *shard.Pending) bool {
+		return !write.IsUndecided() || write.Index > lastIndexes[objectKey{write.BucketID, write.Key}]
+	})
+}
+
+// claimWrite reports whether the caller is to start the write's resolution.
+func (r *resolver) claimWrite(id shard.WriteKey, isBlocking bool) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	wasBlocking, isRunning := r.running[id]
+	if !isRunning && (len(r.running) >= maxConcurrentResolutions || !isBlocking && len(r.running) >= maxConcurrentResolutions/2) {
+		return false
+	}
+	r.running[id] = wasBlocking || isBlocking
+	return !isRunning
+}
+
+func (r *resolver) isBlocking(id shard.WriteKey) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.running[id]
+}
+
+func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
+	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
+	defer cancel()
+	verdict, err := r.chooseVerdict(ctx, write)
+	if err == nil {
+		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Verdict: verdict}
+		command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
+		_, err = r.local.proposeCommand(ctx, command, consensus.Majority)
+	}
+	r.server.logger.Debug("resolution of a staged write ended", "shard", r.shardID, "key", write.Key, "verdict", verdict, "error", err)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.running, write.ID)
+}
+
+// chooseVerdict handles an undecided write, or an unverified one. After an error the write stays as it is.
+func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (metadatapb.Verdict, error) {
+	presences := r.probeCopies(ctx, write)
+	step := planResolution(presences)
+	switch {
+	case step == stepFinalize, step == stepAbort && write.Finalized:
+		// A finalized write without a copy has been overwritten and collected, or is beyond repair.
+		return metadatapb.Verdict_VERDICT_FINALIZE, nil
+	case step == stepAbort:
+		return metadatapb.Verdict_VERDICT_ABORT, nil
+	case step == stepRetry:
+		return 0, errors.New("no node that answers has a copy")
+	}
+	err := r.replaceCopies(ctx, write, presences)
+	switch isChanged := errors.Is(err, ErrBlobChanged); {
+	case err == nil, isChanged && write.Executed:
+		// In the second case the version has been overwritten, or repair has replaced the copy.
+		return metadatapb.Verdict_VERDICT_FINALIZE, nil
+	case !isChanged && !write.Finalized && r.isBlocking(write.ID):
+		// The write may have been confirmed, so only this lets the blocked request proceed.
+		return metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED, nil
+	}
+	return 0, err
+}
+
+// probeCopies also asks through the replicas of the third site, so that a cut between the data sites hides no node.
+func (r *resolver) probeCopies(ctx context.Context, write *shard.Pending) []blobpb.Presence {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	clusterMap := r.server.member.GetMap()
+	presences := make([]blobpb.Presence, len(write.Blob.Copies))
+	var probes sync.WaitGroup
+	for position, probed := range write.Blob.Copies {
+		node := clusterMap.GetNode(rpc.NodeID(probed.Node))
+		relays := slices.DeleteFunc(slices.Clone(clusterMap.GetReplicas(cluster.GetShardGroup(r.shardID))), func(relay rpc.NodeID) bool {
+			site := clusterMap.GetNode(relay).GetSite()
+			return site == node.GetSite() || site == r.server.member.GetTransport().Self().Site
+		})
+		probes.Go(func() {
+			presence := r.server.blobs.ProbeCopy(ctx, probed, write.Incarnations[position], relays)
+			isRemoved := node != nil && (node.State == clusterpb.NodeState_NODE_STATE_REMOVED || !slices.Contains(clusterMap.GetDataSites(), node.Site))
+			// A refusal no longer matters once the write is finalized.
+			if presence == blobpb.Presence_PRESENCE_UNKNOWN && isRemoved || presence == blobpb.Presence_PRESENCE_REFUSED && write.Finalized {
+				presence = blobpb.Presence_PRESENCE_MISSING
+			}
+			presences[position] = presence
+		})
+	}
+	probes.Wait()
+	return presences
+}
+
+// replaceCopies completes write's durable copies to a full set, and removes the others from its record.
+func (r *resolver) replaceCopies(ctx context.Context, write *shard.Pending, presences []blobpb.Presence) error {
+	clusterMap := r.server.member.GetMap()
+	request := cluster.PlacementRequest{Size: write.Blob.Size, CopiesPerSite: max(int(clusterMap.GetBucketByID(write.BucketID).GetCopiesPerSite()), 1)}
+	source := &blobpb.Blob{Id: write.Blob.Id, Size: write.Blob.Size, Checksum: write.Blob.Checksum}
+	var missing []*blobpb.Copy
+	for position, probed := range write.Blob.Copies {
+		if presences[position] == blobpb.Presence_PRESENCE_DURABLE {
+			source.Copies, request.Chosen = append(source.Copies, probed), append(request.Chosen, rpc.NodeID(probed.Node))
+			continue
+		}
+		if missing = append(missing, probed); presences[position] == blobpb.Presence_PRESENCE_UNKNOWN {
+			request.Exclude = append(request.Exclude, rpc.NodeID(probed.Node))
+		}
+	}
+	nodes, err := r.server.member.ChooseNodes(request)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		change := &metadatapb.ChangeCopy{Blob: write.Blob, AddNode: uint32(node)}
+		// A node replaces its own copy, or else one of its site.
+		position := slices.IndexFunc(missing, func(other *blobpb.Copy) bool { return other.Node == uint32(node) })
+		if position < 0 {
+			position = slices.IndexFunc(missing, func(other *blobpb.Copy) bool {
+				return clusterMap.GetNode(rpc.NodeID(other.Node)).GetSite() == clusterMap.GetNode(node).GetSite()
+			})
+		}
+		if position = max(position, 0); len(missing) > 0 {
+			change.Remove = missing[position]
+			missing = slices.Delete(missing, position, position+1)
+		}
+		err = cmp.Or(err, r.replaceCopy(ctx, source, change))
+	}
+	return err
+}
+
+func (r *resolver) replaceCopy(ctx context.Context, source *blobpb.Blob, change *metadatapb.ChangeCopy) error {
+	ticket := r.server.records.OpenTicket(r.shardID)
+	defer ticket.Close()
+	replicationCtx, cancel := context.WithTimeout(ctx, replacementTimeout)
+	defer cancel()
+	if err := r.server.blobs.Replicate(replicationCtx, rpc.NodeID(change.AddNode), ticket.ID, source); err != nil {
+		return err
+	}
+	_, err := r.server.records.applyMutation(ctx, ticket, &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeCopy{ChangeCopy: change}}, directMajority)
+	return err
+}

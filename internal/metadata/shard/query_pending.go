@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// GetHorizon returns an applied index at which every pending write had arrived.
+func (p Published) GetHorizon() uint64 {
+	horizon := p.AppliedIndex
+	if horizon == 0 {
+		for _, write := range p.Pending {
+			horizon = max(horizon, write.Index, write.ArrivalIndex)
+		}
+	}
+	return horizon
+}
+
+// IsAdvisory reports whether query's answer is safe without the pending writes, and only more useful with them.
+func IsAdvisory(query *metadatapb.Query) bool {
+	return query.GetScanGarbage() != nil || query.GetScanTable() == metadatapb.Table_TABLE_BUCKETS
+}
+
+// FindBlockers returns the pending writes up to horizon that could change answer. Unless there are none, the query must
+// run again after they have executed. pending was published before answer was read. A batch of lookups without a
+// minimum index has no blockers: its affected lookups get CODE_DEFERRED instead.
+func FindBlockers(database *pebble.DB, query *metadatapb.Query, answer *metadatapb.Answer, pending []*Pending, horizon uint64) ([]*Pending, error) {
+	if len(pending) == 0 || answer.Code != metadatapb.Code_CODE_OK {
+		return nil, nil
+	}
+	search := blockerSearch{queryRun{rowReader: rowReader{reader: database}, query: query, answer: answer}, pending, horizon}
+	blockers := search.dispatchSearch()
+	return blockers, search.err
+}
+
+type blockerSearch struct {
+	queryRun
+	pending []*Pending
+	horizon uint64
+}
+
+func (s *blockerSearch) selectWrites(isAffected func(*Pending) bool) (writes []*Pending) {
+	for _, write := range s.pending {
+		if write.ArrivalIndex <= s.horizon && !write.Executed && isAffected(write) {
+			writes = append(writes, write)
+		}
+	}
+	return writes
+}
+
+func (s *blockerSearch) dispatchSearch() []*Pending {
+	switch operation := s.query.Operation.(type) {
+	case *metadatapb.Query_GetObjects:
+		return s.searchLookups(operation.GetObjects.Keys)
+	case *metadatapb.Query_ListObjects:
+		return s.searchListing(operation.ListObjects)
+	case *metadatapb.Query_ScanPin:
+		return s.searchPin(operation.ScanPin, s.isInPage)
+	case *metadatapb.Query_GetPinned:
+		return s.searchPin(operation.GetPinned, func(write *Pending) bool { return slices.ContainsFunc(operation.GetPinned.Keys, write.hasKey) })
+	case *metadatapb.Query_MatchSelectors:
+		hasUnmatched := slices.Contains(s.answer.Matched, false)
+		return s.searchPin(operation.MatchSelectors, func(write *Pending) bool { return hasUnmatched || write.Blob == nil })
+	case *metadatapb.Query_ScanResults:
+		return s.selectWrites(func(write *Pending) bool {
+			return operation.ScanResults.WithOutputs && slices.ContainsFunc(s.answer.Results, func(result *metadatapb.TaskResult) bool {
+				return result.OutputBucketId == write.BucketID && result.OutputKey == write.Key
+			})
+		})
+	case *metadatapb.Query_ScanCopies:
+		return s.selectWrites(func(write *Pending) bool {
+			return slices.ContainsFunc(write.Blob.GetCopies(), func(blobCopy *blobpb.Copy) bool {
+				return blobCopy.Node == operation.ScanCopies && s.isBetweenCursors(makeCopyKey(tableCopy, blobCopy))
+			})
+		})
+	case *metadatapb.Query_WaitForMutation:
+		id := WriteKey{operation.WaitForMutation.GetWriter(), operation.WaitForMutation.GetSequence()}
+		// A hold can pass a mutation on to its key's queue after horizon.
+		return slices.DeleteFunc(slices.Clone(s.pending), func(write *Pending) bool {
+			return write.ID != id || write.Incarnations != nil && write.Index != 0
+		})
+	}
+	return s.selectWrites(func(*Pending) bool {
+		return IsAdvisory(s.query) || s.query.GetScanTable() == metadatapb.Table_TABLE_BLOBS
+	})
+}
+
+func (p *Pending) hasKey(named *metadatapb.NamedKey) bool {
+	return p.Key == named.Key && p.BucketID == named.Bucket.GetId()
+}
+
+func (s *blockerSearch) searchLookups(keys []*metadatapb.NamedKey) (blockers []*Pending) {
+	for position, named := range keys {
+		if writes := s.selectWrites(func(write *Pending) bool { return write.hasKey(named) }); s.query.MinimumIndex != 0 {
+			blockers = append(blockers, writes...)
+		} else if len(writes) > 0 {
+			s.answer.Lookups[position] = &metadatapb.Lookup{Code: metadatapb.Code_CODE_DEFERRED}
+		}
+	}
+	return blockers
+}
+
+// isInPage reports whether write's key lies between the cursors of a scan over tableObject.
+func (s *blockerSearch) isInPage(write *Pending) bool {
+	return s.isBetweenCursors(makeKey(tableObject, write.BucketID, write.Key))
+}
+
+func (s *blockerSearch) isBetweenCursors(key []byte) bool {
+	return bytes.Compare(key, s.query.Cursor) >= 0 && (s.answer.Cursor == nil || bytes.Compare(key, s.answer.Cursor) < 0)
+}
+
+func (s *blockerSearch) searchListing(request *metadatapb.ListObjects) []*Pending {
+	return s.selectWrites(func(write *Pending) bool {
+		rest, hasPrefix := strings.CutPrefix(write.Key, request.Prefix)
+		if !hasPrefix || write.BucketID != request.Bucket.GetId() || write.Key <= request.StartAfter || !s.isInPage(write) {
+			return false
+		}
+		offset := strings.Index(rest, request.Delimiter)
+		if request.Delimiter == "" || offset < 0 || write.Blob == nil {
+			return true
+		}
+		// A new version cannot change a common prefix that is already listed.
+		commonPrefix := write.Key[:len(request.Prefix)+offset+len(request.Delimiter)]
+		_, isListed := slices.BinarySearchFunc(s.answer.Objects, commonPrefix, func(object *metadatapb.Object, key string) int {
+			return strings.Compare(object.Key, key)
+		})
+		return !isListed
+	})
+}
+
+// searchPin selects by the index at which a write takes effect, so a write that the pin has held is no blocker.
+func (s *blockerSearch) searchPin(request *metadatapb.PinQuery, isAffected func(*Pending) bool) (blockers []*Pending) {
+	s.withPin(request, func(pin *metadatapb.Pin) {
+		blockers = s.selectWrites(func(write *Pending) bool {
+			return write.Index != 0 && write.Index <= pin.Index && isAffected(write) && s.isPinned(pin, write.BucketID, write.Key)
+		})
+	})
+	return blockers
+}
+
+// collectPendingCopies returns the keys in tableCopy of the copies that staged writes can still link.
+func (q *queryRun) collectPendingCopies() map[string]bool {
+	keys := map[string]bool{}
+	q.scanPrefix([]byte{tablePending}, func(key, value []byte) {
+		for _, write := range decodeRow[metadatapb.PendingList](&q.rowReader, key, value).Writes {
+			if isStaged(write.Mutation) && !write.Executed {
+				for _, blobCopy := range write.Mutation.GetPutObject().Object.GetBlob().GetCopies() {
+					keys[string(makeCopyKey(tableCopy, blobCopy))] = true
+				}
+			}
+		}
+	})
+	return keys
+}
