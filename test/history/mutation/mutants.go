@@ -22,7 +22,7 @@ var Mutants = []Mutant{
 		Edits: []Edit{
 			{"internal/consensus/recovery.go", "return r.survey.evaluate(r.self, r.buildSurveyReply(), r.group.getDesiredVoters())", "return surveyComplete"},
 		},
-		Checks: lostWriteChecks, Faults: []string{"forgetful-witness"},
+		Checks: lostWriteChecks, Faults: []string{"empty-witness-cut"},
 	},
 	{
 		// A copy counts as an orphan before its write has been fenced.

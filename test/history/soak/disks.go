@@ -31,6 +31,11 @@ func (r *run) damageDisk(node devcluster.NodeStatus, damage func(directory strin
 	return r.waitForCopies()
 }
 
+// loseStorageNode keeps a node down until its copies have been made again, and then returns it with its old disk.
+func (r *run) loseStorageNode() error {
+	return r.interruptNode(r.chooseNode("storage"), func(names ...string) error { return errors.Join(r.killNodes(names...), r.waitForCopies()) })
+}
+
 func (r *run) emptyDisk(directory string) error { return os.RemoveAll(directory) }
 
 func (r *run) rollBackDisk(node devcluster.NodeStatus) error {

@@ -45,7 +45,9 @@ var faults = map[string]func(*run) error{
 	"roll-back-storage":  func(r *run) error { return r.rollBackDisk(r.chooseNode("storage")) },
 	"flip-metadata":      func(r *run) error { return r.damageDisk(r.chooseNode("metadata"), r.flipBits) },
 	"flip-storage":       func(r *run) error { return r.damageDisk(r.chooseNode("storage"), r.flipBits) },
-	"forgetful-witness":  (*run).emptyWitnessDuringCut,
+	"empty-witness-cut":  (*run).emptyWitnessDuringCut,
+	"lose-storage":       (*run).loseStorageNode,
+	"add-storage":        func(r *run) error { _, err := r.growCluster(); return err },
 }
 
 func getOtherSite(site string) string { return dataSites[1-slices.Index(dataSites, site)] }

@@ -25,12 +25,15 @@ const (
 	// defaultRecoveryTimeout bounds waits for a state that must come. It is no speed assertion.
 	defaultRecoveryTimeout = 2 * time.Minute
 	// collectionInterval separates the forced garbage collections that run beside the faults.
-	collectionInterval = 3 * time.Second
+	collectionInterval  = 3 * time.Second
+	maxStorageNodeCount = 5
 )
 
 var (
 	dataSites = []string{devcluster.East, devcluster.West}
 	allSites  = []string{devcluster.East, devcluster.West, devcluster.Witness}
+	// nodeArguments make repair and scrubbing race with the nodes that return.
+	nodeArguments = []string{"--repair-delay", "2s", "--scrub-interval", "30s"}
 	// crashPattern finds a crash that a later restart would hide.
 	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 )
@@ -58,6 +61,8 @@ type run struct {
 	gateways []history.Gateway
 	recorder *history.Recorder
 	workload *history.Workload
+	// storageNodeCount is for each data site.
+	storageNodeCount int
 	// fault is the one in progress.
 	fault history.Fault
 }
@@ -79,13 +84,12 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 		config.RecoveryTimeout = defaultRecoveryTimeout
 	}
 	r := &run{Config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0))}
-	if r.cluster, err = devcluster.Up(ctx, devcluster.Options{Directory: config.Directory, Binary: config.Binary, Attached: true}); err != nil {
-		return nil, err
-	}
 	defer func() {
-		err = errors.Join(err, r.cluster.Kill(context.Background(), allSites...), r.cluster.Down(context.Background()))
+		if r.cluster != nil {
+			err = errors.Join(err, r.cluster.Kill(context.Background(), allSites...), r.cluster.Down(context.Background()))
+		}
 	}()
-	status, err := r.cluster.GetStatus()
+	status, err := r.growCluster()
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +98,6 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 			r.gateways = append(r.gateways, history.Gateway{Site: site, URL: url})
 		}
 	}
-	r.nodes = status.Nodes
 	if r.recorder, err = history.NewRecorder(ctx, history.Target{Gateways: r.gateways, AccessKey: status.AccessKey, SecretKey: status.SecretKey}, config.Seed); err != nil {
 		return nil, err
 	}
@@ -106,6 +109,23 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	}
 	r.runStep("a search of the logs", r.findCrashes)
 	return r.recorder.Close(), ctx.Err()
+}
+
+// growCluster starts the cluster, or adds a storage node to each data site.
+func (r *run) growCluster() (*devcluster.Status, error) {
+	r.storageNodeCount = min(max(r.storageNodeCount+1, devcluster.DefaultStorageNodes), maxStorageNodeCount)
+	cluster, err := devcluster.Up(r.ctx, devcluster.Options{
+		Directory: r.Directory, Binary: r.Binary, StorageNodes: r.storageNodeCount, NodeArguments: nodeArguments, Attached: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.cluster = cluster
+	status, err := cluster.GetStatus()
+	if err == nil {
+		r.nodes = status.Nodes
+	}
+	return status, err
 }
 
 // ListFaults returns the names of all faults.
