@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,11 +31,12 @@ const (
 	retryInterval = 100 * time.Millisecond
 )
 
-// ControlServer runs a replica of the control group and its failure detector, once the map assigns one to this node.
+// ControlServer runs a replica of the control group and its failure detector, while the map assigns one to this node.
 type ControlServer struct {
 	member  *Member
 	machine *stateMachine
-	group   *consensus.Group
+	// group is nil without a local replica.
+	group atomic.Pointer[consensus.Group]
 	// changed is broadcast when the map is published and after an urgent change of either liveness table.
 	changed signal
 
@@ -50,22 +52,25 @@ func NewControlServer(host *consensus.Host, member *Member) (*ControlServer, err
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &ControlServer{member: member, tracker: newTracker(member.self.Site), cancel: cancel}
 	s.machine = newStateMachine(s.changed.broadcast)
-	isAssigned := func() bool { return slices.Contains(member.GetMap().GetReplicas(ControlGroup), member.id) }
-	if isAssigned() {
-		if err := s.startReplica(ctx, host); err != nil {
-			cancel()
-			return nil, err
-		}
-		return s, nil
+	startTracker := sync.OnceFunc(func() { s.goroutines.Go(func() { s.runTracker(ctx) }) })
+	reconcile := func() error {
+		return member.ReconcileReplica(ctx, host, ControlGroup, s.group.Load(), func() error {
+			startTracker()
+			return s.startReplica(host)
+		}, func() { s.group.Store(nil) })
 	}
-	s.goroutines.Go(func() {
-		if !member.changed.waitUntil(ctx, isAssigned) {
-			return
-		}
-		if err := s.startReplica(ctx, host); err != nil {
-			member.logger.Error("control replica is not running", "error", err)
-		}
-	})
+	if err := reconcile(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	transport := member.transport
+	proposeMethod.Handle(transport, s.handlePropose)
+	readMapMethod.Handle(transport, s.handleReadMap)
+	watchMethod.Handle(transport, s.handleWatch)
+	reportMethod.Handle(transport, s.handleReport)
+	heartbeatMethod.HandleInline(transport, s.handleHeartbeat)
+	member.serveHost(host)
+	s.goroutines.Go(func() { member.RunReconciler(ctx, reconcile) })
 	return s, nil
 }
 
@@ -75,25 +80,37 @@ func (s *ControlServer) Close() {
 	s.goroutines.Wait()
 }
 
-func (s *ControlServer) startReplica(ctx context.Context, host *consensus.Host) (err error) {
-	s.group, err = host.StartGroup(consensus.GroupConfig{
+// IsLeader reports whether this node believes that it leads the control group.
+func (s *ControlServer) IsLeader() bool {
+	group := s.group.Load()
+	return group != nil && group.GetStatus().Leader == s.member.id
+}
+
+func (s *ControlServer) startReplica(host *consensus.Host) error {
+	group, err := host.StartGroup(consensus.GroupConfig{
 		ID:            ControlGroup,
 		InitialVoters: s.member.GetMap().GetInitialVoters(ControlGroup),
 		// The member's map may be older than the replica's own, and must not undo a membership change.
-		GetReplicas:  func() []rpc.NodeID { return s.machine.getMap().GetReplicas(ControlGroup) },
+		GetReplicas: func() []rpc.NodeID {
+			if own := s.machine.getMap(); own.version > 0 {
+				return own.GetReplicas(ControlGroup)
+			}
+			return s.member.GetTopology().GetReplicas(ControlGroup)
+		},
 		StateMachine: s.machine,
 	})
 	if err != nil {
 		return fmt.Errorf("start the control group: %w", err)
 	}
-	transport := s.member.transport
-	proposeMethod.Handle(transport, s.handlePropose)
-	readMapMethod.Handle(transport, s.handleReadMap)
-	watchMethod.Handle(transport, s.handleWatch)
-	reportMethod.Handle(transport, s.handleReport)
-	heartbeatMethod.HandleInline(transport, s.handleHeartbeat)
-	s.goroutines.Go(func() { s.runTracker(ctx) })
+	s.group.Store(group)
 	return nil
+}
+
+func (s *ControlServer) getGroup() (*consensus.Group, error) {
+	if group := s.group.Load(); group != nil {
+		return group, nil
+	}
+	return nil, rpc.Errorf(rpc.NotReady, "node %s has no replica of the control group", s.member.self.Name)
 }
 
 func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request *clusterpb.ProposeRequest) (*clusterpb.ProposeResponse, error) {
@@ -109,7 +126,11 @@ func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.group.Propose(ctx, encoded, getDurability(command))
+	group, err := s.getGroup()
+	if err != nil {
+		return nil, err
+	}
+	result, err := group.Propose(ctx, encoded, getDurability(command))
 	if err != nil {
 		return nil, err
 	}
@@ -119,8 +140,12 @@ func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command)
 
 // handleReadMap is a linearizable read. The first read of a new cluster installs the initial rows.
 func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor *clusterpb.MapCursor) (*clusterpb.MapDelta, error) {
+	group, err := s.getGroup()
+	if err != nil {
+		return nil, err
+	}
 	var delta *clusterpb.MapDelta
-	err := s.group.Read(ctx, func(*pebble.DB) error {
+	err = group.Read(ctx, func(*pebble.DB) error {
 		delta = s.machine.buildDelta(cursor)
 		return nil
 	})
@@ -167,6 +192,10 @@ func (s *ControlServer) waitForDelta(ctx context.Context, wait time.Duration, ta
 }
 
 func (s *ControlServer) handleHeartbeat(from rpc.NodeID, heartbeat *clusterpb.Heartbeat, reply func(*clusterpb.HeartbeatResponse, error)) {
+	if _, err := s.getGroup(); err != nil {
+		reply(nil, err)
+		return
+	}
 	if heartbeat.Status != nil {
 		s.updateTracker(func(now time.Time) { s.tracker.recordHeartbeat(from, heartbeat, now) })
 	}

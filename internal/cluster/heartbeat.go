@@ -96,7 +96,7 @@ func (m *Member) sendHeartbeats() (completions <-chan struct{}, count int) {
 	}
 	var targets []rpc.NodeID
 	m.updateSelector(func(selector *sourceSelector) {
-		selector.local, selector.remote = rankReplicas(clusterMap, m.self)
+		selector.local, selector.remote = rankReplicas(m.GetTopology(), m.self)
 		targets = selector.listTargets()
 	})
 	done := make(chan struct{}, len(targets))

@@ -28,6 +28,10 @@ type MemberConfig struct {
 	// The resources available to tasks. All are zero if the node runs none.
 	TaskMillicores, TaskMemoryBytes, TaskDiskBytes uint64
 	Logger                                         *slog.Logger
+	// TopologyPath, if set, is the file in which the node saves the location of the Raft groups.
+	TopologyPath string
+	// Seeds are further nodes that can tell that location.
+	Seeds []MetadataNode
 }
 
 // Member is a node's view of the cluster. It registers the node, sends its
@@ -48,6 +52,11 @@ type Member struct {
 	// updateMutex serializes the replacements of view.
 	updateMutex sync.Mutex
 	changed     signal
+
+	// topologyHint is a topology from a peer or from topologyPath. See discovery.go.
+	topologyHint atomic.Pointer[Map]
+	topologyPath string
+	seeds        []rpc.NodeID
 
 	heartbeats heartbeatSender
 	refreshes  refreshQueue
@@ -85,7 +94,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	m := &Member{
 		config: config.Cluster, id: peer.ID, self: self, incarnation: rand.Uint64(),
 		withCredentials: self.HasRole(clusterpb.Role_ROLE_GATEWAY) || self.HasRole(clusterpb.Role_ROLE_SCHEDULER),
-		transport:       config.Transport, logger: config.Logger,
+		transport:       config.Transport, logger: config.Logger, topologyPath: config.TopologyPath,
 		registered: make(chan struct{}), refused: make(chan struct{}),
 	}
 	if m.logger == nil {
@@ -96,8 +105,8 @@ func NewMember(config MemberConfig) (*Member, error) {
 	m.heartbeats.wake, m.refreshes.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	m.heartbeats.selector.responses = map[rpc.NodeID]heartbeatResponse{}
 	m.storeView(&view{clusterMap: &Map{}}, new(Map).applyRows(0, config.Cluster.buildTopologyRows()), nil)
-	m.router = consensus.NewRouter(m.transport, func(group consensus.GroupID) []rpc.NodeID { return m.GetMap().GetReplicas(group) })
-	return m, nil
+	m.router = consensus.NewRouter(m.transport, func(group consensus.GroupID) []rpc.NodeID { return m.GetTopology().GetReplicas(group) })
+	return m, m.prepareDiscovery(config.Seeds)
 }
 
 // Start joins the cluster in the background. Call it once the node's handlers are registered.
@@ -105,6 +114,7 @@ func (m *Member) Start() {
 	m.goroutines.Go(m.runHeartbeats)
 	m.goroutines.Go(m.runWatch)
 	m.goroutines.Go(m.runRefreshes)
+	m.goroutines.Go(m.runDiscovery)
 	m.goroutines.Go(m.runRegistration)
 	m.goroutines.Go(m.runConnectionWarming)
 }
@@ -214,8 +224,8 @@ func (m *Member) applyDeltas(mapDelta *clusterpb.MapDelta, livenessDelta *cluste
 func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID]liveness) {
 	next := &view{clusterMap: clusterMap, nodes: nodes, reachableSites: map[string]bool{}}
 	for id, node := range clusterMap.nodes {
-		if id != m.id && previous.clusterMap.nodes[id] != node {
-			m.transport.SetPeer(rpc.Peer{ID: id, Name: node.Name, Site: node.Site, Address: node.Address})
+		if previous.clusterMap.nodes[id] != node {
+			m.setPeer(node)
 		}
 		if nodes[id].live {
 			next.reachableSites[node.Site] = true

@@ -57,6 +57,7 @@ type Host struct {
 	config        Config
 	self          rpc.Peer
 	directoryLock io.Closer
+	disk          *spaceWaitingFS
 	cache         *pebble.Cache
 	loop          *eventLoop
 	snapshots     *snapshotService
@@ -78,6 +79,9 @@ func OpenHost(config Config) (*Host, error) {
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	config.StateHashInterval = cmp.Or(config.StateHashInterval, defaultStateHashInterval)
 
+	disk := &spaceWaitingFS{FS: config.FS, logger: config.Logger}
+	config.FS = disk
+
 	logDirectory := config.FS.PathJoin(config.Directory, "log")
 	if err := wal.CreateDirectory(config.FS, logDirectory); err != nil {
 		return nil, fmt.Errorf("create Raft directory: %w", err)
@@ -86,7 +90,7 @@ func OpenHost(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
-	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, groups: map[GroupID]*Group{}}
+	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, groups: map[GroupID]*Group{}}
 	h.loop = newEventLoop(h)
 	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {

@@ -124,7 +124,7 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 	l.post(func() {
 		l.queuedPackets.Add(-1)
 		for _, envelope := range packet.Envelopes {
-			if r := l.replicas[GroupID(envelope.Group)]; r != nil {
+			if r := l.replicas[GroupID(envelope.Group)]; r != nil && r.admitEnvelope(from, envelope) {
 				r.receiveEnvelope(from, envelope)
 			}
 		}
@@ -154,6 +154,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		return
 	}
 	for _, p := range box.peers {
+		p.envelope.RecoveryEpoch = p.replica.getEpoch()
 		p.sealEnvelope()
 	}
 	// Raft, proposals, reads and surveys all recover from a lost packet.

@@ -62,6 +62,7 @@ type replica struct {
 
 	peerSet
 	recovery
+	forcedRecovery
 	leadership
 	proposer
 	reader

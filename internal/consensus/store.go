@@ -105,7 +105,7 @@ func (s *store) openDatabase(name string) (*database, error) {
 	d := &database{onDamage: func() { s.group.applier.tasks.push(applyTask{}) }}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	options := &pebble.Options{
-		FS: s.fs, Cache: s.group.host.cache, Logger: libraryLogger{s.group.logger},
+		FS: s.fs, Cache: s.group.host.cache, Logger: databaseLogger{libraryLogger{s.group.logger}, s.group.host},
 		DisableWAL: true, FormatMajorVersion: pebble.FormatVirtualSSTables,
 		MemTableSize: memtableBytes, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 4, L0StopWritesThreshold: 64,

@@ -114,15 +114,22 @@ func (l *eventLoop) runLogWriter() {
 func (l *eventLoop) completeWrites(callbacks []writeCallback, segment uint64, err error) {
 	l.pendingWriteCount -= len(callbacks)
 	l.lastWriteProgress = l.now
-	if err != nil && l.diskFailure == nil {
-		l.host.config.Logger.Error("Raft log write failed; all replicas of this node are out of service until it restarts", "error", err)
-		l.diskFailure = rpc.Errorf(rpc.NotReady, "Raft log of node %s failed: %w", l.host.self.Name, err)
-		for _, r := range l.replicas {
-			r.stop(l.diskFailure)
-		}
+	if err != nil {
+		l.failDisk(err)
 	}
 	for _, callback := range callbacks {
 		callback(segment, l.diskFailure)
+	}
+}
+
+func (l *eventLoop) failDisk(err error) {
+	if l.diskFailure != nil {
+		return
+	}
+	l.host.config.Logger.Error("a metadata write failed; all replicas of this node are out of service until it restarts", "error", err)
+	l.diskFailure = rpc.Errorf(rpc.NotReady, "metadata disk of node %s failed: %w", l.host.self.Name, err)
+	for _, r := range l.replicas {
+		r.stop(l.diskFailure)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +27,10 @@ var (
 )
 
 const (
-	// reconcileInterval separates the checks of the replicas' assignment between changes of the map.
-	reconcileInterval = time.Second
+	// waitCheckInterval separates the checks of a query that waits for the end of a hold.
+	waitCheckInterval = time.Second
+	// minVoterCount is the number of replicas below which a write would not survive the loss of a node.
+	minVoterCount = 2
 	// holdCheckInterval separates the checks for expired holds while there are holds.
 	holdCheckInterval = 50 * time.Millisecond
 )
@@ -66,7 +67,6 @@ func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger
 		records: NewClient(member, logger), blobs: blob.NewClient(transport),
 		replicas: make([]atomic.Pointer[replica], member.GetMap().GetShardCount()),
 	}
-	changed := member.WatchChanges()
 	if err := s.reconcileReplicas(ctx); err != nil {
 		s.Close()
 		return nil, err
@@ -75,20 +75,7 @@ func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger
 	lookupMethod.Handle(transport, s.handleQuery)
 	scanMethod.Handle(transport, s.handleQuery)
 	blob.ServeProbeRelay(transport)
-	s.goroutines.Go(func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-changed:
-			case <-time.After(reconcileInterval):
-			}
-			changed = member.WatchChanges()
-			if err := s.reconcileReplicas(ctx); err != nil {
-				logger.Error("shard replicas do not match the cluster map", "error", err)
-			}
-		}
-	})
+	s.goroutines.Go(func() { member.RunReconciler(ctx, func() error { return s.reconcileReplicas(ctx) }) })
 	return s, nil
 }
 
@@ -116,22 +103,15 @@ func (s *Server) IsLeader(shardID uint32) bool {
 	return local != nil && local.group.GetStatus().Leader == s.self
 }
 
-// reconcileReplicas keeps an unassigned replica until its group has removed it, because the change may need its vote.
 func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 	for position := range s.replicas {
 		shardID := uint32(position)
-		groupID := cluster.GetShardGroup(shardID)
-		assigned := slices.Contains(s.member.GetMap().GetReplicas(groupID), s.self)
-		local := s.replicas[shardID].Load()
-		if assigned && local == nil {
-			err = errors.Join(err, s.startReplica(ctx, shardID))
-		} else if !assigned && local != nil {
-			if voters := local.group.GetStatus().Voters; len(voters) > 0 && !slices.Contains(voters, s.self) {
-				s.replicas[shardID].Store(nil)
-				local.cancel()
-				err = errors.Join(err, s.host.RemoveGroup(groupID))
-			}
+		var running *consensus.Group
+		if local := s.replicas[shardID].Load(); local != nil {
+			running = local.group
 		}
+		err = errors.Join(err, s.member.ReconcileReplica(ctx, s.host, cluster.GetShardGroup(shardID), running,
+			func() error { return s.startReplica(ctx, shardID) }, func() { s.replicas[shardID].Swap(nil).cancel() }))
 	}
 	return err
 }
@@ -178,6 +158,8 @@ func (s *Server) handlePropose(ctx context.Context, _ rpc.NodeID, request *metad
 	durability := consensus.AllSites
 	if request.Majority {
 		durability = consensus.Majority
+	} else if len(local.group.GetStatus().Voters) < minVoterCount {
+		return nil, rpc.Errorf(rpc.NotReady, "shard %d has one replica after a forced recovery, and a write needs %d", request.Shard, minVoterCount)
 	}
 	reply, err := local.proposeCommand(ctx, request.Command, durability)
 	if err != nil {
@@ -223,7 +205,7 @@ func (s *Server) handleQuery(ctx context.Context, _ rpc.NodeID, query *metadatap
 		if len(blockers) > 0 {
 			err = local.waitForPending(ctx, blockers, !shard.IsAdvisory(query))
 		} else {
-			err = waitForChange(ctx, published.HoldsChanged, reconcileInterval) // The replica may stop.
+			err = waitForChange(ctx, published.HoldsChanged, waitCheckInterval) // The replica may stop.
 		}
 		if err == nil {
 			err = local.group.View(ctx, horizon, view)

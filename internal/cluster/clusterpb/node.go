@@ -21,3 +21,13 @@ func ParseRole(name string) (Role, error) {
 	}
 	return role, nil
 }
+
+// FindReplica returns the report of the node's replica of group, or nil.
+func (r *HostReport) FindReplica(group uint32) *ReplicaReport {
+	for _, replica := range r.GetReplicas() {
+		if replica.Group == group {
+			return replica
+		}
+	}
+	return nil
+}

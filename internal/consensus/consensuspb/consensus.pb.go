@@ -93,9 +93,11 @@ type Envelope struct {
 	// From a leader: a data site that does not acknowledge.
 	SilentSite string `protobuf:"bytes,12,opt,name=silent_site,json=silentSite,proto3" json:"silent_site,omitempty"`
 	// The sender has restarted and requests a SurveyReply.
-	Survey        bool         `protobuf:"varint,13,opt,name=survey,proto3" json:"survey,omitempty"`
-	SurveyReply   *SurveyReply `protobuf:"bytes,14,opt,name=survey_reply,json=surveyReply,proto3" json:"survey_reply,omitempty"`
-	StateHash     *StateHash   `protobuf:"bytes,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	Survey      bool         `protobuf:"varint,13,opt,name=survey,proto3" json:"survey,omitempty"`
+	SurveyReply *SurveyReply `protobuf:"bytes,14,opt,name=survey_reply,json=surveyReply,proto3" json:"survey_reply,omitempty"`
+	StateHash   *StateHash   `protobuf:"bytes,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// The high bits of the sender's term. See forced.go.
+	RecoveryEpoch uint64 `protobuf:"varint,40,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Envelope) GetStateHash() *StateHash {
 		return x.StateHash
 	}
 	return nil
+}
+
+func (x *Envelope) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
 }
 
 // Message is the part of raftpb.Message that crosses the network.
@@ -1019,7 +1028,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"B\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xd3\x04\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xfa\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1039,7 +1048,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06survey\x18\r \x01(\bR\x06survey\x12@\n" +
 	"\fsurvey_reply\x18\x0e \x01(\v2\x1d.mobula.consensus.SurveyReplyR\vsurveyReply\x12:\n" +
 	"\n" +
-	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\"\x98\x02\n" +
+	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\x12%\n" +
+	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\"\x98\x02\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +

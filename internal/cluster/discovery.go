@@ -1,0 +1,153 @@
+package cluster
+
+// The control group moves, so the static configuration may no longer name its replicas. A node that
+// reaches none asks every metadata node that it knows, and its seeds, for a newer topology. It also
+// saves the topology, so that a whole cluster can restart. Such a topology is a hint: it selects whom
+// to call and which replicas to start, and never what to delete or when a write is durable.
+//
+//	topology file: format 1, one byte | CRC-32 of the rest, big-endian | clusterpb.MapDelta
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	topologyFileFormat      = 1
+	topologyFileHeaderBytes = 5
+	discoveryInterval       = time.Second
+)
+
+var readTopologyMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadTopology", rpc.Control)
+
+// GetTopology returns the map with the newest settings, groups and metadata nodes that this node has seen. It may lack other rows.
+func (m *Member) GetTopology() *Map {
+	current := m.GetMap()
+	if hint := m.topologyHint.Load(); hint != nil && hint.topologyVersion > current.topologyVersion {
+		return hint
+	}
+	return current
+}
+
+func (m *Map) buildTopologyDelta() *clusterpb.MapDelta {
+	rows := []*clusterpb.Row{newSettingsRow(m.settings)}
+	for id, group := range m.groups {
+		rows = append(rows, newGroupRow(&clusterpb.Group{
+			Id: uint32(id), InitialVoters: convertIDs[uint32](group.initialVoters), Replicas: convertIDs[uint32](group.replicas),
+		}))
+	}
+	for _, node := range m.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		rows = append(rows, newNodeRow(node))
+	}
+	return &clusterpb.MapDelta{Version: m.topologyVersion, Rows: rows}
+}
+
+func (m *Member) adoptTopology(delta *clusterpb.MapDelta) {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	if delta.Version <= m.GetTopology().topologyVersion {
+		return
+	}
+	hint := new(Map).applyRows(0, delta.Rows)
+	if hint.GetClusterID() != m.config.ClusterID {
+		return
+	}
+	hint.topologyVersion = delta.Version
+	for _, node := range hint.nodes {
+		m.setPeer(node)
+	}
+	m.topologyHint.Store(hint)
+	m.changed.broadcast()
+}
+
+func (m *Member) setPeer(node *clusterpb.Node) {
+	if id := rpc.NodeID(node.Id); id != m.id {
+		m.transport.SetPeer(rpc.Peer{ID: id, Name: node.Name, Site: node.Site, Address: node.Address})
+	}
+}
+
+// prepareDiscovery loads the saved topology, unless it is absent or damaged, and serves the node's own.
+func (m *Member) prepareDiscovery(seeds []MetadataNode) error {
+	content, _ := os.ReadFile(m.topologyPath) // Peers replace an unreadable file.
+	if delta := new(clusterpb.MapDelta); len(content) > topologyFileHeaderBytes && content[0] == topologyFileFormat &&
+		binary.BigEndian.Uint32(content[1:]) == crc32.ChecksumIEEE(content[topologyFileHeaderBytes:]) &&
+		delta.UnmarshalVT(content[topologyFileHeaderBytes:]) == nil {
+		m.adoptTopology(delta)
+	}
+	for _, seed := range seeds {
+		row := seed.buildRow()
+		if err := validateNode(row, m.config.buildSettings()); err != nil {
+			return err
+		}
+		m.setPeer(row)
+		m.seeds = append(m.seeds, rpc.NodeID(row.Id))
+	}
+	readTopologyMethod.HandleInline(m.transport, func(_ rpc.NodeID, cursor *clusterpb.MapCursor, reply func(*clusterpb.MapDelta, error)) {
+		if topology := m.GetTopology(); topology.topologyVersion > cursor.Version {
+			reply(topology.buildTopologyDelta(), nil)
+		} else {
+			reply(&clusterpb.MapDelta{}, nil)
+		}
+	})
+	return nil
+}
+
+// saveTopology does not sync: a lost file costs a discovery.
+func (m *Member) saveTopology(topology *Map) error {
+	payload, err := topology.buildTopologyDelta().MarshalVT()
+	if err != nil {
+		return err
+	}
+	content := append(binary.BigEndian.AppendUint32([]byte{topologyFileFormat}, crc32.ChecksumIEEE(payload)), payload...)
+	if err := os.WriteFile(m.topologyPath+".new", content, 0o600); err != nil {
+		return errors.Join(err, os.Remove(m.topologyPath+".new"))
+	}
+	return os.Rename(m.topologyPath+".new", m.topologyPath)
+}
+
+func (m *Member) runDiscovery() {
+	var savedVersion uint64
+	for sleep(m.ctx, discoveryInterval); m.ctx.Err() == nil; sleep(m.ctx, discoveryInterval) {
+		topology := m.GetTopology()
+		if m.topologyPath != "" && topology.topologyVersion > savedVersion {
+			if err := m.saveTopology(topology); err != nil {
+				m.logger.Debug("saving the topology failed", "error", err)
+			} else {
+				savedVersion = topology.topologyVersion
+			}
+		}
+		if m.isControlGroupReachable() {
+			continue
+		}
+		candidates := slices.Clone(m.seeds)
+		for _, node := range topology.ListNodes(clusterpb.Role_ROLE_METADATA) {
+			candidates = append(candidates, rpc.NodeID(node.Id))
+		}
+		for _, node := range candidates {
+			readTopologyMethod.Start(m.transport, node, &clusterpb.MapCursor{Version: topology.topologyVersion}, func(delta *clusterpb.MapDelta, err error) {
+				if err == nil && delta.Version > 0 {
+					go m.adoptTopology(delta)
+				}
+			})
+		}
+	}
+}
+
+func (m *Member) isControlGroupReachable() bool {
+	m.refreshes.mutex.Lock()
+	lastError := m.refreshes.lastError
+	m.refreshes.mutex.Unlock()
+	if lastError != nil {
+		m.refreshes.joinNext() // A success clears the error.
+	}
+	m.heartbeats.mutex.Lock()
+	defer m.heartbeats.mutex.Unlock()
+	return m.isRegistered() && lastError == nil && m.heartbeats.selector.isResponsive(m.heartbeats.selector.source)
+}

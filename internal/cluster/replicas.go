@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+var (
+	inspectMethod = rpc.NewMethod[clusterpb.InspectRequest, clusterpb.HostReport]("cluster.Inspect", rpc.Control)
+	promoteMethod = rpc.NewMethod[clusterpb.PromoteRequest, rpc.Empty]("cluster.Promote", rpc.Control)
+)
+
+const (
+	// reconcileInterval separates the calls of ReconcileReplica between changes of the map.
+	reconcileInterval = 500 * time.Millisecond
+	// inspectTimeout bounds the wait for a node's report.
+	inspectTimeout = 1500 * time.Millisecond
+)
+
+// ReconcileReplica starts, restarts or deletes this node's replica of a group, which is running unless that is nil.
+// start must call host.StartGroup. release must make the owner stop using the running replica.
+//
+// An unassigned replica keeps running, also after a restart, until its group has removed it, because that change may need its vote.
+func (m *Member) ReconcileReplica(ctx context.Context, host *consensus.Host, id consensus.GroupID, running *consensus.Group, start func() error, release func()) error {
+	isAssigned := slices.Contains(m.GetTopology().GetReplicas(id), m.id)
+	if running == nil {
+		if isAssigned || host.HasGroup(id) {
+			return start()
+		}
+		return nil
+	}
+	switch status := running.GetStatus(); {
+	case errors.Is(status.Failure, consensus.ErrResetRequired):
+		release()
+		if err := host.ResetGroup(id); err != nil {
+			return err
+		}
+		return start()
+	case !isAssigned && m.isRegistered() && m.isExcludedByLeader(ctx, id):
+		m.logger.Info("deleting an unassigned replica", "group", id)
+		release()
+		return host.RemoveGroup(id)
+	case status.Leader == 0:
+		// A replica that was removed while it was unreachable is not told.
+		m.refreshes.joinNext()
+	}
+	return nil
+}
+
+// RunReconciler calls reconcile after each change of the map, and periodically, until ctx ends.
+func (m *Member) RunReconciler(ctx context.Context, reconcile func() error) {
+	var lastMessage string
+	for ctx.Err() == nil {
+		changed := m.WatchChanges()
+		if err := reconcile(); err != nil && err.Error() != lastMessage {
+			lastMessage = err.Error()
+			m.logger.Error("the node's replicas do not match the cluster map", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(reconcileInterval):
+		}
+	}
+}
+
+func (m *Member) isExcludedByLeader(ctx context.Context, id consensus.GroupID) bool {
+	nodes := slices.DeleteFunc(slices.Clone(m.GetTopology().GetReplicas(id)), m.transport.IsSuspect)
+	for node, report := range m.InspectHosts(ctx, nodes, nil) {
+		if replica := report.FindReplica(uint32(id)); rpc.NodeID(replica.GetLeader()) == node {
+			return !slices.Contains(slices.Concat(replica.Voters, replica.Learners), uint32(m.id))
+		}
+	}
+	return false
+}
+
+// InspectHosts returns the reports of those metadata nodes that answer. It needs no quorum.
+// Each first suspends its replicas of the listed groups; see consensus.Host.InspectGroups.
+func (m *Member) InspectHosts(ctx context.Context, nodes []rpc.NodeID, suspended []consensus.GroupID) map[rpc.NodeID]*clusterpb.HostReport {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+	defer cancel()
+	request, reports := &clusterpb.InspectRequest{SuspendedGroups: convertIDs[uint32](suspended)}, map[rpc.NodeID]*clusterpb.HostReport{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			if report, err := inspectMethod.Call(ctx, m.transport, node, request); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				reports[node] = report
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+// PromoteReplica calls consensus.Host.PromoteReplica on node.
+func (m *Member) PromoteReplica(ctx context.Context, node rpc.NodeID, id consensus.GroupID, highestTerm uint64) error {
+	_, err := promoteMethod.Call(ctx, m.transport, node, &clusterpb.PromoteRequest{Group: uint32(id), HighestTerm: highestTerm})
+	return err
+}
+
+// serveHost registers the handlers of InspectHosts and PromoteReplica.
+func (m *Member) serveHost(host *consensus.Host) {
+	promoteMethod.Handle(m.transport, func(ctx context.Context, _ rpc.NodeID, request *clusterpb.PromoteRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, host.PromoteReplica(ctx, consensus.GroupID(request.Group), request.HighestTerm)
+	})
+	inspectMethod.Handle(m.transport, func(ctx context.Context, _ rpc.NodeID, request *clusterpb.InspectRequest) (*clusterpb.HostReport, error) {
+		inspections, err := host.InspectGroups(ctx, convertIDs[consensus.GroupID](request.SuspendedGroups))
+		topology := m.GetTopology()
+		report := &clusterpb.HostReport{TopologyVersion: topology.topologyVersion, DataSites: topology.GetDataSites()}
+		for _, inspection := range inspections {
+			replica := buildReplicaReport(&inspection)
+			report.Replicas = append(report.Replicas, replica)
+			if inspection.DiskStalled {
+				report.DiskProblem = "the metadata disk is stalled"
+			} else if replica.Failure != "" && !errors.Is(inspection.Failure, consensus.ErrResetRequired) {
+				report.DiskProblem = replica.Failure
+			}
+		}
+		if host.IsOutOfSpace() {
+			report.DiskProblem = "the metadata disk is full"
+		}
+		return report, err
+	})
+}
+
+func buildReplicaReport(state *consensus.Inspection) *clusterpb.ReplicaReport {
+	report := &clusterpb.ReplicaReport{
+		Group: uint32(state.Group), Leader: uint32(state.Leader), Term: state.Term, AppliedIndex: state.AppliedIndex,
+		LastTerm: state.LastTerm, LastIndex: state.LastIndex, Recovering: state.Recovering, NeedsSnapshot: state.NeedsSnapshot,
+		Voters: convertIDs[uint32](state.Voters), Learners: convertIDs[uint32](state.Learners), SilentSite: state.SilentSite,
+		HashMismatch: state.HashMismatchIndex != 0 && state.HashMismatchIndex == state.StateHashIndex,
+		DiscardCount: uint32(state.DiscardCount), DiscardReason: state.DiscardReason,
+	}
+	if state.Failure != nil {
+		report.Failure = state.Failure.Error()
+	}
+	return report
+}

@@ -1,0 +1,113 @@
+package consensus
+
+// Pebble treats a failed write or sync of its manifest as fatal, and a node's other roles share the
+// process. So a lack of space becomes a wait, which the host sees as a stalled disk and which ends by
+// itself, and any other fatal error takes the host's replicas out of service instead of the process.
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	spaceRetryInterval = 250 * time.Millisecond
+	// spaceWarningInterval separates the log messages of a full disk.
+	spaceWarningInterval = time.Minute
+)
+
+// spaceWaitingFS repeats the operations that fail for lack of space. A sync is never repeated.
+type spaceWaitingFS struct {
+	vfs.FS
+	logger *slog.Logger
+	// waiterCount is the number of operations that wait for space.
+	waiterCount       atomic.Int64
+	lastWarningUnixMs atomic.Int64
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (fs *spaceWaitingFS) retryUntilSpace(operation func() error) error {
+	err := operation()
+	if !isOutOfSpace(err) {
+		return err
+	}
+	fs.waiterCount.Add(1)
+	defer fs.waiterCount.Add(-1)
+	for ; isOutOfSpace(err); err = operation() {
+		last, now := fs.lastWarningUnixMs.Load(), time.Now().UnixMilli()
+		if now-last > spaceWarningInterval.Milliseconds() && fs.lastWarningUnixMs.CompareAndSwap(last, now) {
+			fs.logger.Error("the metadata disk is full; this node's replicas wait for space", "error", err)
+		}
+		time.Sleep(spaceRetryInterval)
+	}
+	return err
+}
+
+func (fs *spaceWaitingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+	file := &spaceWaitingFile{fs: fs}
+	err := fs.retryUntilSpace(func() (err error) {
+		file.File, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (fs *spaceWaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs *spaceWaitingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openFile(func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (fs *spaceWaitingFS) Rename(oldName, newName string) error {
+	return fs.retryUntilSpace(func() error { return fs.FS.Rename(oldName, newName) })
+}
+
+func (fs *spaceWaitingFS) MkdirAll(directory string, mode os.FileMode) error {
+	return fs.retryUntilSpace(func() error { return fs.FS.MkdirAll(directory, mode) })
+}
+
+func (fs *spaceWaitingFS) Unwrap() vfs.FS { return fs.FS }
+
+type spaceWaitingFile struct {
+	vfs.File
+	fs *spaceWaitingFS
+}
+
+func (f *spaceWaitingFile) Write(data []byte) (written int, err error) {
+	err = f.fs.retryUntilSpace(func() error {
+		count, err := f.File.Write(data[written:])
+		written += count
+		return err
+	})
+	return written, err
+}
+
+// IsOutOfSpace reports whether a write of this host waits for disk space.
+func (h *Host) IsOutOfSpace() bool { return h.disk.waiterCount.Load() > 0 }
+
+// databaseLogger is Pebble's logger.
+type databaseLogger struct {
+	libraryLogger
+	host *Host
+}
+
+// Fatalf fails the host. Pebble's state is undefined afterwards, so the calling goroutine never continues.
+func (l databaseLogger) Fatalf(format string, values ...any) {
+	err := fmt.Errorf("fatal database error: "+format, values...)
+	l.host.loop.post(func() { l.host.loop.failDisk(err) })
+	select {}
+}

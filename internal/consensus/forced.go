@@ -1,0 +1,214 @@
+package consensus
+
+// Recovery without a quorum. An operator's command suspends the surviving replicas, which fixes their
+// logs, and promotes the most current one. That replica commits its whole log, followed by the removal
+// of every other member, in a term of a new epoch. Ordinary membership changes then add replicas again.
+//
+// The lost replicas may be a majority of the old membership, and may return. Every envelope carries
+// the epoch, and a replica takes no message from another one. A replica that hears of a later
+// generation sets its state aside, as it may have diverged, and restarts empty in the new epoch.
+//
+//	term: generation (24 bits) | lineage (12 bits) | elections (28 bits)
+//
+// The epoch is the generation and the lineage. The lineage is random, so that two
+// promotions from the same generation ignore each other instead of mixing their logs.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/consensus/wal"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	electionBits = 28
+	lineageBits  = 12
+	// suspensionTimeout returns a suspended replica to service if no promotion follows.
+	suspensionTimeout = 15 * time.Second
+	// supersededSuffix names the directory of a group whose state a forced recovery has replaced.
+	supersededSuffix = ".superseded"
+)
+
+// ErrResetRequired is the Failure of a replica after a forced recovery. Its owner calls ResetGroup and starts it again.
+var ErrResetRequired = rpc.Errorf(rpc.NotReady, "replica restarts after a forced recovery")
+
+// SplitTerm returns the number of forced recoveries before term, and the term within the last one.
+func SplitTerm(term uint64) (generation, localTerm uint64) {
+	return term >> (electionBits + lineageBits), term & (1<<electionBits - 1)
+}
+
+type forcedRecovery struct {
+	suspensionDeadline time.Duration
+	// supersedingTerm is the first term of the epoch that has replaced this replica's, or 0.
+	supersedingTerm uint64
+}
+
+func (r *replica) getEpoch() uint64 { return r.log.term >> electionBits }
+
+// admitEnvelope reports whether the replica may process envelope.
+func (r *replica) admitEnvelope(from rpc.NodeID, envelope *consensuspb.Envelope) bool {
+	own, other := r.getEpoch(), envelope.RecoveryEpoch
+	switch {
+	case other == own:
+		return r.loop.now >= r.suspensionDeadline
+	case other>>lineageBits < own>>lineageBits:
+		r.getPeer(from).getEnvelope()
+	case other>>lineageBits > own>>lineageBits:
+		r.group.logger.Warn("a forced recovery has superseded this replica", "peer", from)
+		r.supersedingTerm = other << electionBits
+		r.stop(ErrResetRequired)
+	}
+	return false
+}
+
+// Inspection is the state of a replica, for reports and for a forced recovery.
+type Inspection struct {
+	Status
+	Group               GroupID
+	LastTerm, LastIndex uint64
+	NeedsSnapshot       bool
+	DiskStalled         bool
+}
+
+// runOnLoop is eventLoop.call for a caller that may outlive the loop.
+func (h *Host) runOnLoop(ctx context.Context, event func(done chan<- error)) error {
+	done := make(chan error, 1)
+	h.loop.post(func() { event(done) })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// InspectGroups describes every started replica. It first suspends those of the listed
+// groups: they take no message, and so acknowledge nothing further, for suspensionTimeout.
+func (h *Host) InspectGroups(ctx context.Context, suspended []GroupID) ([]Inspection, error) {
+	h.groupsMutex.Lock()
+	groups := slices.Collect(maps.Values(h.groups))
+	h.groupsMutex.Unlock()
+	var inspections []Inspection
+	err := h.runOnLoop(ctx, func(done chan<- error) {
+		for _, g := range groups {
+			r := g.replica
+			if r.status.Failure == nil && slices.Contains(suspended, g.config.ID) {
+				r.handleReady()
+				r.suspensionDeadline = h.loop.now + suspensionTimeout
+			}
+			last := r.log.getLastID()
+			inspections = append(inspections, Inspection{r.status, g.config.ID, last.term, last.index, r.needsSnapshot(), h.loop.isDiskStalled()})
+		}
+		done <- nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return inspections, nil
+}
+
+// PromoteReplica makes a suspended replica the only member of its group, in the generation after that of highestTerm.
+// The caller has chosen the most current of the surviving logs. The replica then fails with ErrResetRequired.
+func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint64) error {
+	return h.runOnLoop(ctx, func(done chan<- error) {
+		r := h.loop.replicas[id]
+		if r == nil || h.loop.now >= r.suspensionDeadline || r.needsSnapshot() {
+			done <- rpc.Errorf(rpc.NotReady, "node %s has no suspended and complete replica of group %d", h.self.Name, id)
+			return
+		}
+		r.handleReady()
+		generation, _ := SplitTerm(max(highestTerm, r.log.term))
+		term := ((generation+1)<<lineageBits|rand.Uint64N(1<<lineageBits))<<electionBits + 1
+		entries, err := r.buildPromotionEntries(term)
+		if err != nil {
+			done <- err
+			return
+		}
+		r.group.logger.Warn("forced recovery: this replica becomes the only member", "last_index", r.log.getLastIndex())
+		log, previousIndex := r.log, r.log.getLastIndex()
+		log.replaceAfter(previousIndex, entries)
+		log.term, log.vote, log.commit = term, raft.None, log.getLastIndex()
+		h.loop.write(log.buildRecord(previousIndex), func(_ uint64, err error) { done <- err })
+		// The survivors learn of the new epoch before their suspension ends.
+		for _, p := range r.peers {
+			p.getEnvelope()
+		}
+		r.stop(ErrResetRequired)
+	})
+}
+
+// buildPromotionEntries returns the changes that leave this replica as the only member after its last entry.
+func (r *replica) buildPromotionEntries(term uint64) ([]*raftpb.Entry, error) {
+	membership := r.membership
+	for _, entry := range r.log.entries[r.log.appliedIndex-r.log.base.index:] {
+		if entry.GetType() == raftpb.EntryConfChange {
+			change := &raftpb.ConfChange{}
+			if err := proto.Unmarshal(entry.Data, change); err != nil {
+				return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
+			}
+			membership = applyMembershipChange(membership, change, entry.GetIndex())
+		}
+	}
+	changes := []*raftpb.ConfChange{newConfChange(raftpb.ConfChangeAddNode, uint64(r.self))}
+	for _, id := range slices.Concat(membership.Voters, membership.Learners) {
+		if id != uint64(r.self) {
+			changes = append(changes, newConfChange(raftpb.ConfChangeRemoveNode, id))
+		}
+	}
+	var entries []*raftpb.Entry
+	for offset, change := range changes {
+		data, err := proto.Marshal(change)
+		if err != nil {
+			return nil, err
+		}
+		index := r.log.getLastIndex() + 1 + uint64(offset)
+		entries = append(entries, &raftpb.Entry{Term: &term, Index: &index, Type: raftpb.EntryConfChange.Enum(), Data: data})
+	}
+	return entries, nil
+}
+
+// ResetGroup stops a replica that has failed with ErrResetRequired, so that it can be started again.
+// A superseded one loses its log, and its database moves to group-N.superseded.
+func (h *Host) ResetGroup(id GroupID) error {
+	h.lifecycle.Lock()
+	defer h.lifecycle.Unlock()
+	g := h.groups[id]
+	if h.closed || g == nil {
+		return errStopped
+	}
+	if err := h.stopGroup(id); err != nil || g.replica.supersedingTerm == 0 {
+		return err
+	}
+	// After a crash between these steps, the old log is superseded again.
+	fs, directory := h.config.FS, h.getGroupDirectory(id)
+	if g.store.appliedIndex.Load() > initialEntry.index {
+		if err := errors.Join(fs.RemoveAll(directory+supersededSuffix), fs.Rename(directory, directory+supersededSuffix)); err != nil {
+			return err
+		}
+		if err := wal.SyncDirectory(fs, h.config.Directory); err != nil {
+			return err
+		}
+	}
+	return h.runOnLoop(context.Background(), func(done chan<- error) {
+		log := newMemoryLog(id)
+		log.term, h.loop.logs[id] = g.replica.supersedingTerm, log
+		h.loop.write(log.buildRecord(initialEntry.index), func(_ uint64, err error) { done <- err })
+	})
+}
+
+// HasGroup reports whether the disk holds a replica of the group.
+func (h *Host) HasGroup(id GroupID) bool {
+	_, err := h.config.FS.Stat(h.getGroupDirectory(id))
+	return err == nil
+}
