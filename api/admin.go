@@ -20,12 +20,18 @@ type UserList struct {
 
 // ClusterStatus is one gateway's view of the cluster.
 type ClusterStatus struct {
+	Health string `json:"health"`
+	// Problems explains Health, with the most severe first.
+	Problems []string `json:"problems"`
+	// TwoSiteDurability is false from the removal of a site until its restoration has ended.
+	TwoSiteDurability bool `json:"two_site_durability"`
 	// Warning is set if the gateway reaches no majority and reports its cached map.
-	Warning    string       `json:"warning,omitempty"`
-	MapVersion uint64       `json:"map_version"`
-	ShardCount uint32       `json:"shard_count"`
-	Sites      []SiteStatus `json:"sites"`
-	Nodes      []NodeStatus `json:"nodes"`
+	Warning    string        `json:"warning,omitempty"`
+	MapVersion uint64        `json:"map_version"`
+	ShardCount uint32        `json:"shard_count"`
+	Sites      []SiteStatus  `json:"sites"`
+	Nodes      []NodeStatus  `json:"nodes"`
+	Groups     []GroupStatus `json:"groups"`
 }
 
 // SiteStatus summarizes the nodes of a site.
@@ -36,6 +42,13 @@ type SiteStatus struct {
 	Reachable     bool `json:"reachable"`
 	NodeCount     int  `json:"node_count"`
 	LiveNodeCount int  `json:"live_node_count"`
+	// State is "active", "removed" or "joining".
+	State string `json:"state"`
+	// CapacityBytes and FreeBytes are of the live and active nodes.
+	CapacityBytes      uint64 `json:"capacity_bytes"`
+	FreeBytes          uint64 `json:"free_bytes"`
+	PendingRepairCount uint64 `json:"pending_repair_count"`
+	GarbageCount       int64  `json:"garbage_count"`
 }
 
 // NodeStatus is a node's configuration and its last heartbeat.
@@ -52,4 +65,11 @@ type NodeStatus struct {
 	CopyCount        uint64 `json:"copy_count"`
 	RunningTaskCount uint32 `json:"running_task_count"`
 	QueuedTaskCount  uint32 `json:"queued_task_count"`
+	DownSeconds      int64  `json:"down_seconds"`
+	// Problem says why a live node's metadata role is out of service.
+	Problem      string `json:"problem,omitempty"`
+	ReplicaCount int    `json:"replica_count"`
+	// PendingRepairCount is the copies that the node lacks, and GarbageCount those that it has yet to delete.
+	PendingRepairCount uint64 `json:"pending_repair_count"`
+	GarbageCount       int64  `json:"garbage_count"`
 }

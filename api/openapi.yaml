@@ -146,9 +146,71 @@ paths:
           description: The sum over the gateways that answered.
           content: {application/json: {schema: {$ref: "#/components/schemas/Traffic"}}}
         default: {$ref: "#/components/responses/Error"}
+  /admin/nodes/{name}/drain:
+    post:
+      summary: Move a node's copies and replicas to other nodes (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/nodes/{name}/undrain:
+    post:
+      summary: Return a draining node to service (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/nodes/{name}/remove:
+    post:
+      summary: Remove a node permanently (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/sites/{name}/remove:
+    post:
+      summary: Resume writes in the other data site alone (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/sites/{name}/add:
+    post:
+      summary: Restore a removed site (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/buckets/{name}/settings:
+    put:
+      summary: Set the copies that a bucket's objects have in each site (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BucketSettings"}}}
+      responses:
+        "200":
+          description: The settings. Existing objects follow in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BucketSettings"}}}
+        default: {$ref: "#/components/responses/Error"}
   /admin/status:
     get:
-      summary: Report the sites and nodes (administrators only)
+      summary: Report the health of the sites, nodes and Raft groups, also without a majority (administrators only)
       responses:
         "200":
           description: This gateway's view.
@@ -181,11 +243,15 @@ components:
       name: Authorization
       description: AWS Signature Version 4 for the service "s3" and any region.
   parameters:
+    TargetName: {name: name, in: path, required: true, schema: {type: string}}
     JobID: {name: id, in: path, required: true, schema: {type: string}}
   responses:
     Error:
       description: "4xx: the request was not applied. 5xx: its outcome is unknown, and 503 is transient."
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    ChangePlan:
+      description: The plan. With apply, a plan that has a problem is refused with 409.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ChangePlan"}}}
     NewJob:
       description: The job has started.
       content: {application/json: {schema: {$ref: "#/components/schemas/JobReference"}}}
@@ -388,6 +454,10 @@ components:
       type: object
       properties:
         warning: {type: string, description: Set if the gateway reaches no majority and reports its cached map.}
+        health: {type: string, enum: [healthy, degraded, read-only, unavailable]}
+        problems: {type: array, items: {type: string}, description: The most severe first.}
+        two_site_durability: {type: boolean, description: False from the removal of a site until its restoration has ended.}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         map_version: {type: integer}
         shard_count: {type: integer}
         sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
@@ -400,6 +470,50 @@ components:
         reachable: {type: boolean}
         node_count: {type: integer}
         live_node_count: {type: integer}
+        state: {type: string, enum: [active, removed, joining]}
+        capacity_bytes: {type: integer}
+        free_bytes: {type: integer}
+        pending_repair_count: {type: integer}
+        garbage_count: {type: integer}
+    GroupStatus:
+      type: object
+      properties:
+        name: {type: string, description: control or shard-N.}
+        leader: {type: string, description: Empty if no reachable replica leads.}
+        term: {type: integer}
+        forced_recovery_count: {type: integer}
+        applied_index: {type: integer}
+        silent_site: {type: string, description: A data site that does not acknowledge.}
+        replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+    ReplicaStatus:
+      type: object
+      properties:
+        node: {type: string}
+        state: {type: string, enum: [voter, joining, leaving, recovering, divergent, failed, unreachable]}
+        lag: {type: integer, description: Entries behind the group's applied index.}
+        rebuild_count: {type: integer, description: Databases found damaged or divergent since the replica started.}
+        detail: {type: string}
+    ChangeRequest:
+      type: object
+      properties:
+        apply: {type: boolean, description: Without it nothing changes.}
+        force: {type: boolean}
+    ChangePlan:
+      type: object
+      properties:
+        applied: {type: boolean}
+        actions: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}}
+        problems: {type: array, items: {type: string}, description: What prevents the change.}
+        copy_count: {type: integer}
+        byte_count: {type: integer}
+        free_bytes: {type: integer, description: Space on the nodes that would receive the copies.}
+        replica_count: {type: integer}
+    BucketSettings:
+      type: object
+      required: [copies_per_site]
+      properties:
+        copies_per_site: {type: integer, enum: [1, 2]}
     NodeStatus:
       type: object
       properties:
@@ -409,6 +523,11 @@ components:
         roles: {type: array, items: {type: string, enum: [gateway, metadata, storage, scheduler]}}
         state: {type: string, enum: [active, draining, removed]}
         live: {type: boolean}
+        down_seconds: {type: integer}
+        problem: {type: string, description: Why a live node's metadata role is out of service.}
+        replica_count: {type: integer}
+        pending_repair_count: {type: integer}
+        garbage_count: {type: integer}
         capacity_bytes: {type: integer}
         free_bytes: {type: integer}
         copy_count: {type: integer}

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,47 +11,10 @@ import (
 func newAdminCommand() *cobra.Command {
 	return newGroupCommand("admin", "Inspect the cluster and manage users",
 		newCertificateCommand(),
-		newAdminStatusCommand(),
+		newAdminStatusCommand(), newAdminNodeCommand(), newAdminSiteCommand(), newAdminBucketCommand(),
 		newAdminFsckCommand(), newAdminGCCommand(),
 		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand()),
 	)
-}
-
-func newAdminStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show the sites and nodes", Args: cobra.NoArgs}
-	asJSON := addJSONFlag(command)
-	command.RunE = runWithClient(func(in *invocation) error {
-		status, err := in.client.GetClusterStatus(in.ctx)
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSON(in.stdout, status)
-		}
-		if status.Warning != "" {
-			fmt.Fprintln(in.stderr, "warning:", escapeText(status.Warning))
-		}
-		return printClusterStatus(in.stdout, status)
-	})
-	return command
-}
-
-func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
-	table := newTable(output)
-	printRow(table, "SITE", "WITNESS", "REACHABLE", "LIVE NODES")
-	for _, site := range status.Sites {
-		printRow(table, site.Name, formatYesNo(site.Witness), formatYesNo(site.Reachable), fmt.Sprintf("%d of %d", site.LiveNodeCount, site.NodeCount))
-	}
-	printRow(table)
-	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "FREE", "COPIES", "TASKS")
-	for _, node := range status.Nodes {
-		storage := []any{"-", "-", "-"}
-		if node.CapacityBytes > 0 {
-			storage = []any{formatBytes(int64(node.FreeBytes)), node.CopyCount, node.RunningTaskCount}
-		}
-		printRow(table, append([]any{node.Name, node.Site, strings.Join(node.Roles, ","), node.State, formatYesNo(node.Live)}, storage...)...)
-	}
-	return table.Flush()
 }
 
 func formatYesNo(value bool) string {

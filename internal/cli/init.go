@@ -34,13 +34,9 @@ func newInitCommand() *cobra.Command {
 		if err := requireFlags(command, "dir", "metadata-node"); err != nil {
 			return err
 		}
-		var nodes []cluster.MetadataNode
-		for _, spec := range *nodeSpecs {
-			fields := strings.Split(spec, "=")
-			if len(fields) != 3 {
-				return usageErrorf("--metadata-node is %q, expected NAME=SITE=HOST:PORT", spec)
-			}
-			nodes = append(nodes, cluster.MetadataNode{Name: fields[0], Site: fields[1], Address: fields[2]})
+		nodes, err := parseNodeSpecs("metadata-node", *nodeSpecs)
+		if err != nil {
+			return err
 		}
 		config, err := cluster.NewConfig(nodes, *witnessSite, *shardCount)
 		if err != nil {
@@ -66,6 +62,17 @@ func newInitCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+func parseNodeSpecs(flagName string, specs []string) (nodes []cluster.MetadataNode, err error) {
+	for _, spec := range specs {
+		fields := strings.Split(spec, "=")
+		if len(fields) != 3 {
+			return nil, usageErrorf("--%s is %q, expected NAME=SITE=HOST:PORT", flagName, spec)
+		}
+		nodes = append(nodes, cluster.MetadataNode{Name: fields[0], Site: fields[1], Address: fields[2]})
+	}
+	return nodes, nil
 }
 
 // requireFlags returns a usage error for the first of the named flags that is absent or empty.

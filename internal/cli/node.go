@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
 )
 
@@ -39,6 +40,8 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
 	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")
 	flags.IntVar(&config.TaskSlots, "task-slots", 0, "cores offered to tasks (0: all)")
+	seedSpecs := flags.StringSlice("seed", nil, "a running node as `NAME=SITE=HOST:PORT`, for a first start after all initial metadata nodes are gone; may repeat")
+	flags.DurationVar(&config.ReplicaRebuildDelay, "replica-rebuild-delay", topology.DefaultRebuildDelay, "time for which a metadata node must be down before its replicas are rebuilt on other nodes")
 	readMaintenanceFlags := addMaintenanceFlags(command, &config.Maintenance)
 	flags.DurationVar(&config.DrainDelay, "drain-delay", 0, "after SIGTERM, how long a gateway reports that it is not ready and still serves; set it above a load balancer's detection time")
 	flags.DurationVar(&config.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout, "how long requests and uploads in progress may then delay the stop")
@@ -65,6 +68,12 @@ func newNodeCommand() *cobra.Command {
 		}
 		if err := readMaintenanceFlags(); err != nil {
 			return err
+		}
+		if config.Seeds, err = parseNodeSpecs("seed", *seedSpecs); err != nil {
+			return err
+		}
+		if config.ReplicaRebuildDelay <= 0 {
+			return usageErrorf("--replica-rebuild-delay is %v, expected a positive duration", config.ReplicaRebuildDelay)
 		}
 		if config.TaskSlots < 0 {
 			return usageErrorf("--task-slots is %d, expected 0 or more", config.TaskSlots)

@@ -183,7 +183,7 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 		"node", "--config", c.getConfigDirectory(), "--name", node.Name, "--site", node.Site,
 		"--roles", strings.Join(node.Roles, ","), "--listen", node.Address, "--data-dir", c.GetDataDirectory(node.Name),
 		"--proxy", c.layout.Proxies[node.Site], "--pprof-listen", node.ProfileAddress, "--repair-delay", "30s",
-		"--metrics-listen", node.MetricsAddress,
+		"--metrics-listen", node.MetricsAddress, "--replica-rebuild-delay", "30s",
 	}
 	if node.HTTPAddress != "" {
 		arguments = append(arguments, "--http-listen", node.HTTPAddress)

@@ -114,6 +114,12 @@ func (c *Cluster) checkRunning(name string) error {
 	return &exitedError{name, string(log[max(len(log)-logTailSize, 0):])}
 }
 
+// isRemoved reports whether a node has exited because "mobula admin node remove" has removed it.
+func (c *Cluster) isRemoved(name string) bool {
+	exited, ok := errors.AsType[*exitedError](c.checkRunning(name))
+	return ok && strings.Contains(exited.logTail, fmt.Sprintf("node %q has been removed", name))
+}
+
 // waitUntil polls check until it returns nil or an exitedError, or ctx ends. It returns check's last result.
 func waitUntil(ctx context.Context, check func() error) error {
 	for {

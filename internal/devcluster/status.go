@@ -62,6 +62,9 @@ func (c *Cluster) waitForListener(ctx context.Context, name, address string) err
 		if err == nil {
 			err = connection.Close()
 		}
+		if c.isRemoved(name) {
+			return nil
+		}
 		if exited := c.checkRunning(name); exited != nil {
 			return exited
 		}
@@ -69,18 +72,18 @@ func (c *Cluster) waitForListener(ctx context.Context, name, address string) err
 	})
 }
 
-// WaitUntilReady waits until every gateway can serve requests and sees every node.
+// WaitUntilReady waits until every gateway can serve reads and writes, and sees every node.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	return waitUntil(ctx, func() error {
 		for _, node := range c.layout.Nodes {
-			if err := c.checkRunning(node.Name); err != nil {
+			if err := c.checkRunning(node.Name); err != nil && !c.isRemoved(node.Name) {
 				return err
 			}
 		}
 		for _, node := range c.layout.Nodes {
-			if node.HTTPAddress != "" {
+			if node.HTTPAddress != "" && !c.isRemoved(node.Name) {
 				if err := c.checkGateway(ctx, node); err != nil {
 					return fmt.Errorf("%s is not ready: %w", node.Name, err)
 				}
@@ -99,8 +102,11 @@ func (c *Cluster) checkGateway(ctx context.Context, gateway Node) error {
 	if err != nil {
 		return err
 	}
+	if !bytes.Contains(liveNodes, []byte(`"writable":true`)) {
+		return fmt.Errorf("it refuses writes: %s", bytes.TrimSpace(liveNodes))
+	}
 	for _, node := range c.layout.Nodes {
-		if !bytes.Contains(liveNodes, []byte(strconv.Quote(node.Name))) {
+		if !bytes.Contains(liveNodes, []byte(strconv.Quote(node.Name))) && !c.isRemoved(node.Name) {
 			return fmt.Errorf("it has not heard from %s", node.Name)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
-	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -72,8 +71,8 @@ type Service struct {
 	goroutines sync.WaitGroup
 }
 
-// Start registers the node's handlers and starts its work. shards and store are nil on a node without that role.
-func Start(config Config, objects *object.Service, shards *metadata.Server, store *blob.Store, logger *slog.Logger) *Service {
+// Start registers the node's handlers and starts its work. isShardLeader and store are nil on a node without that role.
+func Start(config Config, objects *object.Service, isShardLeader func(shardID uint32) bool, store *blob.Store, logger *slog.Logger) *Service {
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.UploadLifetime = cmp.Or(config.UploadLifetime, DefaultUploadLifetime)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
@@ -96,8 +95,8 @@ func Start(config Config, objects *object.Service, shards *metadata.Server, stor
 	if store != nil {
 		s.startStorageWorker(store)
 	}
-	if shards != nil {
-		s.startShardWorkers(shards)
+	if isShardLeader != nil {
+		s.startShardWorkers(isShardLeader)
 	}
 	return s
 }

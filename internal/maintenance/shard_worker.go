@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -21,8 +20,8 @@ const (
 // shardWorker does one shard's maintenance while this node leads the shard.
 type shardWorker struct {
 	*Service
-	shards  *metadata.Server
-	shardID uint32
+	isShardLeader func(shardID uint32) bool
+	shardID       uint32
 	// transfers limits the bandwidth of all scans together.
 	transfers pacer
 	topology  atomic.Pointer[topology]
@@ -34,10 +33,10 @@ type shardWorker struct {
 	evacuations map[rpc.NodeID]*scan
 }
 
-func (s *Service) startShardWorkers(shards *metadata.Server) {
+func (s *Service) startShardWorkers(isShardLeader func(shardID uint32) bool) {
 	for shardID := range s.objects.Metadata.GetShardCount() {
 		w := &shardWorker{
-			Service: s, shards: shards, shardID: shardID,
+			Service: s, isShardLeader: isShardLeader, shardID: shardID,
 			detector: lossDetector{delay: s.config.RepairDelay}, audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
 		}
 		s.runPeriodically("placement", fixInterval(observationInterval), w.observeCluster)
@@ -53,7 +52,7 @@ func (s *Service) startShardWorkers(shards *metadata.Server) {
 	}
 }
 
-func (w *shardWorker) isLeader() bool { return w.shards.IsLeader(w.shardID) }
+func (w *shardWorker) isLeader() bool { return w.isShardLeader(w.shardID) }
 
 func (w *shardWorker) runAsLeader(task string, baseInterval time.Duration, pass func(context.Context) error) {
 	w.runPeriodically(task, w.scaleInterval(baseInterval), func(ctx context.Context) error {

@@ -69,6 +69,10 @@ type Config struct {
 	TaskSlots int
 
 	Maintenance maintenance.Config
+	// ReplicaRebuildDelay is how long a metadata node must be down before its replicas are rebuilt elsewhere.
+	ReplicaRebuildDelay time.Duration
+	// Seeds are nodes from which to learn the topology, if none of the initial metadata nodes remains.
+	Seeds []cluster.MetadataNode
 
 	// Logger defaults to text on stderr.
 	Logger *slog.Logger

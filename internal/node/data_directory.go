@@ -14,6 +14,7 @@ import (
 // The entries of a data directory.
 const (
 	identityFileName       = "identity"
+	topologyFileName       = "topology"
 	consensusDirectoryName = "consensus"
 	blobDirectoryName      = "blobs"
 	sandboxDirectoryName   = "sandboxes"

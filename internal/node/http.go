@@ -44,8 +44,10 @@ const DefaultDrainTimeout = 30 * time.Second
 
 // Readiness is the body of a response from ReadyPath.
 type Readiness struct {
-	Ready bool `json:"ready"`
-	// Reason says why the node is not ready.
+	// Ready means that the node can serve reads.
+	Ready    bool `json:"ready"`
+	Writable bool `json:"writable"`
+	// Reason says why the node is not ready, or why writes are refused.
 	Reason string `json:"reason,omitempty"`
 	// LiveNodes holds the names of the live nodes, sorted.
 	LiveNodes []string `json:"live_nodes"`
@@ -74,7 +76,8 @@ func (n *Node) startGateway() error {
 		case path == HealthPath && isUnsignedRead(request):
 			serveHealth(response, request)
 		case path == ReadyPath && isUnsignedRead(request):
-			n.serveReadiness(response, request)
+			// A gateway reads from other nodes' replicas while its own are out of service.
+			n.writeReadiness(response, request, false)
 		case console.HasPath(path) && isUnsignedRead(request):
 			consoleHandler.ServeHTTP(response, request)
 		default:
@@ -147,12 +150,21 @@ func writeJSON(response http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(response).Encode(body) // An error means that the client has disconnected.
 }
 
+// serveReadiness serves the metrics listener's probe, which covers all of the node's roles.
 func (n *Node) serveReadiness(response http.ResponseWriter, request *http.Request) {
+	n.writeReadiness(response, request, true)
+}
+
+func (n *Node) writeReadiness(response http.ResponseWriter, request *http.Request, withReplicas bool) {
 	ctx, cancel := context.WithTimeout(request.Context(), readinessTimeout)
 	defer cancel()
 	readiness, status := Readiness{Ready: true, LiveNodes: []string{}}, http.StatusOK
-	if err := n.CheckReady(ctx); err != nil {
+	if err := n.checkReadable(ctx, withReplicas); err != nil {
 		readiness.Ready, readiness.Reason, status = false, err.Error(), http.StatusServiceUnavailable
+	} else if err := n.checkWritable(); err != nil {
+		readiness.Reason = err.Error()
+	} else {
+		readiness.Writable = true
 	}
 	for _, node := range n.Member.GetMap().ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
 		if n.Member.IsLive(rpc.NodeID(node.Id)) {
@@ -162,9 +174,14 @@ func (n *Node) serveReadiness(response http.ResponseWriter, request *http.Reques
 	writeJSON(response, status, readiness)
 }
 
-// CheckReady returns nil if the node has joined, its map is fresh and its Raft replicas have recovered.
-// A gateway also requires that each data site has a live storage node and that every shard answers a read.
+// CheckReady returns nil if all of the node's roles are in service, and the cluster can take writes.
 func (n *Node) CheckReady(ctx context.Context) error {
+	return cmp.Or(n.checkReadable(ctx, true), n.checkWritable())
+}
+
+// checkReadable returns nil if the node has joined, its map is fresh and, with withReplicas, its Raft replicas
+// have recovered. A gateway also requires a live storage node and that every shard answers a read.
+func (n *Node) checkReadable(ctx context.Context, withReplicas bool) error {
 	if n.isStopping.Load() {
 		return errors.New("the node is stopping")
 	}
@@ -175,21 +192,19 @@ func (n *Node) CheckReady(ctx context.Context) error {
 	if !n.Member.IsLive(n.transport.Self().ID) {
 		return errors.New("the cluster has not acknowledged this node's heartbeats")
 	}
-	if n.raftHost != nil {
-		for id, status := range n.raftHost.GetGroupStatuses() {
-			if status.Recovering || status.Leader == 0 || status.Failure != nil {
-				return fmt.Errorf("the replica of group %d is not in service (recovering: %t, failure: %v)", id, status.Recovering, status.Failure) //nolint:errorlint // Failure may be nil.
-			}
+	if n.config.hasRole(clusterpb.Role_ROLE_METADATA) && n.metadataRole.Load() == nil && withReplicas {
+		return errors.New("the metadata role has not started")
+	}
+	for id, status := range n.getGroupStatuses() {
+		if withReplicas && (status.Recovering || status.Leader == 0 || status.Failure != nil) {
+			return fmt.Errorf("the replica of group %d is not in service (recovering: %t, failure: %v)", id, status.Recovering, status.Failure) //nolint:errorlint // Failure may be nil.
 		}
 	}
 	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
 		return nil
 	}
-	for _, site := range clusterMap.GetDataSites() {
-		isLiveInSite := func(node *clusterpb.Node) bool { return node.Site == site && n.Member.IsLive(rpc.NodeID(node.Id)) }
-		if !slices.ContainsFunc(clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE), isLiveInSite) {
-			return fmt.Errorf("site %q has no live storage node", site)
-		}
+	if !slices.ContainsFunc(clusterMap.GetDataSites(), func(site string) bool { return n.countLiveStorageNodes(site) > 0 }) {
+		return errors.New("no data site has a live storage node")
 	}
 	// A listing reads every shard. The prefix keeps the range empty.
 	bucket := &metadatapb.BucketRef{Id: cluster.IntermediateBucketID, Generation: clusterMap.GetBucketByID(cluster.IntermediateBucketID).Generation}
@@ -197,4 +212,31 @@ func (n *Node) CheckReady(ctx context.Context) error {
 		return fmt.Errorf("read the metadata shards: %w", err)
 	}
 	return nil
+}
+
+// checkWritable returns nil if each data site has the live nodes that a write needs. It ignores free space, as deletes need none.
+func (n *Node) checkWritable() error {
+	clusterMap := n.Member.GetMap()
+	for _, site := range clusterMap.GetDataSites() {
+		if count, required := n.countLiveStorageNodes(site), clusterMap.CountCopiesPerSite(0); count == 0 {
+			return fmt.Errorf("site %q has no live storage node", site)
+		} else if count < required {
+			return fmt.Errorf("site %q has %d live storage nodes, and a write needs %d", site, count, required)
+		}
+		for _, group := range clusterMap.ListGroups() {
+			if !slices.ContainsFunc(clusterMap.GetReplicas(group), func(id rpc.NodeID) bool { return clusterMap.GetNode(id).GetSite() == site && n.Member.IsLive(id) }) {
+				return fmt.Errorf("site %q has no live replica of group %d", site, group)
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Node) countLiveStorageNodes(site string) (count int) {
+	for _, node := range n.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		if node.Site == site && n.Member.IsLive(rpc.NodeID(node.Id)) {
+			count++
+		}
+	}
+	return count
 }

@@ -114,10 +114,7 @@ func (n *Node) collectCluster(w metricWriter) {
 }
 
 func (n *Node) collectGroups(w metricWriter) {
-	if n.raftHost == nil {
-		return
-	}
-	for id, status := range n.raftHost.GetGroupStatuses() {
+	for id, status := range n.getGroupStatuses() {
 		group := []string{"group", strconv.Itoa(int(id))}
 		w.writeFlag("mobula_raft_is_leader", "1 if this replica leads its group.", status.Leader == n.transport.Self().ID, group...)
 		w.writeFlag("mobula_raft_recovering", "1 while this replica neither votes nor answers.", status.Recovering, group...)
@@ -147,7 +144,7 @@ func (n *Node) collectStorage(w metricWriter) {
 
 // collectGarbageBacklog reads every shard, so only the leader of the control group does it.
 func (n *Node) collectGarbageBacklog(w metricWriter) {
-	if n.raftHost == nil || n.raftHost.GetGroupStatuses()[cluster.ControlGroup].Leader != n.transport.Self().ID {
+	if n.getGroupStatuses()[cluster.ControlGroup].Leader != n.transport.Self().ID {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)

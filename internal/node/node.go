@@ -21,7 +21,6 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
-	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/agent"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -51,9 +50,8 @@ type Node struct {
 	certificates  []*pki.Source
 	transport     *rpc.Transport
 	taskResources agent.Resources
-	shards        *metadata.Server
 	registry      *prometheus.Registry
-	raftHost      *consensus.Host
+	metadataRole  atomic.Pointer[metadataRole]
 	taskAgent     *agent.Agent
 	jobScheduler  *scheduler.Scheduler
 	countUploads  func() int
@@ -220,38 +218,13 @@ func (n *Node) createMember() error {
 	n.addCloser(n.transport.Close)
 	n.Member, err = cluster.NewMember(cluster.MemberConfig{
 		Cluster: n.clusterConfig, Transport: n.transport, Address: self.Address, Roles: n.config.Roles, Logger: n.logger,
+		TopologyPath: n.getDataPath(topologyFileName), Seeds: n.config.Seeds,
 		TaskMillicores: n.taskResources.Millicores, TaskMemoryBytes: n.taskResources.MemoryBytes, TaskDiskBytes: n.taskResources.DiskBytes,
 	})
 	if err != nil {
 		return err
 	}
 	n.addCloser(n.Member.Close)
-	return nil
-}
-
-func (n *Node) startMetadata() error {
-	if !n.config.hasRole(clusterpb.Role_ROLE_METADATA) {
-		return nil
-	}
-	host, err := consensus.OpenHost(consensus.Config{
-		FS: n.newTimedFS("raft"), Directory: n.getDataPath(consensusDirectoryName),
-		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger,
-	})
-	if err != nil {
-		return fmt.Errorf("open the Raft log: %w", err)
-	}
-	n.closers, n.raftHost = append(n.closers, host.Close), host
-	control, err := cluster.NewControlServer(host, n.Member)
-	if err != nil {
-		return err
-	}
-	n.addCloser(control.Close)
-	shards, err := metadata.NewServer(host, n.Member, n.logger)
-	if err != nil {
-		return fmt.Errorf("start the metadata shards: %w", err)
-	}
-	n.addCloser(shards.Close)
-	n.shards = shards
 	return nil
 }
 
@@ -288,7 +261,11 @@ func (n *Node) startStorage() error {
 }
 
 func (n *Node) startMaintenance() error {
-	n.Maintenance = maintenance.Start(n.config.Maintenance, n.Objects, n.shards, n.Store, n.logger)
+	var isShardLeader func(uint32) bool
+	if n.config.hasRole(clusterpb.Role_ROLE_METADATA) {
+		isShardLeader = n.isShardLeader
+	}
+	n.Maintenance = maintenance.Start(n.config.Maintenance, n.Objects, isShardLeader, n.Store, n.logger)
 	n.addCloser(n.Maintenance.Close)
 	return nil
 }

@@ -42,7 +42,7 @@ func waitForReadiness(t *testing.T, url string, condition func(node.Readiness) b
 	}
 }
 
-func isReady(readiness node.Readiness) bool { return readiness.Ready }
+func isReady(readiness node.Readiness) bool { return readiness.Ready && readiness.Writable }
 
 func TestReadinessFollowsStorageNodesAndMajority(t *testing.T) {
 	t.Parallel()
@@ -51,7 +51,7 @@ func TestReadinessFollowsStorageNodesAndMajority(t *testing.T) {
 
 	c.StopNode("west-storage-1")
 	waitForReadiness(t, c.EastURL, func(readiness node.Readiness) bool {
-		return readiness.Reason == `site "west" has no live storage node` && !slices.Contains(readiness.LiveNodes, "west-storage-1")
+		return readiness.Ready && !readiness.Writable && readiness.Reason == `site "west" has no live storage node` && !slices.Contains(readiness.LiveNodes, "west-storage-1")
 	})
 	c.StartNode("west-storage-1")
 	waitForReadiness(t, c.EastURL, isReady)

@@ -19,6 +19,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -80,6 +81,12 @@ func (h *handler) listRoutes() []route {
 		{"GET", "admin/fsck", accessAdministrator, operation{replyType: reflect.TypeFor[api.FsckLine](), serve: h.streamFsck}},
 		{"POST", "admin/gc", accessAdministrator, withReply(h.collectGarbage)},
 		{"GET", "admin/traffic", accessAdministrator, withReply(h.getTraffic)},
+		{"POST", "admin/nodes/{name}/drain", accessAdministrator, h.withChange((*topology.Administrator).DrainNode)},
+		{"POST", "admin/nodes/{name}/undrain", accessAdministrator, h.withChange((*topology.Administrator).UndrainNode)},
+		{"POST", "admin/nodes/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveNode)},
+		{"POST", "admin/sites/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveSite)},
+		{"POST", "admin/sites/{name}/add", accessAdministrator, h.withChange((*topology.Administrator).AddSite)},
+		{"PUT", "admin/buckets/{name}/settings", accessAdministrator, withBody(maxBodyBytes, h.setBucketSettings)},
 		{"GET", "admin/status", accessAdministrator, withReply(h.getClusterStatus)},
 		{"POST", "admin/users", accessAdministrator, withBody(maxBodyBytes, h.createUser)},
 		{"GET", "admin/users", accessAdministrator, withReply(h.listUsers)},

@@ -1,0 +1,87 @@
+package api
+
+// The verdicts of ClusterStatus.Health.
+const (
+	HealthHealthy = "healthy"
+	// HealthDegraded serves every request with less redundancy than configured.
+	HealthDegraded = "degraded"
+	HealthReadOnly = "read-only"
+	// HealthUnavailable has a Raft group without a leader that the gateway can reach.
+	HealthUnavailable = "unavailable"
+)
+
+// The states of nodes and sites.
+const (
+	StateActive  = "active"
+	StateRemoved = "removed"
+	NodeDraining = "draining"
+	SiteJoining  = "joining"
+)
+
+// The states of a replica.
+const (
+	ReplicaVoter = "voter"
+	// ReplicaJoining is assigned and does not vote yet; ReplicaLeaving still votes and is not assigned.
+	ReplicaJoining    = "joining"
+	ReplicaLeaving    = "leaving"
+	ReplicaRecovering = "recovering"
+	// ReplicaDivergent has a state hash that differs from another voter's.
+	ReplicaDivergent   = "divergent"
+	ReplicaFailed      = "failed"
+	ReplicaUnreachable = "unreachable"
+)
+
+// GroupStatus describes a Raft group.
+type GroupStatus struct {
+	// Name is "control" or "shard-N".
+	Name string `json:"name"`
+	// Leader is empty if no reachable replica leads.
+	Leader string `json:"leader"`
+	// Term counts from the last forced recovery.
+	Term                uint64 `json:"term"`
+	ForcedRecoveryCount uint64 `json:"forced_recovery_count"`
+	AppliedIndex        uint64 `json:"applied_index"`
+	// SilentSite is a data site that does not acknowledge the leader's entries.
+	SilentSite string          `json:"silent_site,omitempty"`
+	Replicas   []ReplicaStatus `json:"replicas"`
+}
+
+// ReplicaStatus describes one replica of a Raft group.
+type ReplicaStatus struct {
+	Node  string `json:"node"`
+	State string `json:"state"`
+	// Lag is the number of entries by which the replica is behind the group's applied index.
+	Lag uint64 `json:"lag"`
+	// RebuildCount is how often its database was found damaged or divergent since it started.
+	RebuildCount uint32 `json:"rebuild_count"`
+	// Detail is the cause of a failure, or of the last rebuild.
+	Detail string `json:"detail,omitempty"`
+}
+
+// ChangeRequest asks for the plan of a change to a node or a site.
+type ChangeRequest struct {
+	// Apply carries the plan out. Without it nothing changes.
+	Apply bool `json:"apply"`
+	Force bool `json:"force"`
+}
+
+// ChangePlan describes a change to a node or a site.
+type ChangePlan struct {
+	Applied  bool     `json:"applied"`
+	Actions  []string `json:"actions"`
+	Warnings []string `json:"warnings"`
+	// Problems prevent the change.
+	Problems []string `json:"problems"`
+	// CopyCount and ByteCount are what would move, and FreeBytes is the space on the nodes that would receive it.
+	CopyCount int64  `json:"copy_count"`
+	ByteCount int64  `json:"byte_count"`
+	FreeBytes uint64 `json:"free_bytes"`
+	// ReplicaCount is the number of Raft replicas that a node would give up.
+	ReplicaCount int `json:"replica_count"`
+}
+
+// BucketSettings is the redundancy of a bucket.
+type BucketSettings struct {
+	// CopiesPerSite is 1 or 2.
+	CopiesPerSite uint32 `json:"copies_per_site"`
+}

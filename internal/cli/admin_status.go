@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+func newAdminStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the health of the sites, nodes and Raft groups", Args: cobra.NoArgs}
+	asJSON := addJSONFlag(command)
+	command.RunE = runWithClient(func(in *invocation) error {
+		status, err := in.client.GetClusterStatus(in.ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(in.stdout, status)
+		}
+		if status.Warning != "" {
+			fmt.Fprintln(in.stderr, "warning:", escapeText(status.Warning))
+		}
+		return printClusterStatus(in.stdout, status)
+	})
+	return command
+}
+
+func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
+	fmt.Fprintf(output, "%s: %s\n\n", status.Health, escapeText(cmp.Or(strings.Join(status.Problems, "; "), "writes are durable in both sites")))
+	table := newTable(output)
+	printRow(table, "SITE", "STATE", "REACHABLE", "LIVE NODES", "FREE", "REPAIR", "GARBAGE")
+	for _, site := range status.Sites {
+		storage := []any{"-", "-", "-"}
+		if !site.Witness {
+			storage = []any{formatCapacity(site.FreeBytes, site.CapacityBytes), site.PendingRepairCount, site.GarbageCount}
+		}
+		printRow(table, append([]any{site.Name, site.State, formatYesNo(site.Reachable), fmt.Sprintf("%d of %d", site.LiveNodeCount, site.NodeCount)}, storage...)...)
+	}
+	printRow(table)
+	printRow(table, "GROUP", "LEADER", "TERM", "INDEX", "LAG", "REPLICAS")
+	for _, group := range status.Groups {
+		var replicas []string
+		var lag uint64
+		for _, replica := range group.Replicas {
+			replicas, lag = append(replicas, formatReplica(replica)), max(lag, replica.Lag)
+		}
+		printRow(table, group.Name, cmp.Or(group.Leader, "none"), group.Term, group.AppliedIndex, lag, strings.Join(replicas, ", "))
+	}
+	printRow(table)
+	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "REPLICAS", "FREE", "COPIES", "TASKS")
+	for _, node := range status.Nodes {
+		live, storage := formatYesNo(node.Live), []any{"-", "-", "-"}
+		if node.DownSeconds > 0 {
+			live += fmt.Sprintf(" (%v)", time.Duration(node.DownSeconds)*time.Second)
+		}
+		if node.CapacityBytes > 0 {
+			storage = []any{formatCapacity(node.FreeBytes, node.CapacityBytes), node.CopyCount, node.RunningTaskCount}
+		}
+		printRow(table, append([]any{node.Name, node.Site, strings.Join(node.Roles, ","), node.State, live, node.ReplicaCount}, storage...)...)
+	}
+	return table.Flush()
+}
+
+func formatCapacity(freeBytes, capacityBytes uint64) string {
+	return formatBytes(int64(freeBytes)) + " of " + formatBytes(int64(capacityBytes))
+}
+
+func formatReplica(replica api.ReplicaStatus) string {
+	switch {
+	case replica.State != api.ReplicaVoter:
+		return fmt.Sprintf("%s (%s)", replica.Node, replica.State)
+	case replica.RebuildCount > 0:
+		return fmt.Sprintf("%s (rebuilt: %d)", replica.Node, replica.RebuildCount)
+	default:
+		return replica.Node
+	}
+}

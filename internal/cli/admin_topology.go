@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+)
+
+func newAdminNodeCommand() *cobra.Command {
+	return newGroupCommand("node", "Drain and remove nodes",
+		newChangeCommand("drain NODE", "Move a node's copies and replicas to the other nodes of its site",
+			"drain even if they do not fit", (*client.Client).DrainNode),
+		newChangeCommand("undrain NODE", "Return a draining node to service", "", (*client.Client).UndrainNode),
+		newChangeCommand("remove NODE", "Remove a node permanently",
+			"remove a dead node that still holds copies or replicas", (*client.Client).RemoveNode),
+	)
+}
+
+func newAdminSiteCommand() *cobra.Command {
+	return newGroupCommand("site", "Continue without a lost data site, and restore it",
+		newChangeCommand("remove SITE", "Resume writes in the other data site alone",
+			"recover without a quorum; the site must be down, not merely cut off", (*client.Client).RemoveSite),
+		newChangeCommand("add SITE", "Restore a removed site's replicas and copies", "", (*client.Client).AddSite),
+	)
+}
+
+// newChangeCommand returns a command that prints a plan, and applies it with --yes. It has --force if forceUsage is set.
+func newChangeCommand(use, summary, forceUsage string, change func(*client.Client, context.Context, string, api.ChangeRequest) (*api.ChangePlan, error)) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
+	var request api.ChangeRequest
+	command.Flags().BoolVar(&request.Apply, "yes", false, "apply the change; without it, only print what would happen")
+	if forceUsage != "" {
+		command.Flags().BoolVar(&request.Force, "force", false, forceUsage)
+	}
+	asJSON := addJSONFlag(command)
+	command.RunE = runWithClient(func(in *invocation) error {
+		plan, err := change(in.client, in.ctx, in.arguments[0], request)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(in.stdout, plan)
+		} else {
+			printPlan(in, plan)
+		}
+		if len(plan.Problems) > 0 {
+			return errors.New("the change would be refused: " + strings.Join(plan.Problems, "; "))
+		}
+		return err
+	})
+	return command
+}
+
+func printPlan(in *invocation, plan *api.ChangePlan) {
+	for _, action := range plan.Actions {
+		fmt.Fprintln(in.stdout, "-", escapeText(action))
+	}
+	for _, warning := range plan.Warnings {
+		fmt.Fprintln(in.stdout, "warning:", escapeText(warning))
+	}
+	if plan.Applied {
+		fmt.Fprintln(in.stdout, "Applied. 'mobula admin status' shows the progress.")
+	} else if len(plan.Problems) == 0 {
+		fmt.Fprintln(in.stdout, "Nothing has changed. Repeat the command with --yes to apply it.")
+	}
+}
+
+func newAdminBucketCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set BUCKET --copies-per-site 1|2", Short: "Set the copies that a bucket's objects have in each site",
+		Example: "  mobula admin bucket set s3://runs --copies-per-site 2", Args: cobra.ExactArgs(1),
+	}
+	var settings api.BucketSettings
+	command.Flags().Uint32Var(&settings.CopiesPerSite, "copies-per-site", 0, "1 or 2; existing objects follow in the background")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if settings.CopiesPerSite != 1 && settings.CopiesPerSite != 2 {
+			return usageErrorf("--copies-per-site is %d, expected 1 or 2", settings.CopiesPerSite)
+		}
+		return nil
+	}
+	command.RunE = runWithClient(func(in *invocation) error {
+		name, err := parseBucketURL("s3://" + strings.TrimPrefix(in.arguments[0], "s3://"))
+		if err != nil {
+			return err
+		}
+		return prefixError(in.arguments[0], in.client.SetBucketSettings(in.ctx, name.bucket, settings))
+	})
+	return newGroupCommand("bucket", "Change a bucket's settings", command)
+}

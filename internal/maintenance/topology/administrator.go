@@ -1,0 +1,109 @@
+package topology
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// Administrator carries out an operator's commands. Each can be repeated after an unknown outcome. Each returns
+// a plan, changes nothing unless the request has Apply, and then fails with Conflict if the plan has a problem.
+type Administrator struct {
+	objects *object.Service
+	member  *cluster.Member
+}
+
+// NewAdministrator returns the Administrator of a gateway.
+func NewAdministrator(objects *object.Service) *Administrator {
+	return &Administrator{objects: objects, member: objects.Member}
+}
+
+func newPlan() *api.ChangePlan {
+	return &api.ChangePlan{Actions: []string{}, Warnings: []string{}, Problems: []string{}}
+}
+
+func appendFormatted(lines *[]string, format string, values ...any) {
+	*lines = append(*lines, fmt.Sprintf(format, values...))
+}
+
+// finishPlan runs apply if request asks for it and the plan has no problem.
+func finishPlan(plan *api.ChangePlan, request *api.ChangeRequest, apply func() error) (*api.ChangePlan, error) {
+	if !request.Apply {
+		return plan, nil
+	}
+	if len(plan.Problems) > 0 {
+		return nil, rpc.Errorf(rpc.Conflict, "%s", strings.Join(plan.Problems, "; "))
+	}
+	if err := apply(); err != nil {
+		return nil, err
+	}
+	plan.Applied = true
+	return plan, nil
+}
+
+// describeChange returns one line for each group that change reassigns.
+func (v view) describeChange(change *clusterpb.TopologyChange) (lines []string) {
+	listMissing := func(ids, others []rpc.NodeID) string {
+		var names []string
+		for _, id := range ids {
+			if !slices.Contains(others, id) {
+				names = append(names, v.getName(id))
+			}
+		}
+		return strings.Join(names, ", ")
+	}
+	for _, group := range change.Groups {
+		id := consensus.GroupID(group.Id)
+		current, planned := v.GetReplicas(id), convertIDs[rpc.NodeID](group.Replicas)
+		switch removed, added := listMissing(current, planned), listMissing(planned, current); {
+		case added == "":
+			appendFormatted(&lines, "remove the replicas of %s on %s", formatGroup(id), removed)
+		case removed == "":
+			appendFormatted(&lines, "add replicas of %s on %s", formatGroup(id), added)
+		default:
+			appendFormatted(&lines, "move the replicas of %s from %s to %s", formatGroup(id), removed, added)
+		}
+	}
+	return lines
+}
+
+// changeAndFence runs a change of the map that advances the placement epoch, and fences the shards with it.
+func (a *Administrator) changeAndFence(ctx context.Context, change func(context.Context) error) error {
+	changeCtx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if err := change(changeCtx); err != nil {
+		return err
+	}
+	return fenceShards(ctx, a.objects.Metadata, a.member.GetMap())
+}
+
+// SetBucket sets the copies that the bucket's blobs, the existing ones included, have in each site.
+func (a *Administrator) SetBucket(ctx context.Context, name string, settings *api.BucketSettings) error {
+	clusterMap, err := a.objects.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	bucket := clusterMap.GetBucket(name)
+	if bucket == nil {
+		return object.ErrNoSuchBucket
+	}
+	if settings.CopiesPerSite < 1 || settings.CopiesPerSite > 2 {
+		return rpc.Errorf(rpc.Invalid, "copies_per_site is %d, expected 1 or 2", settings.CopiesPerSite)
+	}
+	for _, site := range clusterMap.GetDataSites() {
+		if count := len(listStorageTargets(a.member, clusterMap, site)); count < int(settings.CopiesPerSite) {
+			return rpc.Errorf(rpc.Conflict, "site %q has %d live and active storage nodes, and each write would need %d", site, count, settings.CopiesPerSite)
+		}
+	}
+	return a.changeAndFence(ctx, func(ctx context.Context) error {
+		return a.member.SetCopiesPerSite(ctx, bucket.Id, settings.CopiesPerSite)
+	})
+}

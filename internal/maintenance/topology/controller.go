@@ -1,0 +1,219 @@
+package topology
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// DefaultRebuildDelay outlasts a reboot.
+	DefaultRebuildDelay = 5 * time.Minute
+	// stabilityDivisor sets how long a node must have been healthy before rebalancing uses it, as a part of the rebuild delay.
+	stabilityDivisor = 3
+	stepInterval     = time.Second
+	// changeTimeout bounds one change of the map, or one fence.
+	changeTimeout = 8 * time.Second
+)
+
+// Controller acts while its node leads the control group.
+type Controller struct {
+	member       *cluster.Member
+	records      *metadata.Client
+	isLeader     func() bool
+	rebuildDelay time.Duration
+	logger       *slog.Logger
+
+	// lastOutage and health belong to reconcileReplicas.
+	lastOutage time.Time
+	health     map[rpc.NodeID]healthPeriod
+	// fencedEpoch and restoredShardCount belong to reconcilePlacement. The count is of the scans under that epoch.
+	fencedEpoch        uint64
+	restoredShardCount uint32
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+type healthPeriod struct {
+	healthy bool
+	since   time.Time
+}
+
+// StartController starts the controller of a metadata node. A rebuildDelay of 0 is DefaultRebuildDelay.
+func StartController(member *cluster.Member, isLeader func() bool, rebuildDelay time.Duration, logger *slog.Logger) *Controller {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Controller{
+		member: member, records: metadata.NewClient(member, logger), isLeader: isLeader, logger: logger, cancel: cancel,
+		rebuildDelay: cmp.Or(rebuildDelay, DefaultRebuildDelay), lastOutage: time.Now(), health: map[rpc.NodeID]healthPeriod{},
+	}
+	for _, step := range []func(context.Context) error{c.reconcileReplicas, c.reconcilePlacement} {
+		c.goroutines.Go(func() {
+			for waitForInterval(ctx, stepInterval) {
+				if err := step(ctx); err != nil && ctx.Err() == nil {
+					logger.Info("a topology step will be repeated", "error", err)
+				}
+			}
+		})
+	}
+	return c
+}
+
+// Close stops the controller.
+func (c *Controller) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+	c.records.Close()
+}
+
+// waitForInterval reports whether ctx is still active after interval.
+func waitForInterval(ctx context.Context, interval time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(interval):
+		return true
+	}
+}
+
+func (c *Controller) reconcileReplicas(ctx context.Context) error {
+	clusterMap := c.member.GetMap()
+	isOutage := slices.ContainsFunc(clusterMap.GetDataSites(), func(site string) bool { return !c.member.IsSiteReachable(site) })
+	if isOutage {
+		c.lastOutage = time.Now()
+	}
+	if isOutage || !c.isLeader() || clusterMap.GetVersion() == 0 {
+		clear(c.health)
+		return nil
+	}
+	v := readView(ctx, c.member, clusterMap, nil)
+	l := c.buildLayout(v, time.Now())
+	change := v.buildChange(planReplicas(l))
+	if joining := v.GetJoiningSite(); len(change.Groups) == 0 && v.isSettled() {
+		if joining == "" || slices.Contains(v.GetDataSites(), joining) {
+			change = v.buildChange(planRebalance(l))
+		} else if v.hasReplicasInSite(joining) && len(listStorageTargets(c.member, clusterMap, joining)) > 0 {
+			change.DataSites = v.GetConfiguredDataSites()
+			c.logger.Info("the joining site has its replicas; writes now need both sites", "site", joining)
+			return applyChange(ctx, c.member, change)
+		}
+	}
+	if len(change.Groups) == 0 {
+		return nil
+	}
+	c.logger.Info("reassigning replicas", "moves", v.describeChange(change))
+	return applyChange(ctx, c.member, change)
+}
+
+// buildLayout counts a node as lost once it has been unhealthy for the delay, and no site has been unreachable for as long.
+func (c *Controller) buildLayout(v view, now time.Time) *layout {
+	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		id := rpc.NodeID(node.Id)
+		if period, known := c.health[id]; v.isHealthy(id) && (!known || !period.healthy) {
+			c.health[id] = healthPeriod{true, now}
+		} else if !v.isHealthy(id) && (!known || period.healthy) {
+			c.health[id] = healthPeriod{false, now.Add(-c.member.GetDownDuration(id))}
+		}
+	}
+	l := v.buildLayout(func(id rpc.NodeID) bool {
+		return !c.health[id].healthy && min(now.Sub(c.health[id].since), now.Sub(c.lastOutage)) >= c.rebuildDelay
+	})
+	for index, node := range l.nodes {
+		l.nodes[index].stable = node.healthy && now.Sub(c.health[node.id].since) >= c.rebuildDelay/stabilityDivisor
+	}
+	return l
+}
+
+func applyChange(ctx context.Context, member *cluster.Member, change *clusterpb.TopologyChange) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return member.ChangeTopology(ctx, change)
+}
+
+func fenceShards(ctx context.Context, records *metadata.Client, clusterMap *cluster.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return records.FencePlacement(ctx, clusterMap)
+}
+
+// reconcilePlacement fences the shards, in case the author of a change has failed before it did, and ends a site's restoration.
+func (c *Controller) reconcilePlacement(ctx context.Context) error {
+	clusterMap := c.member.GetMap()
+	if !c.isLeader() {
+		return nil
+	}
+	if epoch := clusterMap.GetPlacementEpoch(); epoch != c.fencedEpoch {
+		if err := fenceShards(ctx, c.records, clusterMap); err != nil {
+			return err
+		}
+		c.fencedEpoch, c.restoredShardCount = epoch, 0
+	}
+	site := clusterMap.GetJoiningSite()
+	if !slices.Contains(clusterMap.GetDataSites(), site) {
+		return nil
+	}
+	for ; c.restoredShardCount < clusterMap.GetShardCount(); c.restoredShardCount++ {
+		start := time.Now()
+		if restored, err := c.isShardRestored(ctx, clusterMap, c.restoredShardCount); !restored {
+			// Repeated scans take at most half of the time.
+			waitForInterval(ctx, time.Since(start))
+			return err
+		}
+	}
+	v := readView(ctx, c.member, c.member.GetMap(), nil)
+	if v.GetPlacementEpoch() != c.fencedEpoch || !v.isSettled() || c.isRepairing(v.Map, site) {
+		return nil
+	}
+	// A leader with the older map would still confirm writes without the site.
+	for _, report := range v.reports {
+		if !slices.Contains(report.DataSites, site) {
+			return nil
+		}
+	}
+	change := v.buildChange(nil)
+	change.JoiningSite = ""
+	c.logger.Info("every blob has a copy in both sites again", "site", site)
+	return applyChange(ctx, c.member, change)
+}
+
+// isRepairing reports whether a storage node of site may lack copies that the records assign to it.
+func (c *Controller) isRepairing(clusterMap *cluster.Map, site string) bool {
+	return slices.ContainsFunc(listStorageTargets(c.member, clusterMap, site), func(id rpc.NodeID) bool {
+		status := c.member.GetNodeStatus(id)
+		return status.GetReconciling() || status.GetPendingRepairCount() > 0
+	})
+}
+
+// isShardRestored stops at the first blob that lacks a copy. A copy on a dead node of the joining site does not count.
+func (c *Controller) isShardRestored(ctx context.Context, clusterMap *cluster.Map, shard uint32) (bool, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	restored := true
+	err := c.records.ScanRecords(ctx, shard, func(page []*metadatapb.BlobRecord) error {
+		for _, record := range page {
+			var nodes []rpc.NodeID
+			for _, stored := range record.Blob.Copies {
+				if id := rpc.NodeID(stored.Node); c.member.IsLive(id) || clusterMap.GetNode(id).GetSite() != clusterMap.GetJoiningSite() {
+					nodes = append(nodes, id)
+				}
+			}
+			if restored = clusterMap.HasCopiesInEachSite(record.BucketId, nodes); !restored {
+				return context.Canceled
+			}
+		}
+		return nil
+	})
+	if !restored {
+		return false, nil
+	}
+	return err == nil, err
+}

@@ -1,0 +1,203 @@
+package topology
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// departure describes a node that is to be drained or removed.
+type departure struct {
+	view
+	node       *clusterpb.Node
+	id         rpc.NodeID
+	references maintenance.References
+	// change moves the node's replicas, except for strandedCount, which no other node of its site can take.
+	change        *clusterpb.TopologyChange
+	strandedCount int
+	plan          *api.ChangePlan
+}
+
+func (a *Administrator) findNode(ctx context.Context, name string) (*clusterpb.Node, error) {
+	clusterMap, err := a.objects.RefreshMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if node := clusterMap.GetNode(rpc.ComputeNodeID(name)); node != nil && node.Name == name {
+		return node, nil
+	}
+	return nil, rpc.Errorf(rpc.Absent, "node %q does not exist", name)
+}
+
+func (a *Administrator) inspectDeparture(ctx context.Context, name string) (*departure, error) {
+	node, err := a.findNode(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	d := &departure{view: view{Map: a.member.GetMap()}, node: node, id: rpc.NodeID(node.Id), plan: newPlan()}
+	if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+		if d.references, err = maintenance.CountReferences(ctx, a.objects, d.id); err != nil {
+			return nil, err
+		}
+		d.plan.CopyCount, d.plan.ByteCount = d.references.CopyCount, d.references.ByteCount
+	}
+	for _, target := range a.listOtherTargets(d) {
+		d.plan.FreeBytes += a.member.GetNodeStatus(target).GetFreeBytes()
+	}
+	if node.HasRole(clusterpb.Role_ROLE_METADATA) {
+		d.view = readView(ctx, a.member, d.Map, nil)
+		l := d.buildLayout(func(id rpc.NodeID) bool { return id == d.id })
+		planned := planReplicas(l)
+		d.change, d.plan.ReplicaCount = d.buildChange(planned), l.countReplicas()[d.id]
+		d.strandedCount = (&layout{replicas: planned}).countReplicas()[d.id]
+	}
+	return d, nil
+}
+
+func (a *Administrator) listOtherTargets(d *departure) []rpc.NodeID {
+	return slices.DeleteFunc(listStorageTargets(a.member, d.Map, d.node.Site), func(id rpc.NodeID) bool { return id == d.id })
+}
+
+// listShortages says what the other nodes of the site cannot take over.
+func (a *Administrator) listShortages(d *departure) (shortages []string) {
+	if d.strandedCount > 0 {
+		appendFormatted(&shortages, "site %q has no other healthy metadata node for %d of the node's replicas", d.node.Site, d.strandedCount)
+	}
+	if !d.node.HasRole(clusterpb.Role_ROLE_STORAGE) || !slices.Contains(d.GetDataSites(), d.node.Site) {
+		return shortages
+	}
+	requiredCount := d.CountCopiesPerSite(0)
+	for _, bucket := range d.ListBuckets() {
+		requiredCount = max(requiredCount, d.CountCopiesPerSite(bucket.Id))
+	}
+	if count := len(a.listOtherTargets(d)); count < requiredCount {
+		appendFormatted(&shortages, "site %q would have %d live and active storage nodes, and writes need %d", d.node.Site, count, requiredCount)
+	}
+	if uint64(d.plan.ByteCount) > d.plan.FreeBytes {
+		appendFormatted(&shortages, "the node's %s do not fit into the %s that are free on the other nodes of site %q",
+			humanize.IBytes(uint64(d.plan.ByteCount)), humanize.IBytes(d.plan.FreeBytes), d.node.Site)
+	}
+	return shortages
+}
+
+func (d *departure) describeMoves() {
+	if d.plan.CopyCount > 0 {
+		appendFormatted(&d.plan.Actions, "move %d copies (%s) to other nodes of site %q, which have %s free",
+			d.plan.CopyCount, humanize.IBytes(uint64(d.plan.ByteCount)), d.node.Site, humanize.IBytes(d.plan.FreeBytes))
+	}
+	if d.change != nil {
+		d.plan.Actions = append(d.plan.Actions, d.describeChange(d.change)...)
+	}
+}
+
+func (a *Administrator) setNodeState(ctx context.Context, id rpc.NodeID, state clusterpb.NodeState) error {
+	return a.changeAndFence(ctx, func(ctx context.Context) error { return a.member.SetNodeState(ctx, id, state) })
+}
+
+// DrainNode makes a node take no new copy or replica, and give away those that it has. Force accepts that they do not fit.
+func (a *Administrator) DrainNode(ctx context.Context, name string, request *api.ChangeRequest) (*api.ChangePlan, error) {
+	d, err := a.inspectDeparture(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	appendFormatted(&d.plan.Actions, "place no new copy or replica on %s", name)
+	d.describeMoves()
+	if shortages := a.listShortages(d); request.Force {
+		d.plan.Warnings = append(d.plan.Warnings, shortages...)
+	} else {
+		d.plan.Problems = append(d.plan.Problems, shortages...)
+	}
+	checkNotRemoved(d.plan, d.node)
+	return finishPlan(d.plan, request, func() error { return a.setNodeState(ctx, d.id, clusterpb.NodeState_NODE_STATE_DRAINING) })
+}
+
+func checkNotRemoved(plan *api.ChangePlan, node *clusterpb.Node) {
+	if node.State == clusterpb.NodeState_NODE_STATE_REMOVED {
+		appendFormatted(&plan.Problems, "node %q has been removed", node.Name)
+	}
+}
+
+// UndrainNode returns a draining node to service.
+func (a *Administrator) UndrainNode(ctx context.Context, name string, request *api.ChangeRequest) (*api.ChangePlan, error) {
+	node, err := a.findNode(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	plan := newPlan()
+	appendFormatted(&plan.Actions, "place new copies and replicas on %s again", name)
+	checkNotRemoved(plan, node)
+	return finishPlan(plan, request, func() error { return a.setNodeState(ctx, rpc.NodeID(node.Id), clusterpb.NodeState_NODE_STATE_ACTIVE) })
+}
+
+// planNodeRemoval refuses a node that holds a referenced copy or a replica, unless it is dead and force is set.
+func (a *Administrator) planNodeRemoval(ctx context.Context, name string, force bool) (*departure, error) {
+	d, err := a.inspectDeparture(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	plan := d.plan
+	appendFormatted(&plan.Actions, "remove %s permanently; its name cannot join again", name)
+	if d.node.State == clusterpb.NodeState_NODE_STATE_REMOVED {
+		return d, nil
+	}
+	replicaCount := plan.ReplicaCount
+	if report := d.reports[d.id]; report != nil && report.DiskProblem == "" {
+		// The node deletes a replica once its group has removed it.
+		replicaCount = max(replicaCount, len(report.Replicas))
+	}
+	isLive := a.member.IsLive(d.id) || d.reports[d.id] != nil
+	switch {
+	case plan.CopyCount == 0 && replicaCount == 0:
+	case isLive:
+		appendFormatted(&plan.Problems, "node %q is live and holds %d referenced copies and %d replicas; drain it and wait until it holds none", name, plan.CopyCount, replicaCount)
+	case !force:
+		appendFormatted(&plan.Problems, "node %q is down and holds %d referenced copies and %d replicas; wait until they are rebuilt, or force the removal", name, plan.CopyCount, replicaCount)
+	case d.references.SoleCopyCount > 0:
+		appendFormatted(&plan.Warnings, "%d of the node's copies have no other copy on a live node", d.references.SoleCopyCount)
+		fallthrough
+	default:
+		d.describeMoves()
+	}
+	if shortages := a.listShortages(d); force && d.strandedCount == 0 {
+		plan.Warnings = append(plan.Warnings, shortages...)
+	} else {
+		plan.Problems = append(plan.Problems, shortages...)
+	}
+	return d, nil
+}
+
+// RemoveNode removes a node for good. The node stops when it learns of that.
+func (a *Administrator) RemoveNode(ctx context.Context, name string, request *api.ChangeRequest) (*api.ChangePlan, error) {
+	d, err := a.planNodeRemoval(ctx, name, request.Force)
+	if err != nil {
+		return nil, err
+	}
+	return finishPlan(d.plan, request, func() error {
+		if d.node.State == clusterpb.NodeState_NODE_STATE_REMOVED {
+			return nil
+		}
+		// Only a count that follows the fence is final.
+		if err := a.setNodeState(ctx, d.id, clusterpb.NodeState_NODE_STATE_DRAINING); err != nil {
+			return err
+		}
+		fenced, err := a.planNodeRemoval(ctx, name, request.Force)
+		if err != nil {
+			return err
+		}
+		_, err = finishPlan(fenced.plan, request, func() error {
+			if len(fenced.change.GetGroups()) > 0 {
+				if err := applyChange(ctx, a.member, fenced.change); err != nil {
+					return err
+				}
+			}
+			return a.setNodeState(ctx, d.id, clusterpb.NodeState_NODE_STATE_REMOVED)
+		})
+		return err
+	})
+}

@@ -1,0 +1,230 @@
+package topology
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// quorumTimeout bounds the wait for a majority before the cached map is used.
+	quorumTimeout = 2 * time.Second
+	// electionTimeout is how long a group may lack a leader before a removal counts it as without a quorum.
+	electionTimeout      = 4 * time.Second
+	electionPollInterval = 250 * time.Millisecond
+	loneSiteCopyCount    = 2
+)
+
+// refreshView returns a view even if there is no majority, with the error of reading the map.
+func (a *Administrator) refreshView(ctx context.Context) (view, error) {
+	refreshCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	_, err := a.member.RefreshMap(refreshCtx)
+	return readView(ctx, a.member, a.member.GetMap(), nil), err
+}
+
+// findOtherSite returns the configured data site that is not site.
+func (v view) findOtherSite(site string) (string, error) {
+	sites := v.GetConfiguredDataSites()
+	index := slices.Index(sites, site)
+	if index < 0 {
+		return "", rpc.Errorf(rpc.Invalid, "site is %q, expected one of the data sites %q", site, sites)
+	}
+	return sites[1-index], nil
+}
+
+// isDataSite consults the newest topology that any node has, as the gateway's may predate a removal.
+func (v view) isDataSite(site string) bool {
+	version, sites := v.GetTopologyVersion(), v.GetDataSites()
+	for _, report := range v.reports {
+		if report.TopologyVersion > version {
+			version, sites = report.TopologyVersion, report.DataSites
+		}
+	}
+	return slices.Contains(sites, site)
+}
+
+func (v view) planPromotion(group consensus.GroupID, survivingSite string) (promotion, error) {
+	var survivors []survivor
+	for id, report := range v.reports {
+		if replica := report.FindReplica(uint32(group)); replica != nil {
+			survivors = append(survivors, survivor{id, v.GetNode(id).GetSite() == survivingSite, replica})
+		}
+	}
+	return planPromotion(survivors)
+}
+
+// describePromotions adds the forced recovery of the groups without a leader to plan.
+func (v view) describePromotions(plan *api.ChangePlan, survivingSite string) {
+	var missing []string
+	for _, group := range v.listLeaderlessGroups() {
+		chosen, err := v.planPromotion(group, survivingSite)
+		if err != nil {
+			appendFormatted(&plan.Problems, "%s cannot be recovered: %v", formatGroup(group), err)
+			continue
+		}
+		appendFormatted(&plan.Actions, "recover %s without a quorum from %s (index %d)", formatGroup(group), v.getName(chosen.node), chosen.LastIndex)
+		for _, id := range convertIDs[rpc.NodeID](chosen.Voters) {
+			if v.GetNode(id).GetSite() == survivingSite && v.reports[id].FindReplica(uint32(group)).GetLastIndex() <= emptyLogIndex {
+				missing = append(missing, v.getName(id))
+			}
+		}
+	}
+	if slices.Sort(missing); len(missing) > 0 {
+		appendFormatted(&plan.Warnings, "the replicas on %s do not answer or are empty; a write that no other surviving replica has received is lost, so start them first if their disks are intact",
+			strings.Join(slices.Compact(missing), ", "))
+	}
+}
+
+// planSiteRemoval assigns the replicas to the healthy nodes of the surviving site and of the witness.
+func (v view) planSiteRemoval(survivingSite string) *clusterpb.TopologyChange {
+	l := v.buildLayout(func(id rpc.NodeID) bool { return !v.isHealthy(id) })
+	l.replicaSites = []string{survivingSite}
+	change := v.buildChange(planReplicas(l))
+	change.DataSites, change.JoiningSite = l.replicaSites, ""
+	return change
+}
+
+// describeCopying adds what site has to store, so that it holds as much as source does now.
+func (a *Administrator) describeCopying(plan *api.ChangePlan, v view, source, site string) {
+	for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		if status := a.member.GetNodeStatus(rpc.NodeID(node.Id)); node.Site == source {
+			plan.CopyCount, plan.ByteCount = plan.CopyCount+int64(status.GetCopyCount()), plan.ByteCount+int64(status.GetStoredBytes())
+		}
+	}
+	for _, id := range listStorageTargets(a.member, v.Map, site) {
+		plan.FreeBytes += a.member.GetNodeStatus(id).GetFreeBytes()
+	}
+	if source != site {
+		plan.CopyCount, plan.ByteCount = plan.CopyCount/loneSiteCopyCount, plan.ByteCount/loneSiteCopyCount
+	}
+	size, free := humanize.IBytes(uint64(plan.ByteCount)), humanize.IBytes(plan.FreeBytes)
+	appendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free", plan.CopyCount, size, site, free)
+	if uint64(plan.ByteCount) > plan.FreeBytes {
+		appendFormatted(&plan.Warnings, "%s do not fit into the %s that are free in site %q; add storage nodes", size, free, site)
+	}
+}
+
+// RemoveSite lets the other data site confirm writes alone. Force first recovers the groups that have no quorum.
+func (a *Administrator) RemoveSite(ctx context.Context, site string, request *api.ChangeRequest) (*api.ChangePlan, error) {
+	deadline := time.Now().Add(electionTimeout)
+	v, _ := a.refreshView(ctx) // The lack of a leader is reported below.
+	survivingSite, err := v.findOtherSite(site)
+	if err != nil {
+		return nil, err
+	}
+	for len(v.listLeaderlessGroups()) > 0 && time.Now().Before(deadline) && waitForInterval(ctx, electionPollInterval) {
+		v = readView(ctx, a.member, a.member.GetMap(), nil)
+	}
+	plan, leaderless := newPlan(), v.listLeaderlessGroups()
+	switch {
+	case !v.isDataSite(survivingSite):
+		appendFormatted(&plan.Problems, "site %q is the only data site", site)
+	case v.GetJoiningSite() == survivingSite && !request.Force:
+		appendFormatted(&plan.Problems, "site %q is still being restored, and some objects exist in %q only; wait, or force the removal if %q is lost", survivingSite, site, site)
+	case v.GetJoiningSite() == survivingSite:
+		appendFormatted(&plan.Warnings, "site %q is still being restored; the objects that exist in %q only become unreadable", survivingSite, site)
+	}
+	if !slices.ContainsFunc(v.ListNodes(clusterpb.Role_ROLE_METADATA), func(node *clusterpb.Node) bool {
+		return node.Site == survivingSite && v.isHealthy(rpc.NodeID(node.Id))
+	}) {
+		appendFormatted(&plan.Problems, "no metadata node of site %q answers; use a gateway of that site", survivingSite)
+	}
+	if request.Force {
+		v.describePromotions(plan, survivingSite)
+	} else if len(leaderless) > 0 {
+		appendFormatted(&plan.Problems, "%d of %d Raft groups have no quorum; start the missing metadata nodes, or force the removal once site %q is certain to stay down", len(leaderless), len(v.ListGroups()), site)
+	}
+	if a.member.IsSiteReachable(site) {
+		appendFormatted(&plan.Warnings, "site %q is reachable", site)
+	}
+	if count := len(listStorageTargets(a.member, v.Map, survivingSite)); count < loneSiteCopyCount {
+		appendFormatted(&plan.Warnings, "site %q has %d live and active storage nodes, and writes need %d", survivingSite, count, loneSiteCopyCount)
+	}
+	appendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
+	plan.Actions = append(plan.Actions, v.describeChange(v.planSiteRemoval(survivingSite))...)
+	if v.isDataSite(site) {
+		a.describeCopying(plan, v, survivingSite, survivingSite)
+	}
+	return finishPlan(plan, request, func() error {
+		if len(leaderless) > 0 {
+			if err := a.promoteSurvivors(ctx, v, leaderless, survivingSite); err != nil {
+				return err
+			}
+		}
+		clusterMap, err := a.objects.RefreshMap(ctx)
+		if err != nil {
+			return err
+		}
+		current := view{clusterMap, v.reports}
+		if !current.isDataSite(survivingSite) {
+			return rpc.Errorf(rpc.Conflict, "site %q is the only data site", site)
+		}
+		change := current.planSiteRemoval(survivingSite)
+		change.Forced = request.Force
+		return a.changeAndFence(ctx, func(ctx context.Context) error { return a.member.ChangeTopology(ctx, change) })
+	})
+}
+
+// promoteSurvivors suspends the groups, so that no write is confirmed after their logs are compared, and promotes a replica of each.
+func (a *Administrator) promoteSurvivors(ctx context.Context, previewed view, groups []consensus.GroupID, survivingSite string) error {
+	v := readView(ctx, a.member, previewed.Map, groups)
+	for id := range previewed.reports {
+		if v.reports[id] == nil {
+			return rpc.Errorf(rpc.Unreachable, "node %s has stopped answering", v.getName(id))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	var promotions errgroup.Group
+	for _, group := range groups {
+		promotions.Go(func() error {
+			chosen, err := v.planPromotion(group, survivingSite)
+			if err != nil {
+				return rpc.Errorf(rpc.NotReady, "%s cannot be recovered: %w", formatGroup(group), err)
+			}
+			return a.member.PromoteReplica(ctx, chosen.node, group, chosen.highestTerm)
+		})
+	}
+	return promotions.Wait()
+}
+
+// AddSite starts the restoration of a removed site. The Controller completes it.
+func (a *Administrator) AddSite(ctx context.Context, site string, request *api.ChangeRequest) (*api.ChangePlan, error) {
+	v, refreshErr := a.refreshView(ctx)
+	otherSite, err := v.findOtherSite(site)
+	if err != nil {
+		return nil, err
+	}
+	if refreshErr != nil {
+		return nil, refreshErr
+	}
+	plan := newPlan()
+	if slices.Contains(v.GetDataSites(), site) {
+		appendFormatted(&plan.Warnings, "site %q is already a data site", site)
+		return finishPlan(plan, request, func() error { return nil })
+	}
+	l := v.buildLayout(func(rpc.NodeID) bool { return false })
+	l.replicaSites = v.GetConfiguredDataSites()
+	if count := len(slices.DeleteFunc(slices.Clone(l.nodes), func(node metadataNode) bool { return node.site != site || !node.acceptsReplicas() })); count < votersPerDataSite {
+		appendFormatted(&plan.Problems, "site %q has %d healthy and active metadata nodes, and needs %d", site, count, votersPerDataSite)
+	}
+	if len(listStorageTargets(a.member, v.Map, site)) == 0 {
+		appendFormatted(&plan.Problems, "site %q has no live and active storage node", site)
+	}
+	change := v.buildChange(planReplicas(l))
+	change.JoiningSite = site
+	plan.Actions = append(plan.Actions, v.describeChange(change)...)
+	appendFormatted(&plan.Actions, "confirm writes in both sites once those replicas vote")
+	a.describeCopying(plan, v, otherSite, site)
+	return finishPlan(plan, request, func() error { return applyChange(ctx, a.member, change) })
+}

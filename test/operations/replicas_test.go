@@ -1,0 +1,102 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/devcluster"
+)
+
+func TestReplicasOfADeadNodeAreRebuiltAndSpreadBack(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{})
+	dead := f.findControlReplica(east)
+	stopLoad := f.startLoad(east, west)
+	require.NoError(t, f.Kill(t.Context(), dead))
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.Zero(t, findNode(status, dead).ReplicaCount)
+		assert.Equal(t, []string{"nodes down: " + dead}, status.Problems)
+		assertFiveVoters(t, status)
+	})
+	require.NoError(t, f.Start(t.Context(), dead))
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.Equal(t, 2, findNode(status, dead).ReplicaCount)
+		assertFiveVoters(t, status)
+	})
+	require.Empty(t, stopLoad())
+
+	require.NoError(t, f.Kill(t.Context(), east, west, witness))
+	f.Restart(devcluster.Options{})
+	f.waitForHealth()
+	require.NoError(t, f.Kill(t.Context(), west))
+	f.requireObjects(f.East)
+}
+
+func TestSiteOutageMovesNoReplica(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{})
+	before := f.waitForHealth()
+	require.NoError(t, f.Kill(t.Context(), west))
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.Equal(t, api.HealthReadOnly, status.Health)
+	})
+	waitUntil(t, func(t *assert.CollectT) {
+		code, body := fetchText(f.Status.Endpoints[east][0] + "/_mobula/ready")
+		assert.Equal(t, 200, code)
+		assert.Contains(t, body, `"writable":false`)
+	})
+	time.Sleep(2 * shortRebuildDelay)
+	require.NoError(t, f.Start(t.Context(), west))
+	require.Equal(t, before.MapVersion, f.waitForHealth().MapVersion)
+	f.requireObjects(f.West)
+}
+
+func TestNodesJoinAndRestartAfterAllInitialMetadataNodesAreReplaced(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{})
+	var successors []*extraNode
+	for index, site := range []string{east, east, west, west, witness} {
+		successors = append(successors, f.startExtraNode(f.newExtraNode(fmt.Sprint("successor-", index), site, "metadata")))
+	}
+	var initial []string
+	for _, node := range f.Status.Nodes {
+		if node.HasRole("metadata") {
+			initial = append(initial, node.Name)
+		}
+	}
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.False(t, slices.ContainsFunc(successors, func(node *extraNode) bool { return !findNode(status, node.name).Live }))
+	})
+	require.NoError(t, f.Stop(t.Context(), "east-gateway-2"))
+	stopLoad := f.startLoad(east, west)
+	f.requireRefusal("drain it", "node", "remove", "witness-metadata-1", "--yes", "--force")
+	for _, name := range initial {
+		f.runAdmin("node", "drain", name, "--yes")
+	}
+	f.waitForNoReplicaData(initial...)
+	for _, name := range initial {
+		f.runAdmin("node", "remove", name, "--yes")
+	}
+	require.Empty(t, stopLoad())
+	f.requireRefusal("no other healthy metadata node", "node", "drain", "successor-4")
+
+	// A full restart has only the saved topologies. One successor has lost its disk, and one gateway has missed the change.
+	require.NoError(t, f.Stop(t.Context(), east, west, witness))
+	for _, node := range successors {
+		node.kill()
+	}
+	require.NoError(t, os.RemoveAll(f.GetDataDirectory(successors[0].name)))
+	seed := fmt.Sprintf("--seed=%s=%s=%s", successors[1].name, east, successors[1].address)
+	successors[0].arguments = append(successors[0].arguments, seed)
+	for _, node := range successors {
+		f.startExtraNode(node)
+	}
+	f.startExtraNode(f.newExtraNode("new-storage", east, "storage", seed))
+	f.Restart(devcluster.Options{NodeArguments: append(f.Options.NodeArguments, seed)})
+	require.True(t, findNode(f.waitForHealth(), "new-storage").Live)
+	f.requireObjects(f.West)
+}

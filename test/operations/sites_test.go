@@ -1,0 +1,134 @@
+package operations
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/devcluster"
+)
+
+// requireLoneSiteService overwrites an object in east, and waits until every object has two copies there.
+func (f *topologyFixture) requireLoneSiteService(expectedVoterSites ...string) {
+	replacement := []byte("written after the removal")
+	_, err := f.East.PutObject(f.t.Context(), topologyBucket, "object-3", replacement, client.PutOptions{})
+	require.NoError(f.t, err)
+	f.recordWrite("object-3", replacement)
+	f.requireObjects(f.East)
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.False(t, status.TwoSiteDurability)
+		assert.Equal(t, api.HealthDegraded, status.Health)
+		assertVoters(t, status, expectedVoterSites...)
+	})
+	f.waitForCopies(east, east)
+}
+
+// restoreWest checks the returned site's answers, adds it again, and then reads everything from it alone.
+func (f *topologyFixture) restoreWest() {
+	// A gateway of the removed site either fails or relays to the survivor.
+	returned := f.newSingleAttemptClient(west)
+	waitUntil(f.t, func(t *assert.CollectT) {
+		data, _, err := returned.GetObject(f.t.Context(), topologyBucket, "object-3")
+		require.NoError(t, err)
+		assert.Equal(f.t, f.getConfirmed()["object-3"], data)
+	})
+	require.NoError(f.t, f.putNewObject(f.t.Context(), f.West, 100))
+	require.NoError(f.t, f.checkCopies(east, east))
+	f.waitForNoReplicaData("west-metadata-1", "west-metadata-2", "west-metadata-3")
+
+	waitUntil(f.t, func(t *assert.CollectT) {
+		plan, err := f.East.AddSite(f.t.Context(), west, api.ChangeRequest{})
+		require.NoError(t, err)
+		assert.Empty(t, plan.Problems)
+	})
+	stopLoad := f.startLoad(east, west)
+	f.runAdmin("site", "add", west, "--yes")
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.True(t, status.TwoSiteDurability)
+		assertFiveVoters(t, status)
+	})
+	require.Empty(f.t, stopLoad())
+	require.NoError(f.t, f.Kill(f.t.Context(), east))
+	f.requireObjects(f.West)
+	require.NoError(f.t, f.Start(f.t.Context(), east))
+	f.waitForCopies(east, west)
+}
+
+func TestLostSiteIsRemovedAndAddedAgain(t *testing.T) {
+	for name, wipe := range map[string]bool{"with its old disks": false, "with empty disks": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newTopologyFixture(t, devcluster.Options{})
+			stopLoad := f.startLoad(east, west)
+			require.NoError(t, f.Kill(t.Context(), west))
+			stopLoad()
+			require.NotEmpty(t, f.previewChange("site", "remove", west).Actions)
+			require.Error(t, f.putNewObject(t.Context(), f.newSingleAttemptClient(east), 1))
+			f.runAdmin("site", "remove", west, "--yes")
+			f.requireLoneSiteService(east, east, witness)
+			f.requireRefusal("is the only data site", "site", "remove", east, "--yes", "--force")
+			f.requireRefusal("0 healthy and active metadata nodes", "site", "add", west, "--yes")
+			f.requireRefusal("expected one of the data sites", "site", "remove", witness)
+			f.runAdmin("status")
+			for _, node := range f.Status.Nodes {
+				if wipe && node.Site == west {
+					require.NoError(t, os.RemoveAll(node.DataDirectory))
+				}
+			}
+			require.NoError(t, f.Start(t.Context(), west))
+			f.restoreWest()
+		})
+	}
+}
+
+func TestForcedRemovalLosesNoConfirmedWrite(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		cause, end         func(f *topologyFixture) error
+		expectedVoterSites []string
+	}{
+		// The paused replicas return as a majority of the old membership, with a leader.
+		"site and witness lost": {
+			cause:              func(f *topologyFixture) error { return f.Pause(west, witness) },
+			end:                func(f *topologyFixture) error { return f.Resume(west, witness) },
+			expectedVoterSites: []string{east, east, east},
+		},
+		"survivor restarted": {
+			cause: func(f *topologyFixture) error {
+				require.NoError(f.t, f.Kill(f.t.Context(), west, east))
+				return f.Start(f.t.Context(), east)
+			},
+			end:                func(f *topologyFixture) error { return f.Start(f.t.Context(), west) },
+			expectedVoterSites: []string{east, east, witness},
+		},
+		"further failure in the survivor": {
+			cause: func(f *topologyFixture) error {
+				require.NoError(f.t, f.Kill(f.t.Context(), west))
+				f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+					assert.Equal(t, api.HealthReadOnly, status.Health)
+				})
+				return f.Kill(f.t.Context(), "east-metadata-1")
+			},
+			end:                func(f *topologyFixture) error { return f.Start(f.t.Context(), west, east) },
+			expectedVoterSites: []string{east, east, witness},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTopologyFixture(t, devcluster.Options{})
+			stopLoad := f.startLoad(east, west)
+			require.NoError(t, scenario.cause(f))
+			stopLoad()
+			f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+				assert.Equal(t, api.HealthUnavailable, status.Health)
+			})
+			require.Contains(t, f.runAdmin("status"), "unavailable: no leader")
+			f.requireRefusal("have no quorum", "site", "remove", west, "--yes")
+			f.runAdmin("site", "remove", west, "--force", "--yes")
+			f.requireLoneSiteService(scenario.expectedVoterSites...)
+			require.NoError(t, scenario.end(f))
+			f.restoreWest()
+		})
+	}
+}
