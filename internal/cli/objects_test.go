@@ -196,6 +196,11 @@ func TestObjectCommands(t *testing.T) {
 
 	t.Run("users", func(t *testing.T) {
 		status := decodeLines[api.ClusterStatus](t, requireSuccess(t, "admin", "status", "--json"))[0]
+		for index, site := range status.Sites {
+			require.Equal(t, api.StateActive, site.State)
+			require.Equal(t, site.Witness, site.FreeBytes == 0)
+			status.Sites[index] = api.SiteStatus{Name: site.Name, Witness: site.Witness, Reachable: site.Reachable, NodeCount: site.NodeCount, LiveNodeCount: site.LiveNodeCount}
+		}
 		assert.Equal(t, []api.SiteStatus{
 			{Name: "east", Reachable: true, NodeCount: 5, LiveNodeCount: 5},
 			{Name: "west", Reachable: true, NodeCount: 5, LiveNodeCount: 5},
