@@ -54,9 +54,10 @@ func TestReductionsAgreeWithFullSearch(t *testing.T) {
 				continue
 			}
 			o := b.addOperation(kind, keyA, ValueID(index+1), call, end)
-			if kind == Delete {
+			switch kind {
+			case Delete:
 				o.Value = Absent
-			} else if kind == PutIf {
+			case PutIf:
 				o.Expected = shown
 			}
 			if choice := random.IntN(4); choice == 0 {

@@ -38,22 +38,50 @@ func (r *run) loseStorageNode() error {
 
 func (r *run) emptyDisk(directory string) error { return os.RemoveAll(directory) }
 
-func (r *run) rollBackDisk(node devcluster.NodeStatus) error {
-	backup := node.DataDirectory + ".backup"
-	if err := r.killNodes(node.Name); err != nil {
+// replaceDirectory runs cp, because os.CopyFS keeps neither hard links nor modes.
+func (r *run) replaceDirectory(source, destination string) error {
+	if err := os.RemoveAll(destination); err != nil {
 		return err
 	}
-	// os.CopyFS keeps neither hard links nor modes.
-	if output, err := exec.CommandContext(r.ctx, "cp", "--archive", node.DataDirectory, backup).CombinedOutput(); err != nil {
-		return fmt.Errorf("copy %s: %w: %s", node.DataDirectory, err, output)
+	if output, err := exec.CommandContext(r.ctx, "cp", "--archive", source, destination).CombinedOutput(); err != nil {
+		return fmt.Errorf("copy %s: %w: %s", source, err, output)
 	}
-	if err := errors.Join(r.restoreNodes(node.Name), r.waitForRecovery()); err != nil {
+	return nil
+}
+
+// saveDisk restarts a node and keeps a copy of its data directory, for restoreDisk.
+func (r *run) saveDisk(node devcluster.NodeStatus) error {
+	return errors.Join(r.killNodes(node.Name), r.replaceDirectory(node.DataDirectory, r.getBackupPath()), r.restoreNodes(node.Name), r.waitForRecovery())
+}
+
+func (r *run) restoreDisk(directory string) error {
+	return r.replaceDirectory(r.getBackupPath(), directory)
+}
+
+func (r *run) getBackupPath() string { return filepath.Join(r.Directory, "backup") }
+
+func (r *run) rollBackDisk(node devcluster.NodeStatus) error {
+	if err := r.saveDisk(node); err != nil {
 		return err
 	}
 	r.sleepBetween(time.Second, 4*time.Second)
-	return r.damageDisk(node, func(directory string) error {
-		return errors.Join(os.RemoveAll(directory), os.Rename(backup, directory))
+	return r.damageDisk(node, r.restoreDisk)
+}
+
+// overlapDiskFault damages one node's disk again and again, while other nodes and links fail.
+func (r *run) overlapDiskFault(node devcluster.NodeStatus) error {
+	r.noteTargets(node.Name)
+	if err := errors.Join(r.waitForCopies(), r.saveDisk(node)); err != nil {
+		return err
+	}
+	err := r.overlapFaults(func() error {
+		damage := chooseItem(r, []func(string) error{r.emptyDisk, r.restoreDisk, r.flipBits})
+		return errors.Join(r.killNodes(node.Name), damage(node.DataDirectory), r.restoreNodes(node.Name))
 	})
+	if err = errors.Join(err, r.waitForRecovery()); err != nil {
+		return err
+	}
+	return r.waitForCopies()
 }
 
 // flipBits damages a random share of the files. It skips zero bytes, most of which are preallocated space.

@@ -36,7 +36,7 @@ var faults = map[string]func(*run) error{
 	"kill-site":      func(r *run) error { return r.interruptSite(r.killNodes) },
 	"pause-site":     func(r *run) error { return r.interruptSite(r.cluster.Pause) },
 	"kill-all":       (*run).killAll,
-	"overlap":        (*run).overlapFaults,
+	"overlap":        func(r *run) error { return r.overlapFaults(func() error { return nil }) },
 
 	"empty-metadata":     func(r *run) error { return r.damageDisk(r.chooseNode("metadata"), r.emptyDisk) },
 	"empty-storage":      func(r *run) error { return r.damageDisk(r.chooseNode("storage"), r.emptyDisk) },
@@ -46,6 +46,8 @@ var faults = map[string]func(*run) error{
 	"flip-metadata":      func(r *run) error { return r.damageDisk(r.chooseNode("metadata"), r.flipBits) },
 	"flip-storage":       func(r *run) error { return r.damageDisk(r.chooseNode("storage"), r.flipBits) },
 	"empty-witness-cut":  (*run).emptyWitnessDuringCut,
+	"overlap-metadata":   func(r *run) error { return r.overlapDiskFault(r.chooseNode("metadata")) },
+	"overlap-storage":    func(r *run) error { return r.overlapDiskFault(r.chooseNode("storage")) },
 	"lose-storage":       (*run).loseStorageNode,
 	"add-storage":        func(r *run) error { _, err := r.growCluster(); return err },
 }
@@ -223,11 +225,11 @@ func (r *run) killAll() error {
 	return err
 }
 
-// overlapFaults kills, pauses and cuts without waiting for recovery. No disk loses synced data, so it may cost only time.
-func (r *run) overlapFaults() (err error) {
+// overlapFaults kills, pauses and cuts without waiting for recovery, and now and then calls damage.
+func (r *run) overlapFaults(damage func() error) (err error) {
 	r.noteTargets(allSites...)
-	for range 16 {
-		switch name := r.chooseNode(chooseItem(r, []string{"metadata", "metadata", "storage", ""})).Name; r.random.IntN(6) {
+	for range 20 {
+		switch name := r.chooseNode(chooseItem(r, []string{"metadata", "metadata", "storage", ""})).Name; r.random.IntN(8) {
 		case 0:
 			err = errors.Join(err, r.killNodes(name))
 		case 1:
@@ -236,6 +238,8 @@ func (r *run) overlapFaults() (err error) {
 			err = errors.Join(err, r.cluster.Pause(name))
 		case 3:
 			err = errors.Join(err, r.cutRandomLinks())
+		case 4, 5:
+			err = errors.Join(err, damage())
 		default:
 			err = errors.Join(err, r.cluster.Heal(r.ctx), r.restoreNodes(chooseItem(r, allSites)))
 		}
