@@ -78,6 +78,47 @@ paths:
       responses:
         "204": {description: The job is removed. Its final outputs remain.}
         default: {$ref: "#/components/responses/Error"}
+  /shells:
+    post:
+      summary: Start a shell in a task sandbox beside an object
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ShellSpec"}}}
+      responses:
+        "200":
+          description: The shell has started. Any gateway serves it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShellReference"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /shells/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: End a shell
+      responses:
+        "204": {description: The shell's processes are being killed.}
+        default: {$ref: "#/components/responses/Error"}
+  /shells/{id}/output:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Wait up to 5 s for a shell's output; a shell without a request for 30 s ends
+      parameters:
+        - {name: offset, in: query, schema: {type: integer, minimum: 0}, description: The offset of the previous reply.}
+      responses:
+        "200":
+          description: The output that follows offset.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShellOutput"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /shells/{id}/input:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      summary: Write to a shell's stdin, or resize its terminal
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ShellInput"}}}
+      responses:
+        "200":
+          description: The count of bytes accepted so far. The client sends the remainder again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShellOffset"}}}
+        default: {$ref: "#/components/responses/Error"}
   /jobs/{id}/cancel:
     parameters: [{$ref: "#/components/parameters/JobID"}]
     post:
@@ -387,6 +428,46 @@ components:
         garbage_count: {type: integer}
         orphan_count: {type: integer}
         skipped_nodes: {type: array, items: {type: string}, description: Storage nodes that are down.}
+    ShellSpec:
+      type: object
+      properties:
+        input: {type: string}
+        command: {type: string}
+        sidecars: {type: array, items: {type: string}}
+        assets: {type: array, items: {$ref: "#/components/schemas/Asset"}}
+        init: {type: string}
+        limits: {$ref: "#/components/schemas/Limits"}
+        terminal_type: {type: string}
+        window: {$ref: "#/components/schemas/WindowSize"}
+    WindowSize:
+      type: object
+      properties:
+        row_count: {type: integer}
+        column_count: {type: integer}
+    ShellReference:
+      type: object
+      properties:
+        id: {type: string}
+        node: {type: string}
+    ShellInput:
+      type: object
+      properties:
+        offset: {type: integer}
+        data: {type: string, format: byte}
+        ends_input: {type: boolean}
+        window: {$ref: "#/components/schemas/WindowSize"}
+    ShellOffset:
+      type: object
+      properties:
+        offset: {type: integer}
+    ShellOutput:
+      type: object
+      properties:
+        offset: {type: integer}
+        stdout: {type: string, format: byte}
+        stderr: {type: string, format: byte}
+        has_ended: {type: boolean}
+        error: {$ref: "#/components/schemas/TaskError"}
     DryRun:
       type: object
       properties:

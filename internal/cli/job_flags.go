@@ -16,11 +16,12 @@ import (
 
 // jobFlags are the flags of run and job submit. Local assets and input lists are resolved into spec later.
 type jobFlags struct {
-	spec               api.JobSpec
-	assets, inputLists []string
-	token              string
-	dryRun             bool
-	asJSON             *bool
+	spec       api.JobSpec
+	assets     *[]string
+	inputLists []string
+	token      string
+	dryRun     bool
+	asJSON     *bool
 }
 
 func addJobFlags(command *cobra.Command) *jobFlags {
@@ -33,11 +34,8 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.Func("reducers", "run the preceding --reduce as `N` tasks, partitioned by each line's text before the first tab", f.setReducerCount)
 	flags.StringArrayVar(&f.inputLists, "inputs-from", nil, "read one literal object URL per line from `FILE`, or from stdin for -")
 	flags.StringVar(&f.spec.Output, "output", "", "store final outputs under `s3://BUCKET/PREFIX/`JOB_ID/ (default: your own bucket)")
-	flags.StringArrayVar(&f.assets, "asset", nil, "present `PATH_OR_URL` read-only in the working directory under its base name")
 	flags.StringVar(&f.spec.OutputSuffix, "output-suffix", "", "append `SUFFIX` to each output's name")
-	flags.StringVar(&f.spec.Init, "init", "", "run `CMD` in each sandbox before its first task")
-	flags.StringArrayVar(&f.spec.Sidecars, "sidecar", nil, "also present KEY+`SUFFIX`, or for OLD=NEW the key with its suffix replaced")
-	addLimitFlags(command, &f.spec.Limits)
+	f.assets = addSandboxFlags(command, &f.spec.Init, &f.spec.Sidecars, &f.spec.Limits)
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "print the input count, bytes and missing objects, and run nothing")
 	flags.StringVar(&f.token, "token", "", "idempotency `TOKEN`: submissions with the same one start one job")
@@ -93,6 +91,16 @@ func (f *jobFlags) validate(inputs []string) error {
 		f.spec.Output = output.asPrefix().String()
 	}
 	return nil
+}
+
+// addSandboxFlags adds the flags that jobs and shells share, and returns the values of --asset.
+func addSandboxFlags(command *cobra.Command, init *string, sidecars *[]string, limits *api.Limits) *[]string {
+	flags := command.Flags()
+	assets := flags.StringArray("asset", nil, "present `PATH_OR_URL` read-only in the working directory under its base name")
+	flags.StringVar(init, "init", "", "run `CMD` in each sandbox before its first task")
+	flags.StringArrayVar(sidecars, "sidecar", nil, "also present KEY+`SUFFIX`, or for OLD=NEW the key with its suffix replaced")
+	addLimitFlags(command, limits)
+	return assets
 }
 
 func addLimitFlags(command *cobra.Command, limits *api.Limits) {

@@ -45,7 +45,7 @@ func submitJob(in *invocation, flags *jobFlags, onStart func(id string) error) (
 		}
 		spec.LiteralInputs = append(spec.LiteralInputs, urls...)
 	}
-	if spec.Assets, err = resolveAssets(in, flags.assets, flags.dryRun); err != nil {
+	if spec.Assets, err = resolveAssets(in, *flags.assets, flags.dryRun); err != nil {
 		return err
 	}
 	if flags.dryRun {

@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		newRemoveCommand(),
 		newRunCommand(),
 		newJobCommand(),
+		newShellCommand(),
 		newAdminCommand(),
 		newDevCommand(),
 		newDemoCommand(),

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -68,15 +69,21 @@ func (w *extentWriter) Write(data []byte) (count int, _ error) {
 	return count, w.err
 }
 
+func (w *extentWriter) copyFrom(ctx context.Context, objects *object.Service, source *blobpb.Blob) error {
+	reader, err := objects.Blobs.OpenReader(ctx, source, w.extent.Offset, w.extent.Length)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, err = io.Copy(w, reader)
+	return err
+}
+
 // CopyExtent writes the verified bytes of extent to output. It follows copies that repair has moved.
 func CopyExtent(ctx context.Context, objects *object.Service, extent Extent, output io.Writer) error {
 	writer := &extentWriter{extent: &extent, output: output}
 	for extent.Length > 0 {
-		reader, err := objects.Blobs.OpenReader(ctx, extent.Blob, extent.Offset, extent.Length)
-		if err == nil {
-			_, err = io.Copy(writer, reader)
-			reader.Close()
-		}
+		err := writer.copyFrom(ctx, objects, extent.Blob)
 		if writer.err != nil || extent.Length == 0 {
 			return writer.err
 		}
@@ -96,6 +103,20 @@ func CopyExtent(ctx context.Context, objects *object.Service, extent Extent, out
 		}
 	}
 	return nil
+}
+
+// CopyExtentWithinSite is CopyExtent, but reads another site's copy only after those of this site have failed, however slow they are.
+func CopyExtentWithinSite(ctx context.Context, objects *object.Service, extent Extent, output io.Writer) error {
+	distances := nodeDistances{objects: objects, byNode: map[uint32]int{}}
+	near := proto.CloneOf(extent.Blob)
+	near.Copies = slices.DeleteFunc(near.Copies, func(stored *blobpb.Copy) bool { return distances.getDistance(stored.Node) > siteDistance })
+	writer := &extentWriter{extent: &extent, output: output}
+	if len(near.Copies) > 0 && extent.Length > 0 {
+		if _ = writer.copyFrom(ctx, objects, near); writer.err != nil {
+			return writer.err
+		}
+	}
+	return CopyExtent(ctx, objects, extent, output)
 }
 
 // extentBatch is consecutive extents. data[i] stays nil where extent i is large or its fetch failed.
@@ -213,6 +234,8 @@ func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
 	}
 }
 
+const siteDistance = 1
+
 // nodeDistances ranks nodes as sources of reads: this node, its site, other sites, and nodes that do not answer.
 type nodeDistances struct {
 	objects *object.Service
@@ -231,7 +254,7 @@ func (d nodeDistances) getDistance(node uint32) int {
 	case !member.IsLive(rpc.NodeID(node)):
 		distance = 3
 	case member.GetMap().GetNode(rpc.NodeID(node)).GetSite() == self.Site:
-		distance = 1
+		distance = siteDistance
 	default:
 		distance = 2
 	}

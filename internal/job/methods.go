@@ -21,4 +21,11 @@ var (
 	ExchangeMethod = rpc.NewMethod[jobpb.ExchangeRequest, jobpb.ExchangeResponse]("job.Exchange", rpc.Control)
 	// EndMethod ends all attempts of a job.
 	EndMethod = rpc.NewMethod[jobpb.EndRequest, rpc.Empty]("job.End", rpc.Control)
+
+	// OpenShellMethod returns when the shell has been admitted and has its files.
+	OpenShellMethod = rpc.NewMethod[jobpb.OpenShellRequest, rpc.Empty]("job.OpenShell", rpc.Control)
+	// ReadShellMethod waits briefly for output. It and the next two fail with Absent for another user's shell.
+	ReadShellMethod  = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.ReadShell", rpc.Data)
+	WriteShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.WriteShell", rpc.Data)
+	CloseShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.CloseShell", rpc.Data)
 )

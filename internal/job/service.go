@@ -246,6 +246,13 @@ func CountTasks(record *jobpb.Record, stage uint32) int64 {
 	return int64(record.Plan.Stages[stage].ReducerCount)
 }
 
+func formatFailure(failure *jobpb.Failure) *api.TaskError {
+	if failure == nil {
+		return nil
+	}
+	return &api.TaskError{Code: api.TaskErrorCode(failure.Code), ExitCode: int(failure.ExitCode), Message: failure.Message, Stderr: failure.Stderr}
+}
+
 func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult, error) {
 	body, err := DecodeResult(row)
 	if err != nil {
@@ -257,9 +264,8 @@ func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult
 	} else {
 		result.Phase, result.Reducer = new(int(plan.Stages[row.Phase].FirstPhase)), new(int(binary.BigEndian.Uint32(row.Task)))
 	}
-	if failure := body.Failure; failure != nil {
+	if result.Error = formatFailure(body.Failure); result.Error != nil {
 		result.Status = string(api.JobFailed)
-		result.Error = &api.TaskError{Code: api.TaskErrorCode(failure.Code), ExitCode: int(failure.ExitCode), Message: failure.Message, Stderr: failure.Stderr}
 	} else if IsFinalStage(plan, row.Phase) {
 		result.Output = location{plan.OutputBucket.Name, row.OutputKey}.String()
 	}

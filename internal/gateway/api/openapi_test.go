@@ -67,6 +67,8 @@ func (d *description) checkSchema(t *testing.T, described *schema, goType reflec
 		d.checkSchema(t, described, goType.Elem(), location)
 	case goType == reflect.TypeFor[time.Time]():
 		assert.Equal(t, schema{Type: "string", Format: "date-time"}, *described, location)
+	case goType == reflect.TypeFor[[]byte]():
+		assert.Equal(t, schema{Type: "string", Format: "byte"}, *described, location)
 	case kind == reflect.Slice:
 		assert.Equal(t, "array", described.Type, location)
 		d.checkSchema(t, described.Items, goType.Elem(), location)

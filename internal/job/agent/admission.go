@@ -12,6 +12,8 @@ const (
 	shortTaskDuration = 50 * time.Millisecond
 	// minHeadroomMillicores is the least CPU beyond the node's capacity that jobs without a running task may use.
 	minHeadroomMillicores = 2000
+	// shellMillicores is the charge of a shell with the default CPU limit, which mostly waits for its user.
+	shellMillicores = 10
 	// Admission pauses while this many outputs, or bytes of their buffers, wait for their commit.
 	maxCommittingCount = 2048
 	maxCommittingSize  = 128 << 20
@@ -21,7 +23,9 @@ const (
 func (j *jobState) getCharge(capacity Resources) Resources {
 	limits := j.plan.Limits
 	charge := Resources{limits.GetMillicores(), limits.GetMemoryBytes(), limits.GetDiskBytes()}
-	if charge.Millicores == 0 {
+	if charge.Millicores == 0 && j.shell != nil {
+		charge.Millicores = shellMillicores
+	} else if charge.Millicores == 0 {
 		charge.Millicores = min(job.DefaultMillicores, capacity.Millicores)
 		if j.meanDuration > 0 && j.meanDuration < shortTaskDuration {
 			charge.Millicores = max(1, charge.Millicores/2)
@@ -94,4 +98,16 @@ func (l *ledger) chooseJob(jobs map[string]*jobState) *jobState {
 		return first
 	}
 	return firstInHeadroom
+}
+
+// hasSpareCapacity reports whether another task of j would wait for j's own tasks at most, and delay no other job.
+func (l *ledger) hasSpareCapacity(j *jobState, jobs map[string]*jobState) bool {
+	othersRun := false
+	for _, other := range jobs {
+		if other != j && len(other.queue) > 0 {
+			return false
+		}
+		othersRun = othersRun || other != j && other.shell == nil && other.runningCount > 0
+	}
+	return !othersRun || len(j.queue) == 0 && l.used.add(j.getCharge(l.capacity)).fitsIn(l.capacity)
 }

@@ -60,6 +60,7 @@ type Agent struct {
 
 	mutex           sync.Mutex
 	jobs            map[string]*jobState
+	shells          map[string]*shellSession
 	ledger          ledger
 	committingCount int
 	committingSize  int64
@@ -78,7 +79,7 @@ func New(config Config) (*Agent, error) {
 	}
 	member := config.Objects.Member
 	a := &Agent{
-		config: config, self: member.GetTransport().Self(), jobs: map[string]*jobState{},
+		config: config, self: member.GetTransport().Self(), jobs: map[string]*jobState{}, shells: map[string]*shellSession{},
 		ledger: ledger{capacity: config.Resources, usedByUser: map[uint64]Resources{}},
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
@@ -88,9 +89,11 @@ func New(config Config) (*Agent, error) {
 		a.startCommitBatch()
 	})
 	a.sandboxes = &sandboxPool{maxIdleCount: minIdleSandboxCount + int(config.Resources.Millicores/250), group: &a.group}
-	a.assets = &assetCache{maxIdleSize: int64(config.Resources.DiskBytes / 4), entries: map[string]*assetEntry{}}
+	a.assets = &assetCache{maxIdleSize: int64(config.Resources.DiskBytes / 4), entries: map[string]*assetEntry{}, trees: map[string]*assetTree{}}
 	job.ExchangeMethod.HandleInline(member.GetTransport(), a.handleExchange)
 	job.EndMethod.HandleInline(member.GetTransport(), a.handleEnd)
+	a.registerShellMethods(member.GetTransport())
+	a.assets.registerMethods(member.GetTransport())
 	member.AddStatusSource(a.FillStatus)
 	a.group.Go(a.runExpiry)
 	return a, nil
@@ -152,7 +155,11 @@ func (a *Agent) startAttempts() {
 		t.ctx, t.cancel = context.WithCancel(j.ctx)
 		j.started = append(j.started, t.id)
 		a.scheduleResponse(j)
-		a.group.Go(func() { a.finishAttempt(t, a.runAttempt(t)) })
+		run := a.runAttempt
+		if j.shell != nil {
+			run = a.runShell
+		}
+		a.group.Go(func() { a.finishAttempt(t, run(t)) })
 	}
 }
 
@@ -219,10 +226,12 @@ func (a *Agent) runExpiry() {
 		now := time.Now()
 		a.sandboxes.closeIdle(func(idle idleSandbox) bool { return now.Sub(idle.since) > sandboxIdleTimeout })
 		a.assets.evict(now)
+		a.expireShells(now)
 		a.mutex.Lock()
 		for _, j := range a.jobs {
 			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.orphans) > 0
 			switch {
+			case j.shell != nil:
 			case !hasAttempts && silence > jobIdleTimeout:
 				a.dropJob(j)
 			case hasAttempts && silence > silenceTimeout:

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +31,8 @@ type assetEntry struct {
 	// fetchMutex guards file, which is nil until the asset has been fetched.
 	fetchMutex sync.Mutex
 	file       *spool
+
+	progress assetProgress
 }
 
 // assetCache keeps assets, by object version, for later jobs.
@@ -39,6 +42,8 @@ type assetCache struct {
 
 	mutex   sync.Mutex
 	entries map[string]*assetEntry
+	// trees are the distributions that this node coordinates, by version.
+	trees map[string]*assetTree
 }
 
 // acquire returns the entry of asset, which stays cached until ctx ends.
@@ -63,6 +68,7 @@ func (c *assetCache) acquire(ctx context.Context, asset *metadatapb.Object) *ass
 // evict removes the unused assets that are too old, or the least recently used ones beyond maxIdleSize.
 func (c *assetCache) evict(now time.Time) {
 	c.mutex.Lock()
+	maps.DeleteFunc(c.trees, func(_ string, tree *assetTree) bool { return now.Sub(tree.lastJoin) > assetTreeLifetime })
 	versions := slices.SortedFunc(maps.Keys(c.entries), func(first, second string) int {
 		return c.entries[second].lastUsed.Compare(c.entries[first].lastUsed)
 	})
@@ -123,16 +129,11 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 	entry.fetchMutex.Lock()
 	defer entry.fetchMutex.Unlock()
 	if entry.file == nil {
-		file := a.newSpool()
-		err := file.moveToDisk()
-		if err == nil {
-			err = job.CopyExtent(j.ctx, a.config.Objects, job.NewPinnedExtent(j.plan, asset), file)
-		}
-		if err == nil {
-			err = file.finish(0o555)
+		file, err := a.downloadAsset(j, asset, &entry.progress, true)
+		if errors.Is(err, errAssetChecksum) {
+			file, err = a.downloadAsset(j, asset, &entry.progress, false)
 		}
 		if err != nil {
-			file.remove()
 			return sandbox.File{}, err
 		}
 		entry.file = file

@@ -96,7 +96,7 @@ func (a *Agent) produceRow(t *attempt) (*metadatapb.TaskResult, error) {
 // checkInputLocation returns a task that was placed away from its input to the scheduler if repair has moved the copies.
 func (a *Agent) checkInputLocation(t *attempt) error {
 	input := t.task.Input
-	if !t.isRemote || t.task.Reused != nil || input.GetObject().GetBlob().GetSize() == 0 {
+	if !t.isRemote || t.isOverflow || t.task.Reused != nil || input.GetObject().GetBlob().GetSize() == 0 {
 		return nil
 	}
 	current, err := job.NewPinnedExtent(t.job.plan, input).Source.LocateBlob(t.ctx, a.config.Objects)

@@ -171,6 +171,9 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 	for index, command := range stage.Commands {
 		var intermediate *spool
 		next.Command, next.Stdout = command, output
+		if j.shell != nil {
+			next.Shell = j.shell.markStarted()
+		}
 		if index < len(stage.Commands)-1 {
 			intermediate = e.newSpool()
 			next.Stdout = intermediate

@@ -43,7 +43,7 @@ func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, e
 		return sandbox.File{Name: name}, nil
 	case id == nil || e.attempt.isRemote:
 		file := e.newSpool()
-		if err := job.CopyExtent(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, pinned), file); err != nil {
+		if err := job.CopyExtentWithinSite(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, pinned), file); err != nil {
 			return sandbox.File{}, err
 		}
 		return file.getFile(name), file.finish(0o444)
@@ -63,7 +63,7 @@ func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, e
 	}
 	e.cleanups = append(e.cleanups, func() { _ = file.Close() })
 	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
-		if err := verifyFile(ctx, file, source.Size, commandEnded); err != nil {
+		if err := verifyFile(ctx, file, source.Size, commandEnded, e.attempt.job.shell.hasTerminal()); err != nil {
 			return fmt.Errorf("%w: %w", errUnreadable, err)
 		}
 		return nil
@@ -72,8 +72,9 @@ func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, e
 }
 
 // verifyFile checks every block of file. It follows the command's reads through the page cache, so that the
-// disk delivers each block once, and checks the rest when the command has ended.
-func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <-chan struct{}) error {
+// disk delivers each block once, and checks the rest when the command has ended. With skipsUnread
+// it leaves out the chunks of which the page cache has no trace, so that a terminal's user does not wait for them.
+func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <-chan struct{}, skipsUnread bool) error {
 	handle, err := os.Open(file.Path)
 	if err != nil {
 		return err
@@ -84,6 +85,9 @@ func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <
 		if err := waitUntilCached(ctx, handle, offset+length-1, commandEnded); err != nil {
 			return err
 		}
+		if skipsUnread && !mayHaveBeenRead(handle, offset, length) {
+			continue
+		}
 		if err := file.Verify(ctx, offset, length); err != nil {
 			return err
 		}
@@ -92,11 +96,9 @@ func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <
 }
 
 // waitUntilCached waits until the page at offset is in the page cache, or commandEnded is closed.
-// Where the kernel lacks cachestat (before Linux 6.5) or refuses it, it returns at once.
 func waitUntilCached(ctx context.Context, file *os.File, offset int64, commandEnded <-chan struct{}) error {
 	for {
-		var statistics unix.Cachestat_t
-		if unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: 1}, &statistics, 0) != nil || statistics.Cache+statistics.Evicted > 0 {
+		if mayHaveBeenRead(file, offset, 1) {
 			return nil
 		}
 		select {
@@ -107,4 +109,12 @@ func waitUntilCached(ctx context.Context, file *os.File, offset int64, commandEn
 			return ctx.Err()
 		}
 	}
+}
+
+// mayHaveBeenRead reports whether a page of the range is in the page cache or was evicted from it.
+// Where the kernel lacks cachestat (before Linux 6.5) or refuses it, the answer is true.
+func mayHaveBeenRead(file *os.File, offset, length int64) bool {
+	var statistics unix.Cachestat_t
+	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &statistics, 0)
+	return err != nil || statistics.Cache+statistics.Evicted > 0
 }

@@ -31,6 +31,8 @@ type attempt struct {
 	task jobpb.Task
 	// isRemote forbids reading the input from this node's store alone.
 	isRemote bool
+	// isOverflow marks a remote attempt whose input's holders are usable but saturated.
+	isOverflow bool
 
 	// id is the attempt's ID in the current session. orphanKey is set once an earlier session has left it running.
 	id        uint64
@@ -56,6 +58,8 @@ type jobState struct {
 	plan   *jobpb.Plan
 	ctx    context.Context
 	cancel context.CancelFunc
+	// shell is set if the job is a shell, which has one attempt and no scheduler.
+	shell *shellSession
 
 	epoch, session uint64
 	lastContact    time.Time
@@ -144,7 +148,7 @@ func (a *Agent) getSession(request *jobpb.ExchangeRequest) (*jobState, error) {
 func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, reply func(*jobpb.ExchangeResponse, error)) {
 	attempts := make([]*attempt, len(request.Assignments))
 	for index, assignment := range request.Assignments {
-		attempts[index] = &attempt{id: assignment.Attempt, isRemote: assignment.Remote}
+		attempts[index] = &attempt{id: assignment.Attempt, isRemote: assignment.Remote, isOverflow: assignment.Overflow}
 		if err := attempts[index].task.UnmarshalVTUnsafe(assignment.Task); err != nil {
 			reply(nil, rpc.Errorf(rpc.Invalid, "decode task: %w", err))
 			return
@@ -159,7 +163,11 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 	}
 	j.lastContact = time.Now()
 	for _, t := range attempts {
-		j.addAttempt(t)
+		if t.isOverflow && !a.ledger.hasSpareCapacity(j, a.jobs) {
+			j.outcomes = append(j.outcomes, &jobpb.Outcome{Attempt: t.id, Kind: jobpb.OutcomeKind_OUTCOME_KIND_DECLINED})
+		} else {
+			j.addAttempt(t)
+		}
 	}
 	for _, id := range request.RevokedAttempts {
 		j.revokeAttempt(id)

@@ -100,6 +100,8 @@ const (
 	OutcomeKind_OUTCOME_KIND_DEFERRED OutcomeKind = 4
 	// The task must be placed again as replacement.
 	OutcomeKind_OUTCOME_KIND_REPLACED OutcomeKind = 5
+	// The node has no spare capacity for an overflow assignment.
+	OutcomeKind_OUTCOME_KIND_DECLINED OutcomeKind = 6
 )
 
 // Enum value maps for OutcomeKind.
@@ -111,6 +113,7 @@ var (
 		3: "OUTCOME_KIND_UNREADABLE",
 		4: "OUTCOME_KIND_DEFERRED",
 		5: "OUTCOME_KIND_REPLACED",
+		6: "OUTCOME_KIND_DECLINED",
 	}
 	OutcomeKind_value = map[string]int32{
 		"OUTCOME_KIND_DISCARDED":  0,
@@ -119,6 +122,7 @@ var (
 		"OUTCOME_KIND_UNREADABLE": 3,
 		"OUTCOME_KIND_DEFERRED":   4,
 		"OUTCOME_KIND_REPLACED":   5,
+		"OUTCOME_KIND_DECLINED":   6,
 	}
 )
 
@@ -1103,7 +1107,9 @@ type Assignment struct {
 	// An encoded Task.
 	Task []byte `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
 	// The node has no usable copy of the input.
-	Remote        bool `protobuf:"varint,3,opt,name=remote,proto3" json:"remote,omitempty"`
+	Remote bool `protobuf:"varint,3,opt,name=remote,proto3" json:"remote,omitempty"`
+	// The input's holders are saturated. The node makes a temporary copy, or declines if other jobs occupy it.
+	Overflow      bool `protobuf:"varint,4,opt,name=overflow,proto3" json:"overflow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1161,13 @@ func (x *Assignment) GetTask() []byte {
 func (x *Assignment) GetRemote() bool {
 	if x != nil {
 		return x.Remote
+	}
+	return false
+}
+
+func (x *Assignment) GetOverflow() bool {
+	if x != nil {
+		return x.Overflow
 	}
 	return false
 }
@@ -1504,6 +1517,372 @@ func (x *StatusRequest) GetWaitMs() int64 {
 	return 0
 }
 
+// OpenShellRequest starts a shell beside the input of task.
+type OpenShellRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  *Plan                  `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Task  *Task                  `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
+	// Empty for a shell that reads its commands from stdin.
+	Command string `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	// Empty if the shell's streams are pipes.
+	TerminalType  string `protobuf:"bytes,4,opt,name=terminal_type,json=terminalType,proto3" json:"terminal_type,omitempty"`
+	RowCount      uint32 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	ColumnCount   uint32 `protobuf:"varint,6,opt,name=column_count,json=columnCount,proto3" json:"column_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenShellRequest) Reset() {
+	*x = OpenShellRequest{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenShellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenShellRequest) ProtoMessage() {}
+
+func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
+func (*OpenShellRequest) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *OpenShellRequest) GetPlan() *Plan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *OpenShellRequest) GetTask() *Task {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *OpenShellRequest) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
+func (x *OpenShellRequest) GetTerminalType() string {
+	if x != nil {
+		return x.TerminalType
+	}
+	return ""
+}
+
+func (x *OpenShellRequest) GetRowCount() uint32 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *OpenShellRequest) GetColumnCount() uint32 {
+	if x != nil {
+		return x.ColumnCount
+	}
+	return 0
+}
+
+// ShellRequest is a read, a write or the close of a shell.
+type ShellRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShellId string                 `protobuf:"bytes,1,opt,name=shell_id,json=shellId,proto3" json:"shell_id,omitempty"`
+	OwnerId uint64                 `protobuf:"varint,2,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	// In a write, the offset of data in stdin. In a read, the count of output bytes that the client has.
+	Offset    int64  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data      []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	EndsInput bool   `protobuf:"varint,5,opt,name=ends_input,json=endsInput,proto3" json:"ends_input,omitempty"`
+	// Nonzero counts resize the terminal.
+	RowCount      uint32 `protobuf:"varint,6,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	ColumnCount   uint32 `protobuf:"varint,7,opt,name=column_count,json=columnCount,proto3" json:"column_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShellRequest) Reset() {
+	*x = ShellRequest{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShellRequest) ProtoMessage() {}
+
+func (x *ShellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
+func (*ShellRequest) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ShellRequest) GetShellId() string {
+	if x != nil {
+		return x.ShellId
+	}
+	return ""
+}
+
+func (x *ShellRequest) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
+func (x *ShellRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ShellRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ShellRequest) GetEndsInput() bool {
+	if x != nil {
+		return x.EndsInput
+	}
+	return false
+}
+
+func (x *ShellRequest) GetRowCount() uint32 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *ShellRequest) GetColumnCount() uint32 {
+	if x != nil {
+		return x.ColumnCount
+	}
+	return 0
+}
+
+type ShellResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The offset of the next read or write.
+	Offset int64  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Stdout []byte `protobuf:"bytes,2,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	Stderr []byte `protobuf:"bytes,3,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	// The shell has ended and no output follows.
+	HasEnded      bool     `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	Failure       *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShellResponse) Reset() {
+	*x = ShellResponse{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShellResponse) ProtoMessage() {}
+
+func (x *ShellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
+func (*ShellResponse) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ShellResponse) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ShellResponse) GetStdout() []byte {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+func (x *ShellResponse) GetStderr() []byte {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+func (x *ShellResponse) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
+func (x *ShellResponse) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+// AssetRequest names the cached bytes of an asset's version.
+type AssetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssetRequest) Reset() {
+	*x = AssetRequest{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssetRequest) ProtoMessage() {}
+
+func (x *AssetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
+func (*AssetRequest) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AssetRequest) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *AssetRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type AssetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node to fetch from, or zero for a stored copy.
+	Parent        uint32 `protobuf:"fixed32,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssetResponse) Reset() {
+	*x = AssetResponse{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssetResponse) ProtoMessage() {}
+
+func (x *AssetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
+func (*AssetResponse) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AssetResponse) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *AssetResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_internal_job_jobpb_job_proto protoreflect.FileDescriptor
 
 const file_internal_job_jobpb_job_proto_rawDesc = "" +
@@ -1606,12 +1985,13 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06reused\x18\x04 \x01(\v2\x18.mobula.job.ReusedOutputR\x06reused\x12\x18\n" +
 	"\areducer\x18\x05 \x01(\rR\areducer\x12%\n" +
 	"\x0eupstream_count\x18\x06 \x01(\x03R\rupstreamCount\x12-\n" +
-	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\"R\n" +
+	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\"n\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
-	"\x06remote\x18\x03 \x01(\bR\x06remote\"\xe3\x01\n" +
+	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
+	"\boverflow\x18\x04 \x01(\bR\boverflow\"\xe3\x01\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1638,21 +2018,50 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"?\n" +
 	"\rStatusRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\x03R\x06waitMs*\x80\x01\n" +
+	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"\xdd\x01\n" +
+	"\x10OpenShellRequest\x12$\n" +
+	"\x04plan\x18\x01 \x01(\v2\x10.mobula.job.PlanR\x04plan\x12$\n" +
+	"\x04task\x18\x02 \x01(\v2\x10.mobula.job.TaskR\x04task\x12\x18\n" +
+	"\acommand\x18\x03 \x01(\tR\acommand\x12#\n" +
+	"\rterminal_type\x18\x04 \x01(\tR\fterminalType\x12\x1b\n" +
+	"\trow_count\x18\x05 \x01(\rR\browCount\x12!\n" +
+	"\fcolumn_count\x18\x06 \x01(\rR\vcolumnCount\"\xcf\x01\n" +
+	"\fShellRequest\x12\x19\n" +
+	"\bshell_id\x18\x01 \x01(\tR\ashellId\x12\x19\n" +
+	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"ends_input\x18\x05 \x01(\bR\tendsInput\x12\x1b\n" +
+	"\trow_count\x18\x06 \x01(\rR\browCount\x12!\n" +
+	"\fcolumn_count\x18\a \x01(\rR\vcolumnCount\"\xa3\x01\n" +
+	"\rShellResponse\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06stdout\x18\x02 \x01(\fR\x06stdout\x12\x16\n" +
+	"\x06stderr\x18\x03 \x01(\fR\x06stderr\x12\x1b\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12-\n" +
+	"\afailure\x18\x05 \x01(\v2\x13.mobula.job.FailureR\afailure\"@\n" +
+	"\fAssetRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\";\n" +
+	"\rAssetResponse\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\aR\x06parent\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data*\x80\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x10STATE_SUBMITTING\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x13\n" +
 	"\x0fSTATE_SUCCEEDED\x10\x03\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\x05*\xb1\x01\n" +
+	"\x0fSTATE_CANCELLED\x10\x05*\xcc\x01\n" +
 	"\vOutcomeKind\x12\x1a\n" +
 	"\x16OUTCOME_KIND_DISCARDED\x10\x00\x12\x1a\n" +
 	"\x16OUTCOME_KIND_SUCCEEDED\x10\x01\x12\x17\n" +
 	"\x13OUTCOME_KIND_FAILED\x10\x02\x12\x1b\n" +
 	"\x17OUTCOME_KIND_UNREADABLE\x10\x03\x12\x19\n" +
 	"\x15OUTCOME_KIND_DEFERRED\x10\x04\x12\x19\n" +
-	"\x15OUTCOME_KIND_REPLACED\x10\x05B3Z1github.com/mobula-store/mobula/internal/job/jobpbb\x06proto3"
+	"\x15OUTCOME_KIND_REPLACED\x10\x05\x12\x19\n" +
+	"\x15OUTCOME_KIND_DECLINED\x10\x06B3Z1github.com/mobula-store/mobula/internal/job/jobpbb\x06proto3"
 
 var (
 	file_internal_job_jobpb_job_proto_rawDescOnce sync.Once
@@ -1667,7 +2076,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -1687,26 +2096,31 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*ExchangeResponse)(nil),        // 15: mobula.job.ExchangeResponse
 	(*EndRequest)(nil),              // 16: mobula.job.EndRequest
 	(*StatusRequest)(nil),           // 17: mobula.job.StatusRequest
-	(*metadatapb.NamedKey)(nil),     // 18: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 19: mobula.cluster.Bucket
-	(*blobpb.Blob)(nil),             // 20: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 21: mobula.metadata.PinnedObject
+	(*OpenShellRequest)(nil),        // 18: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 19: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 20: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 21: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 22: mobula.job.AssetResponse
+	(*metadatapb.NamedKey)(nil),     // 23: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 24: mobula.cluster.Bucket
+	(*blobpb.Blob)(nil),             // 25: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 26: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	18, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	19, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	19, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	23, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	24, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	24, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	5,  // 6: mobula.job.Record.plan:type_name -> mobula.job.Plan
 	0,  // 7: mobula.job.Record.state:type_name -> mobula.job.State
 	6,  // 8: mobula.job.Record.progress:type_name -> mobula.job.Progress
 	8,  // 9: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	20, // 10: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	25, // 10: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
 	9,  // 11: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	21, // 12: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	21, // 13: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	26, // 12: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	26, // 13: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
 	10, // 14: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
 	8,  // 15: mobula.job.Task.failure:type_name -> mobula.job.Failure
 	5,  // 16: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
@@ -1714,11 +2128,14 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	1,  // 18: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
 	11, // 19: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
 	14, // 20: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 21: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	11, // 22: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	8,  // 23: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -1732,7 +2149,7 @@ func file_internal_job_jobpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type execution struct {
 	*runner
 	request *sandboxpb.Request
 	stdin   int
+	// shellDescriptors are the standard descriptors of request.Shell.
+	shellDescriptors []int
 	// The runner keeps the write ends open, so that a stage's exit does not wake it.
 	// stdoutPipe[0] is -1 once the node has taken it over.
 	stdoutPipe, stderrPipe [2]int
@@ -99,6 +101,9 @@ func (e *execution) startStages() (err error) {
 	}
 	if e.stderrPipe, err = newPipe(); err != nil {
 		return err
+	}
+	if e.request.Shell != nil {
+		return e.startShell(variables)
 	}
 	e.stages = e.planner.planStages(variables, e.request.IsInit)
 	for index, stage := range e.stages {
@@ -195,6 +200,9 @@ func (e *execution) reapChildren() (isEmpty bool, err error) {
 				child.status = getShellStatus(status, unix.Errno(child.request.errno))
 			}
 		}
+	}
+	if len(e.request.Shell.GetTerminalType()) > 0 && e.processes[0].status >= 0 {
+		signalAll(unix.SIGKILL) // Background jobs end with an interactive shell.
 	}
 	closeAll(e.pidfd)
 	e.pidfd = -1

@@ -81,6 +81,7 @@ func (s *Sandbox) setUpRunner() (err error) {
 		ReserveBytes:       config.ReserveBytes,
 		Assets:             s.assetNames,
 		HasInit:            s.spec.Init != "",
+		HasTerminal:        s.spec.HasTerminal,
 		ToolDirectories:    toAbsolutePaths(config.ToolDirectories),
 		PrivatePaths:       toAbsolutePaths(append([]string{config.Directory}, config.PrivatePaths...)),
 	}
@@ -161,7 +162,11 @@ func (h *runnerHandle) receiveReply() (*sandboxpb.Reply, []int, error) {
 }
 
 // run returns the task's failure, which is valid until the next call.
-func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, stdin io.Reader, stdout io.Writer) (*sandboxpb.Failure, error) {
+func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task Task) (*sandboxpb.Failure, error) {
+	if task.Shell != nil {
+		return h.runShell(request, task.Shell)
+	}
+	stdin, stdout := task.Stdin, task.Stdout
 	if stdin == nil {
 		return h.exchange(request, stdout)
 	}

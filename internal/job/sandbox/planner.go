@@ -99,9 +99,7 @@ func (p *planner) setCommand(text string) error {
 	return nil
 }
 
-// planStages returns the stages of a simple pipeline, or else bash as the only stage.
-func (p *planner) planStages(variables shell.Variables, isInit bool) []stage {
-	variables.JobID = p.jobID
+func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
 	environment := slices.Clip(p.environment)
 	if variables.InputFile != "" {
 		environment = appendStrings(environment, shell.InputFileVariable+"="+variables.InputFile)
@@ -109,6 +107,13 @@ func (p *planner) planStages(variables shell.Variables, isInit bool) []stage {
 	if variables.Input != "" {
 		environment = appendStrings(environment, shell.InputVariable+"="+variables.Input)
 	}
+	return environment
+}
+
+// planStages returns the stages of a simple pipeline, or else bash as the only stage.
+func (p *planner) planStages(variables shell.Variables, isInit bool) []stage {
+	variables.JobID = p.jobID
+	environment := p.buildEnvironment(variables)
 	// Init changes the working directory's files, so what is found before it must not be cached.
 	if !isInit {
 		if stages := p.planDirectStages(variables, slices.Clip(environment)); stages != nil {

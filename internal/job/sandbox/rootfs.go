@@ -121,6 +121,9 @@ func enterRoot(setup *sandboxpb.Setup) error {
 	b.addMount("tmpfs", "/", "mode=755")
 	b.addSystem()
 	b.addDevices(setup.MemoryLimitBytes)
+	if setup.HasTerminal {
+		b.addBind("/dev/tty", "/dev/tty", unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
+	}
 	b.addMount("proc", "/proc", "")
 	b.addTaskDirectories()
 	for _, directory := range setup.ToolDirectories {

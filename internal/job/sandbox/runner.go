@@ -99,7 +99,9 @@ func (r *runner) serveRequest() error {
 		return fmt.Errorf("present input: %w", err)
 	}
 	task := &execution{runner: r, request: request, stdin: -1, stdoutPipe: [2]int{-1, -1}}
-	if len(descriptors) > 0 {
+	if request.Shell != nil {
+		task.shellDescriptors = descriptors
+	} else if len(descriptors) > 0 {
 		task.stdin = descriptors[0]
 	}
 	reply, err := task.run()

@@ -44,6 +44,8 @@ type Spec struct {
 	Assets []File
 	// Init runs before the first task. Each task sees the files that it leaves in the working directory.
 	Init string
+	// HasTerminal adds /dev/tty, for a Shell with a terminal.
+	HasTerminal bool
 }
 
 // Task is one run of a command.
@@ -58,6 +60,8 @@ type Task struct {
 	InputURL string
 	// Stdout receives the output as it is produced.
 	Stdout io.Writer
+	// Shell, if set, replaces Command, Stdin and Stdout.
+	Shell *Shell
 }
 
 // Sandbox runs the tasks of one job, one at a time.
@@ -174,7 +178,7 @@ func (s *Sandbox) initialize(ctx context.Context) (err error) {
 
 func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task Task) (*api.TaskError, error) {
 	runner := s.runner
-	if task.Command != runner.command || task.Command == "" {
+	if task.Shell == nil && (task.Command != runner.command || task.Command == "") {
 		if err := shell.Validate(task.Command); err != nil {
 			return &api.TaskError{Code: api.NonZeroExit, ExitCode: 2, Message: err.Error()}, nil
 		}
@@ -184,7 +188,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		task.Stdout = io.Discard
 	}
 	stopKill := context.AfterFunc(ctx, runner.kill)
-	result, err := runner.run(ctx, request, task.Stdin, task.Stdout)
+	result, err := runner.run(ctx, request, task)
 	if !stopKill() {
 		err = ctx.Err()
 	}

@@ -44,6 +44,8 @@ type machine struct {
 	nodes    []*node
 	nodeByID map[rpc.NodeID]*node
 	dirty    []*node
+	// saturated holds the nodes whose backlog justified temporary copies at the last tick.
+	saturated []*node
 	// cursor rotates the choice among equally suitable nodes.
 	cursor uint64
 
@@ -191,13 +193,12 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 	}
 }
 
-// handleStart revokes the other attempt of a task that was queued on two nodes.
+// handleStart revokes the other attempts of a task that was queued on several nodes.
 func (m *machine) handleStart(a *attempt) {
 	a.isStarted, a.since = true, m.now
-	for _, other := range a.task.attempts {
+	for _, other := range slices.Backward(a.task.attempts) {
 		if other != a && !other.isSpeculative && !a.isSpeculative {
 			m.revokeAttempt(other)
-			return
 		}
 	}
 }
@@ -207,6 +208,7 @@ func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 	m.removeAttempt(a)
 	switch outcome.Kind {
 	case jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, jobpb.OutcomeKind_OUTCOME_KIND_FAILED:
+		a.node.finishedCount++
 		m.sampleCount++
 		m.sampleSize += t.size
 		m.sampleDuration += time.Duration(outcome.DurationUs) * time.Microsecond
@@ -214,6 +216,8 @@ func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 		return
 	case jobpb.OutcomeKind_OUTCOME_KIND_REPLACED:
 		t.taskSpec = newTaskSpec(outcome.Replacement)
+	case jobpb.OutcomeKind_OUTCOME_KIND_DECLINED:
+		a.node.declinedUntil = m.now + declineBackoff
 	case jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE:
 		m.retryCount++
 		t.removeHolder(a.node)
@@ -293,7 +297,7 @@ func (m *machine) cancel(failure *jobpb.Failure) {
 			cancelTask(a.task)
 		}
 		n.queue.forEach(cancelTask)
-		n.attempts, n.queue = nil, sizeQueue{}
+		n.attempts, n.queue, n.pendingCount = nil, sizeQueue{}, 0
 		m.closeSession(n)
 	}
 	for _, t := range m.unplaced {
@@ -329,6 +333,8 @@ func (m *machine) tick() {
 		return true
 	})
 	m.addSecondAttempts()
+	m.findSaturatedNodes()
+	m.overflowQueuedAttempts()
 }
 
 // flush returns the requests to send, and the tasks whose failure rows to commit. Every
@@ -336,6 +342,7 @@ func (m *machine) tick() {
 func (m *machine) flush() (exchanges []exchange, commits []*task) {
 	for index := 0; index < len(m.dirty); index++ {
 		m.fillWindow(m.dirty[index])
+		m.takeOverflow(m.dirty[index])
 	}
 	m.assignUnplaced()
 	for _, n := range m.dirty {

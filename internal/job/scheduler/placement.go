@@ -82,7 +82,7 @@ func (m *machine) hasUsableHolder(t *task) bool {
 // placeTask assigns t to its least loaded holder with room. If there is none it queues t for every
 // holder, and whichever first has room takes it; that is what balances work between the copies.
 func (m *machine) placeTask(t *task) {
-	t.state = taskPending
+	t.state = taskAssigned
 	var chosen *node
 	for _, id := range t.holders {
 		if n := m.getNode(id); n.hasRoom() && n.isPreferable(chosen) {
@@ -93,8 +93,11 @@ func (m *machine) placeTask(t *task) {
 		m.assignTask(t, chosen)
 		return
 	}
+	t.state = taskPending
 	for _, id := range t.holders {
-		m.getNode(id).queue.push(t)
+		n := m.getNode(id)
+		n.queue.push(t)
+		n.pendingCount++
 	}
 	if !m.hasUsableHolder(t) {
 		m.unplaced.push(t)
@@ -115,6 +118,14 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 	a := &attempt{id: m.lastAttemptID, task: t, node: n, since: m.now}
 	if n.attempts == nil {
 		n.attempts = map[uint64]*attempt{}
+	}
+	if len(n.attempts) == 0 && n.pendingCount == 0 {
+		n.busySince, n.finishedCount = m.now, 0
+	}
+	if t.state == taskPending {
+		for _, id := range t.holders {
+			m.getNode(id).pendingCount--
+		}
 	}
 	n.attempts[a.id], t.attempts, t.state = a, append(t.attempts, a), taskAssigned
 	m.markDirty(n)

@@ -11,7 +11,7 @@ type taskState uint8
 
 const (
 	taskPending  taskState = iota // in the queues of its holders, and in unplaced if none is usable
-	taskAssigned                  // has one or two attempts
+	taskAssigned                  // has one to three attempts
 	taskDelayed                   // in delayed
 	taskFailing                   // in failures, or its failure row is being committed
 	taskFinished                  // has a committed row
@@ -45,6 +45,8 @@ type attempt struct {
 	isStarted bool
 	// isSpeculative marks the second attempt of a straggler, which runs beside the first.
 	isSpeculative bool
+	// isOverflow marks an attempt on a temporary copy.
+	isOverflow bool
 }
 
 // nodeInfo describes a node that may run the job's tasks.
@@ -54,6 +56,7 @@ type nodeInfo struct {
 	isLive    bool
 	// isNear reports whether the node is in the scheduler's site.
 	isNear bool
+	site   string
 }
 
 type node struct {
@@ -69,6 +72,15 @@ type node struct {
 	// isSuspended is set from the failure of a session until the node answers a probe.
 	isSuspended bool
 	isContacted bool
+	// pendingCount counts the tasks in queue that are still pending.
+	pendingCount int
+	// finishedCount counts the tasks that the node has finished since busySince, when it last had no attempt.
+	finishedCount int
+	busySince     time.Duration
+	// transfersEndAt is when the temporary copies that were ordered from this node are expected to be complete.
+	transfersEndAt time.Duration
+	// declinedUntil ends the period without overflow assignments that follows a declined one.
+	declinedUntil time.Duration
 	// request collects what the next flush sends. The node is in dirty exactly if it is set.
 	request *jobpb.ExchangeRequest
 }

@@ -37,6 +37,7 @@ type Setup struct {
 	HasInit            bool                   `protobuf:"varint,8,opt,name=has_init,json=hasInit,proto3" json:"has_init,omitempty"`
 	ToolDirectories    [][]byte               `protobuf:"bytes,9,rep,name=tool_directories,json=toolDirectories,proto3" json:"tool_directories,omitempty"`
 	PrivatePaths       [][]byte               `protobuf:"bytes,10,rep,name=private_paths,json=privatePaths,proto3" json:"private_paths,omitempty"`
+	HasTerminal        bool                   `protobuf:"varint,11,opt,name=has_terminal,json=hasTerminal,proto3" json:"has_terminal,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -141,6 +142,13 @@ func (x *Setup) GetPrivatePaths() [][]byte {
 	return nil
 }
 
+func (x *Setup) GetHasTerminal() bool {
+	if x != nil {
+		return x.HasTerminal
+	}
+	return false
+}
+
 // Request runs one command. It carries a descriptor if stdin is a pipe.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +159,9 @@ type Request struct {
 	// input_name is empty if the task has no input file.
 	InputName []byte `protobuf:"bytes,4,opt,name=input_name,json=inputName,proto3" json:"input_name,omitempty"`
 	// files are the input and its sidecars, unless the node has put them on disk.
-	Files         []*File `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	Files []*File `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// If shell is set, the request carries the shell's three standard descriptors and no command.
+	Shell         *Shell `protobuf:"bytes,6,opt,name=shell,proto3" json:"shell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +231,66 @@ func (x *Request) GetFiles() []*File {
 	return nil
 }
 
+func (x *Request) GetShell() *Shell {
+	if x != nil {
+		return x.Shell
+	}
+	return nil
+}
+
+type Shell struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Command []byte                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	// terminal_type is empty unless the descriptors are a terminal.
+	TerminalType  []byte `protobuf:"bytes,2,opt,name=terminal_type,json=terminalType,proto3" json:"terminal_type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shell) Reset() {
+	*x = Shell{}
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shell) ProtoMessage() {}
+
+func (x *Shell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shell.ProtoReflect.Descriptor instead.
+func (*Shell) Descriptor() ([]byte, []int) {
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Shell) GetCommand() []byte {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Shell) GetTerminalType() []byte {
+	if x != nil {
+		return x.TerminalType
+	}
+	return nil
+}
+
 type File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -231,7 +301,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +313,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +326,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{2}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *File) GetName() []byte {
@@ -287,7 +357,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +369,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +382,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{3}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetStdout() []byte {
@@ -348,7 +418,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +430,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +443,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{4}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Failure) GetCode() string {
@@ -408,7 +478,7 @@ var File_internal_job_sandbox_sandboxpb_sandbox_proto protoreflect.FileDescripto
 
 const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\n" +
-	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\xec\x02\n" +
+	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\x8f\x03\n" +
 	"\x05Setup\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tcpu_limit\x18\x02 \x01(\x01R\bcpuLimit\x12,\n" +
@@ -420,14 +490,19 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\bhas_init\x18\b \x01(\bR\ahasInit\x12)\n" +
 	"\x10tool_directories\x18\t \x03(\fR\x0ftoolDirectories\x12#\n" +
 	"\rprivate_paths\x18\n" +
-	" \x03(\fR\fprivatePaths\"\xa4\x01\n" +
+	" \x03(\fR\fprivatePaths\x12!\n" +
+	"\fhas_terminal\x18\v \x01(\bR\vhasTerminal\"\xd1\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
 	"\tinput_url\x18\x03 \x01(\fR\binputUrl\x12\x1d\n" +
 	"\n" +
 	"input_name\x18\x04 \x01(\fR\tinputName\x12*\n" +
-	"\x05files\x18\x05 \x03(\v2\x14.mobula.sandbox.FileR\x05files\".\n" +
+	"\x05files\x18\x05 \x03(\v2\x14.mobula.sandbox.FileR\x05files\x12+\n" +
+	"\x05shell\x18\x06 \x01(\v2\x15.mobula.sandbox.ShellR\x05shell\"F\n" +
+	"\x05Shell\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
+	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"h\n" +
@@ -453,22 +528,24 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP() []byte {
 	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescData
 }
 
-var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_goTypes = []any{
 	(*Setup)(nil),   // 0: mobula.sandbox.Setup
 	(*Request)(nil), // 1: mobula.sandbox.Request
-	(*File)(nil),    // 2: mobula.sandbox.File
-	(*Reply)(nil),   // 3: mobula.sandbox.Reply
-	(*Failure)(nil), // 4: mobula.sandbox.Failure
+	(*Shell)(nil),   // 2: mobula.sandbox.Shell
+	(*File)(nil),    // 3: mobula.sandbox.File
+	(*Reply)(nil),   // 4: mobula.sandbox.Reply
+	(*Failure)(nil), // 5: mobula.sandbox.Failure
 }
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
-	2, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
-	4, // 1: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
+	2, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
+	5, // 2: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_sandbox_sandboxpb_sandbox_proto_init() }
@@ -482,7 +559,7 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc), len(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

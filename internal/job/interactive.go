@@ -1,0 +1,148 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// A shell is a map task without a record, a row or a scheduler. Its state lives on its node, and
+// its ID is that node's ID, a dash and a random job ID, so any gateway can forward a request.
+
+const (
+	// ShellStartTimeout bounds a shell's wait for admission, assets and remote sidecars.
+	// It is below abandonTimeout, after which the shell's snapshot counts as an orphan.
+	ShellStartTimeout   = 5 * time.Minute
+	maxTerminalTypeSize = 64
+)
+
+// OpenShell starts a shell on a node that holds the input. The user needs the rights of a job over it.
+func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api.ShellSpec) (*api.ShellReference, error) {
+	if len(spec.TerminalType) > maxTerminalTypeSize || strings.ContainsRune(spec.TerminalType, 0) {
+		return nil, rpc.Errorf(rpc.Invalid, "the terminal type has a NUL or more than %d bytes", maxTerminalTypeSize)
+	}
+	id, err := computeJobID(user, "")
+	if err != nil {
+		return nil, err
+	}
+	pinContext, cancelPin := context.WithTimeout(ctx, requestTimeout)
+	defer cancelPin()
+	resolved, err := s.resolveSpec(pinContext, user, id, &api.JobSpec{
+		Phases: []api.Phase{{Type: api.Map, Command: cmp.Or(spec.Command, "bash")}}, LiteralInputs: []string{spec.Input},
+		Sidecars: spec.Sidecars, Assets: spec.Assets, Init: spec.Init, Limits: spec.Limits,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.pinInputs(pinContext, resolved); err != nil {
+		return nil, err
+	}
+	// A started shell holds its files open, and needs no pin.
+	defer func() { go s.releaseSnapshot(ctx, resolved.snapshot.ID) }()
+	request := &jobpb.OpenShellRequest{
+		Plan: resolved.plan, Command: spec.Command, TerminalType: spec.TerminalType,
+		RowCount: uint32(spec.Window.RowCount), ColumnCount: uint32(spec.Window.ColumnCount),
+	}
+	if request.Task, err = s.getShellTask(pinContext, resolved); err != nil {
+		return nil, err
+	}
+	return s.startShell(ctx, request)
+}
+
+func (s *Service) getShellTask(ctx context.Context, resolved *resolvedSpec) (*jobpb.Task, error) {
+	plan := resolved.plan
+	inputs, err := GetPinnedObjects(ctx, s.objects.Metadata, plan, resolved.snapshot.Keys[len(plan.Assets)])
+	if err != nil {
+		return nil, err
+	}
+	// With a second stage, the input's key is not checked against the limit of an output key.
+	tasks, err := buildTasks(ctx, s.objects.Metadata, &jobpb.Plan{
+		Stages: []*jobpb.Stage{{}, {}}, Sidecars: plan.Sidecars, Buckets: plan.Buckets, SnapshotId: plan.SnapshotId, SnapshotIndexes: plan.SnapshotIndexes,
+	}, inputs)
+	if err != nil {
+		return nil, err
+	}
+	if missing := listMissingObjects(plan, tasks[0]); len(missing) > 0 {
+		return nil, rpc.Errorf(rpc.Absent, "%s does not exist", strings.Join(missing, ", "))
+	}
+	return tasks[0], nil
+}
+
+// maxShellNodeCount bounds the nodes that one request tries.
+const maxShellNodeCount = 3
+
+// startShell tries the input's holders, the nearest first, and then another node.
+func (s *Service) startShell(ctx context.Context, request *jobpb.OpenShellRequest) (*api.ShellReference, error) {
+	member, distances := s.objects.Member, nodeDistances{objects: s.objects, byNode: map[uint32]int{}}
+	nodes := slices.DeleteFunc(slices.Clone(member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)), func(node *clusterpb.Node) bool {
+		return CountSlots(node, request.Plan.Limits) == 0 || !member.IsLive(rpc.NodeID(node.Id))
+	})
+	getRank := func(node *clusterpb.Node) int {
+		if slices.ContainsFunc(request.Task.Input.Object.Blob.GetCopies(), func(stored *blobpb.Copy) bool { return stored.Node == node.Id }) {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(nodes, func(first, second *clusterpb.Node) int {
+		return cmp.Or(getRank(first)-getRank(second), distances.getDistance(first.Id)-distances.getDistance(second.Id))
+	})
+	ctx, cancel := context.WithTimeout(ctx, ShellStartTimeout)
+	defer cancel()
+	var err error = rpc.Errorf(rpc.NotReady, "no live node can run a task with these limits")
+	for _, node := range nodes[:min(len(nodes), maxShellNodeCount)] {
+		if _, err = OpenShellMethod.Call(ctx, member.GetTransport(), rpc.NodeID(node.Id), request); err == nil {
+			return &api.ShellReference{ID: fmt.Sprintf("%x-%s", node.Id, request.Plan.Id), Node: node.Name}, nil
+		}
+	}
+	return nil, err
+}
+
+func (s *Service) callShell(ctx context.Context, user *clusterpb.User, id string,
+	method *rpc.Method[jobpb.ShellRequest, jobpb.ShellResponse], request *jobpb.ShellRequest,
+) (*jobpb.ShellResponse, error) {
+	nodeText, shellID, _ := strings.Cut(id, "-")
+	node, err := strconv.ParseUint(nodeText, 16, 32)
+	if err != nil || s.objects.Member.GetMap().GetNode(rpc.NodeID(node)).GetTaskMillicores() == 0 {
+		return nil, rpc.Errorf(rpc.Absent, "shell %.100q does not exist", id)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request.ShellId, request.OwnerId = shellID, user.Id
+	return method.Call(ctx, s.objects.Member.GetTransport(), rpc.NodeID(node), request)
+}
+
+// ReadShell returns the output after offset, and lets the shell's node discard the output before it.
+func (s *Service) ReadShell(ctx context.Context, user *clusterpb.User, id string, offset int64) (*api.ShellOutput, error) {
+	response, err := s.callShell(ctx, user, id, ReadShellMethod, &jobpb.ShellRequest{Offset: offset})
+	if err != nil {
+		return nil, err
+	}
+	return &api.ShellOutput{
+		Offset: response.Offset, Stdout: response.Stdout, Stderr: response.Stderr, HasEnded: response.HasEnded, Error: formatFailure(response.Failure),
+	}, nil
+}
+
+// WriteShell passes input to the shell. It accepts only a part of the data if the shell does not read.
+func (s *Service) WriteShell(ctx context.Context, user *clusterpb.User, id string, input *api.ShellInput) (*api.ShellOffset, error) {
+	response, err := s.callShell(ctx, user, id, WriteShellMethod, &jobpb.ShellRequest{
+		Offset: input.Offset, Data: input.Data, EndsInput: input.EndsInput,
+		RowCount: uint32(input.Window.RowCount), ColumnCount: uint32(input.Window.ColumnCount),
+	})
+	return &api.ShellOffset{Offset: response.GetOffset()}, err
+}
+
+// CloseShell kills the shell's processes and discards its output.
+func (s *Service) CloseShell(ctx context.Context, user *clusterpb.User, id string) error {
+	_, err := s.callShell(ctx, user, id, CloseShellMethod, &jobpb.ShellRequest{})
+	return err
+}
