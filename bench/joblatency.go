@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -49,16 +50,21 @@ func (t *Target) RunJobLatency(ctx context.Context, options JobLatencyOptions) (
 	return report.computeSummaries()
 }
 
-// startBackgroundJob returns once a new user's job is running. stop fails if that job did not last.
-func (t *Target) startBackgroundJob(ctx context.Context, inputCount int) (stop func() error, err error) {
+// connectNewUser creates a user with a bucket of its own. Each index gives another one.
+func (t *Target) connectNewUser(ctx context.Context, index int) (*Target, error) {
 	config := t.config
-	config.Seed++
+	config.Seed, config.Progress = config.Seed+uint64(index+1)<<32, io.Discard
 	credentials, err := t.getClient(0).CreateUser(ctx, api.User{Name: fmt.Sprintf("bench-%x", config.Seed)})
 	if err != nil {
 		return nil, err
 	}
 	config.AccessKey, config.SecretKey = credentials.AccessKey, credentials.SecretKey
-	other, err := Connect(ctx, config)
+	return Connect(ctx, config)
+}
+
+// startBackgroundJob returns once a new user's job is running. stop fails if that job did not last.
+func (t *Target) startBackgroundJob(ctx context.Context, inputCount int) (stop func() error, err error) {
+	other, err := t.connectNewUser(ctx, 0)
 	if err != nil {
 		return nil, err
 	}

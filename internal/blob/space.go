@@ -49,7 +49,7 @@ func (p *space) initialize(config Config) {
 func (p *space) refresh() {
 	if usage, err := p.fs.GetDiskUsage(p.directory); err == nil {
 		p.diskBytes.Store(int64(usage.TotalBytes))
-		p.diskFreeBytes.Store(int64(usage.AvailBytes) - min(int64(usage.TotalBytes)/reserveDivisor, maxReserveBytes))
+		p.diskFreeBytes.Store(int64(usage.AvailBytes) - p.getReserveBytes())
 	} else if p.diskBytes.Load() == unknownDiskBytes {
 		p.diskFreeBytes.Store(unknownDiskBytes - p.usedBytes.Load())
 	}
@@ -65,6 +65,13 @@ func (p *space) addUsage(size int64) {
 func (p *space) getFreeBytes() int64 {
 	return max(0, min(p.diskFreeBytes.Load(), p.limitBytes-p.usedBytes.Load()))
 }
+
+func (p *space) getReserveBytes() int64 {
+	return min(p.diskBytes.Load()/reserveDivisor, maxReserveBytes)
+}
+
+// GetReserveBytes returns the free space of the disk below which the store refuses writes.
+func (s *Store) GetReserveBytes() int64 { return s.space.getReserveBytes() }
 
 func (p *space) getCapacityBytes() int64 { return min(p.diskBytes.Load(), p.limitBytes) }
 

@@ -18,7 +18,8 @@ const minBenchSize, maxBenchSize = 16, 2 << 20
 
 func newBenchCommand() *cobra.Command {
 	command := newGroupCommand("bench", "Run verified workloads against a temporary local cluster, or the one of --dir or --site",
-		newBenchWriteCommand(), newBenchReadCommand(), newBenchTransferCommand(), newBenchJobLatencyCommand(), newBenchMergeCommand(),
+		newBenchWriteCommand(), newBenchReadCommand(), newBenchTransferCommand(), newBenchJobLatencyCommand(),
+		newBenchLongTasksCommand(), newBenchBusyNodeCommand(), newBenchMergeCommand(),
 		newBenchJobCommand("job", "Time the small-input job beside the write mix", bench.JobOptions{
 			Dataset: bench.Dataset{Count: 200_000, MinSize: 4 << 10, MaxSize: 64 << 10, Compressed: true}, Command: bench.MapCommand, WriteRate: 1500,
 		}),
@@ -118,6 +119,38 @@ func newBenchJobLatencyCommand() *cobra.Command {
 	command.Flags().UintVar(&inputCount, "inputs", 10, "inputs of each job")
 	command.Flags().UintVar(&runCount, "runs", 20, "timed jobs")
 	command.Flags().UintVar(&backgroundInputCount, "background-inputs", 0, "100 ms tasks in another user's job; needs an administrator's key")
+	return command
+}
+
+func newBenchLongTasksCommand() *cobra.Command {
+	var options bench.LongTaskOptions
+	command := newWorkloadCommand("long-tasks", "Count the long tasks of many users that run at once", func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		if options.UserCount < 1 || options.TasksPerUser < 1 {
+			return nil, usageErrorf("--users and --tasks must be positive")
+		}
+		return target.RunLongTasks(ctx, options)
+	})
+	command.Flags().IntVar(&options.UserCount, "users", 400, "new users, each with one job; needs an administrator's key")
+	command.Flags().IntVar(&options.TasksPerUser, "tasks", 20, "tasks of each user")
+	command.Flags().DurationVar(&options.Duration, "duration", 30*time.Second, "duration of each task")
+	return command
+}
+
+func newBenchBusyNodeCommand() *cobra.Command {
+	var options bench.BusyNodeOptions
+	command := newWorkloadCommand("busy-node", "Time reads and writes while busy tasks are aimed at one node", func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		if options.TaskCount < 1 {
+			return nil, usageErrorf("--tasks is %d, expected at least 1", options.TaskCount)
+		}
+		if err := checkLoad(options.Load, minBenchSize); err != nil {
+			return nil, err
+		}
+		return target.RunBusyNode(ctx, options)
+	})
+	addLoadFlags(command, &options.Load)
+	command.Flags().IntVar(&options.TaskCount, "tasks", 300, "tasks whose inputs lie on one pair of nodes; each has two busy processes")
+	command.Flags().Float64Var(&options.CPU, "cpu", 0.025, "CPU limit of each task")
+	command.Flags().StringVar(&options.KillCommand, "kill", "", "after the timing, run this bash command to kill the node named $NODE, and time the tasks' restart")
 	return command
 }
 

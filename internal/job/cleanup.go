@@ -33,6 +33,13 @@ func needsPins(record *jobpb.Record, now time.Time) bool {
 	}
 }
 
+// isRetained reports whether the job has nothing to release before its pins expire. Schedulers
+// do not list such a job. ReleaseOrphanSnapshots reaches it through its snapshot.
+func isRetained(record *jobpb.Record) bool {
+	return !record.Removed && !record.PinsExpired &&
+		(record.State == jobpb.State_STATE_FAILED || record.State == jobpb.State_STATE_CANCELLED && record.IntermediatesDeleted)
+}
+
 // CleanUp releases the pins, intermediate outputs and rows that a job no longer needs at time now. It is
 // idempotent and safe to run concurrently. A caller that loses a race on the record leaves the rest to a later call.
 func CleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) error {
@@ -54,8 +61,8 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 		return nil
 	}
 	// A failed job keeps its intermediate outputs for a retry.
-	isRetained := needsPins(record, now)
-	if isRetained && (record.State == jobpb.State_STATE_FAILED || record.IntermediatesDeleted) {
+	keepsPins := needsPins(record, now)
+	if keepsPins && isRetained(record) {
 		return nil
 	}
 	isChanged := !record.IntermediatesDeleted
@@ -65,7 +72,7 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 		}
 	}
 	record.IntermediatesDeleted = true
-	if !isRetained {
+	if !keepsPins {
 		isReleased, err := releasePins(ctx, records, record, now)
 		if err != nil {
 			return err
@@ -107,6 +114,12 @@ func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Re
 			if err != nil || needsPins(retry, now) {
 				return false, err
 			}
+			// Nothing leads to a retained retry once the snapshot is gone.
+			if isRetained(retry) && !retry.CleanedUp {
+				if err := cleanUp(ctx, records, retry, now); err != nil {
+					return false, err
+				}
+			}
 		}
 		// This fails if a retry has registered itself since record was read.
 		record.PinsExpired = true
@@ -118,8 +131,9 @@ func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Re
 	return err == nil, err
 }
 
-// ReleaseOrphanSnapshots releases the snapshots of submissions that were interrupted before they started a job. It
-// considers the snapshots that isSelected accepts. A slow submission is fenced first, by a rejected record under its job's ID.
+// ReleaseOrphanSnapshots releases the snapshots of submissions that were interrupted before they started a job, and
+// cleans up the jobs whose retention has ended. It considers the snapshots that isSelected accepts.
+// A slow submission is fenced first, by a rejected record under its job's ID.
 func ReleaseOrphanSnapshots(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(snapshotID string) bool) error {
 	snapshots, err := records.ListSnapshots(ctx)
 	if err != nil {
@@ -137,6 +151,8 @@ func ReleaseOrphanSnapshots(ctx context.Context, records *metadata.Client, now t
 		}
 		if err == nil && record.Plan.SnapshotId != snapshot.ID {
 			err = records.ReleaseSnapshot(ctx, snapshot.ID)
+		} else if err == nil && isRetained(record) {
+			err = CleanUp(ctx, records, record, now)
 		}
 		if err != nil && !errors.Is(err, metadata.ErrJobRevision) {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -29,6 +30,7 @@ func TestJobsOnAHealthyCluster(t *testing.T) {
 		"map": testMap, "phase combinations": testPhaseCombinations, "large objects": testLargeObjects, "selectors": testSelectors,
 		"snapshot": testSnapshot, "failure and retry": testFailureAndRetry, "partial reduce": testPartialReduce, "sidecars": testSidecars,
 		"assets and init": testAssetsAndInit, "cancel": testCancel, "token": testToken, "rights": testRights, "long key": testLongKey,
+		"expiry by snapshot": testExpiryBySnapshot, "retry rights": testRetryRights, "shell": testShell,
 		"changed output": testChangedOutput, "retention": testRetention, "abandoned submission": testAbandonedSubmission,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -140,20 +142,21 @@ func testSnapshot(f *fixture) {
 	require.Equal(f, expected, f.readOutputs(id))
 }
 
-// Failure cases 33 and 34. The first job's timeout fails one input; the retry has a longer one.
+// Failure cases 33 and 34. The first job's disk limit fails one input; the retry has a larger one.
+// A time limit would also fail the other inputs when the machine is busy, because tasks have the lowest priority.
 func testFailureAndRetry(f *fixture) {
 	f.putNumbers(12)
-	spec := f.newSpec(mapPhase(`read n; if [ $n = 005 ]; then sleep 3; fi; echo $n $MOBULA_JOB_ID`), reducePhase("cat", 1))
-	spec.Limits.TimeoutSeconds = 2
+	spec := f.newSpec(mapPhase(`read n; if [ $n = 005 ]; then head -c 1M /dev/zero > scratch; sleep 3; fi; echo $n $MOBULA_JOB_ID`), reducePhase("cat", 1))
+	spec.Limits.DiskBytes = 64 << 10
 	id := f.submitJob(spec)
 	status, results := f.waitForEnd(id, api.JobFailed)
 	require.EqualValues(f, 1, status.FailedCount)
-	require.Equal(f, api.Timeout, results[5].Error.Code)
+	require.Equal(f, api.DiskLimitExceeded, results[5].Error.Code)
 	require.Equal(f, []any{1, 0, api.UpstreamFailed}, []any{*results[12].Phase, *results[12].Reducer, results[12].Error.Code})
 	require.Empty(f, f.readOutputs(id))
 
 	f.putObjects(map[string]string{"in/005": "overwritten\n"})
-	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{Limits: api.Limits{TimeoutSeconds: 60}})
+	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{Limits: api.Limits{DiskBytes: 8 << 20}})
 	require.NoError(f, err)
 	record := f.getRecord(id)
 	f.waitForStatus(retryID, func(status *api.JobStatus) bool { return status.SucceededCount >= 11 })
@@ -331,4 +334,74 @@ func testAbandonedSubmission(f *fixture) {
 	require.True(f, f.isPinned(f.getRecord(id)))
 	late := &jobpb.Record{Plan: &jobpb.Plan{Id: "abandoned"}, State: jobpb.State_STATE_RUNNING}
 	require.ErrorIs(f, job.PutRecord(f.Context(), records, late), metadata.ErrJobRevision)
+}
+
+func testExpiryBySnapshot(f *fixture) {
+	f.putNumbers(2)
+	id := f.submitJob(f.newSpec(mapPhase("cat"), reducePhase("false", 1)))
+	f.waitForEnd(id, api.JobFailed)
+	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{})
+	require.NoError(f, err)
+	f.waitForEnd(retryID, api.JobFailed)
+	active, err := job.ListRecords(f.Context(), f.objects.Metadata, f.user.Id, true)
+	require.NoError(f, err)
+	require.Empty(f, active)
+	for _, dayCount := range []time.Duration{6, 8} {
+		require.True(f, f.isPinned(f.getRecord(id)) && f.hasIntermediates(id) && f.hasIntermediates(retryID))
+		require.NoError(f, job.ReleaseOrphanSnapshots(f.Context(), f.objects.Metadata, time.Now().Add(dayCount*24*time.Hour),
+			func(snapshotID string) bool { return strings.HasPrefix(snapshotID, id) }))
+	}
+	require.False(f, f.isPinned(f.getRecord(id)) || f.hasIntermediates(id) || f.hasIntermediates(retryID))
+}
+
+// The user reads another's bucket as an administrator, and retries without that status.
+func testRetryRights(f *fixture) {
+	other := newFixture(f.T, f.cluster)
+	other.putNumbers(1)
+	f.putNumbers(1)
+	administrator := &clusterpb.User{Id: f.user.Id, Name: f.user.Name, Administrator: true}
+	for _, change := range []func(*api.JobSpec){
+		func(spec *api.JobSpec) { spec.Inputs = append(spec.Inputs, other.getURL("in/")) },
+		func(spec *api.JobSpec) { spec.Assets = []api.Asset{{URL: other.getURL("in/000")}} },
+	} {
+		request := &api.SubmitRequest{Spec: f.newSpec(mapPhase("false"))}
+		change(&request.Spec)
+		id, err := f.jobs.SubmitJob(f.Context(), administrator, request)
+		require.NoError(f, err)
+		f.waitForEnd(id, api.JobFailed)
+		_, err = f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{})
+		require.ErrorContains(f, err, "may not read "+other.getURL("in/000"))
+	}
+}
+
+func testShell(f *fixture) {
+	other := newFixture(f.T, f.cluster)
+	f.putNumbers(1)
+	spec := &api.ShellSpec{Input: f.getURL("in/000"), Command: `cat "$MOBULA_INPUT_FILE" -; exit 7`}
+	_, err := f.jobs.OpenShell(f.Context(), other.user, spec)
+	require.Equal(f, rpc.Denied, rpc.GetCode(err))
+	shell, err := f.jobs.OpenShell(f.Context(), f.user, spec)
+	require.NoError(f, err)
+	_, err = f.jobs.ReadShell(f.Context(), other.user, shell.ID, 0)
+	require.Equal(f, rpc.Absent, rpc.GetCode(err))
+
+	for _, input := range []*api.ShellInput{{Data: []byte("ab")}, {Data: []byte("ab")}, {Offset: 1, Data: []byte("bc"), EndsInput: true}} {
+		_, err = f.jobs.WriteShell(f.Context(), f.user, shell.ID, input)
+		require.NoError(f, err)
+	}
+	var stdout []byte
+	output := &api.ShellOutput{}
+	for !output.HasEnded {
+		// The first reply counts as lost.
+		_, err = f.jobs.ReadShell(f.Context(), f.user, shell.ID, output.Offset)
+		require.NoError(f, err)
+		output, err = f.jobs.ReadShell(f.Context(), f.user, shell.ID, output.Offset)
+		require.NoError(f, err)
+		stdout = append(stdout, output.Stdout...)
+	}
+	require.Equal(f, "000\nabc", string(stdout))
+	require.Equal(f, 7, output.Error.ExitCode)
+	require.NoError(f, f.jobs.CloseShell(f.Context(), f.user, shell.ID))
+	_, err = f.jobs.ReadShell(f.Context(), f.user, shell.ID, output.Offset)
+	require.Equal(f, rpc.Absent, rpc.GetCode(err))
 }

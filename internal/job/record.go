@@ -46,7 +46,7 @@ func GetRecord(ctx context.Context, records *metadata.Client, id string) (*jobpb
 }
 
 // ListRecords reads the records of ownerID, or of all users if it is 0. With activeOnly
-// it returns those that are running or have not been cleaned up.
+// it returns those that are running or have a cleanup due, and not those that only wait for a retry.
 func ListRecords(ctx context.Context, records *metadata.Client, ownerID uint64, activeOnly bool) ([]*jobpb.Record, error) {
 	stored, err := records.ListJobs(ctx, ownerID, activeOnly)
 	if err != nil {
@@ -69,7 +69,7 @@ func PutRecord(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 		return err
 	}
 	revision, err := records.PutJob(ctx, &metadatapb.Job{
-		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp, Body: body,
+		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp && !isRetained(record), Body: body,
 	})
 	if err == nil {
 		record.Revision = revision

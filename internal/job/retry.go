@@ -31,6 +31,9 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	if err != nil {
 		return "", err
 	}
+	if err := s.checkPinnedRights(ctx, user, previous); err != nil {
+		return "", err
+	}
 	digest, err := computeRequestDigest(id, request.Limits)
 	if err != nil {
 		return "", err
@@ -76,9 +79,44 @@ func (s *Service) planRetry(user *clusterpb.User, previous *jobpb.Record, reques
 	return plan, s.checkPermission(user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionWrite)
 }
 
+// checkPinnedRights fails unless user may still read every input, sidecar and asset of the job.
+func (s *Service) checkPinnedRights(ctx context.Context, user *clusterpb.User, record *jobpb.Record) error {
+	plan, clusterMap := record.Plan, s.objects.Member.GetMap()
+	checkKey := func(bucketID uint64, key string) error {
+		// The current row has the current owner and grants. A deleted bucket has only the plan's.
+		return s.checkPermission(user, cmp.Or(clusterMap.GetBucketByID(bucketID), getBucket(plan, bucketID)), key, cluster.PermissionRead)
+	}
+	if !slices.ContainsFunc(plan.Buckets, func(bucket *clusterpb.Bucket) bool { return checkKey(bucket.Id, "") != nil }) {
+		return nil
+	}
+	for _, asset := range plan.Assets {
+		if err := checkKey(asset.Bucket.Id, asset.Key); err != nil {
+			return err
+		}
+	}
+	err := ScanInputs(ctx, s.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
+		for _, task := range tasks {
+			for _, pinned := range append(task.Sidecars, task.Input) {
+				if err := checkKey(pinned.BucketId, pinned.Key); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, metadata.ErrNoSuchSnapshot) {
+		return newPinsExpiredError(plan.Id)
+	}
+	return err
+}
+
+func newPinsExpiredError(id string) error {
+	return rpc.Errorf(rpc.Conflict, "the inputs of job %s are no longer pinned; submit a new job", id)
+}
+
 // registerPinUser keeps the pin owner of retry from releasing its snapshot.
 func (s *Service) registerPinUser(ctx context.Context, retry *jobpb.Record) error {
-	errExpired := rpc.Errorf(rpc.Conflict, "the inputs of job %s are no longer pinned; submit a new job", retry.RetryOfId)
+	errExpired := newPinsExpiredError(retry.RetryOfId)
 	owner, err := GetRecord(ctx, s.objects.Metadata, retry.PinOwnerId)
 	if err == nil {
 		_, err = UpdateRecord(ctx, s.objects.Metadata, owner, func(owner *jobpb.Record) error {

@@ -30,6 +30,8 @@ func TestBenchmarksVerifyTheirAnswers(t *testing.T) {
 		"job --inputs 500 --write-rate 0 --reduce",
 		"large-job --inputs 3 --min-size 2000000 --max-size 40000000",
 		"job-latency --runs 2",
+		"long-tasks --users 3 --tasks 4 --duration 1s",
+		"busy-node --tasks 8 --rate 20 --duration 1s",
 		"write --rate 100 --duration 2s --delete-after 1s",
 		"read --objects 1200 --rate 20 --duration 1s --operation list",
 		"read --objects 50 --rate 50 --duration 1s --operation range",

@@ -30,12 +30,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// The default Config.ReserveBytes is this fraction of the file system, up to maxDefaultReserveBytes.
-	defaultReserveDivisor  = 20
-	maxDefaultReserveBytes = 4 << 30
-)
-
 // Config configures a Manager.
 type Config struct {
 	// Directory is the manager's own. It is on the file system of every File.Path.
@@ -46,7 +40,7 @@ type Config struct {
 	// PrivatePaths, such as the node's data and keys, are hidden
 	// even if they lie in a system or tool directory.
 	PrivatePaths []string
-	// ReserveBytes is the free space below which tasks that use scratch space are killed. Zero selects a default.
+	// ReserveBytes is the free space below which tasks that use scratch space are killed.
 	ReserveBytes int64
 	Logger       *slog.Logger
 }
@@ -103,17 +97,7 @@ func (m *Manager) prepareDirectory() (err error) {
 	if m.lock, err = lockDirectory(config.Directory, unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another process uses it: %w", err)
 	}
-	if err := removeContents(config.Directory); err != nil {
-		return err
-	}
-	if config.ReserveBytes == 0 {
-		var stat unix.Statfs_t
-		if err := unix.Statfs(config.Directory, &stat); err != nil {
-			return err
-		}
-		config.ReserveBytes = min(int64(stat.Blocks)*stat.Bsize/defaultReserveDivisor, maxDefaultReserveBytes)
-	}
-	return nil
+	return removeContents(config.Directory)
 }
 
 // lockDirectory takes an exclusive flock, which ends with the file or the process.

@@ -72,7 +72,7 @@ func newSimulation(t testing.TB, seed uint64, nodeCount, slotCount int) *simulat
 		taskDuration: 30 * time.Millisecond, lastAssignment: map[uint32]time.Duration{},
 	}
 	for index := range nodeCount {
-		info := nodeInfo{id: rpc.NodeID(index + 1), slotCount: slotCount, isLive: true, isNear: index%2 == 0}
+		info := nodeInfo{id: rpc.NodeID(index + 1), slotCount: slotCount, isLive: true, isNear: index%2 == 0, site: fmt.Sprint(index % 2)}
 		s.agents = append(s.agents, &simulatedAgent{nodeInfo: info, slowdown: 1, response: &jobpb.ExchangeResponse{}, unreadableInputs: map[uint32]bool{}})
 	}
 	s.publishNodes()
@@ -235,6 +235,10 @@ func (s *simulation) recordAssignments(sent exchange) {
 		task := binary.BigEndian.Uint32(assignment.Task)
 		s.trace = append(s.trace, fmt.Sprint(s.machine.now, sent.node, task))
 		s.lastAssignment[task] = s.machine.now
+		if assignment.Overflow {
+			isInSite := func(id rpc.NodeID) bool { return s.agents[id-1].site == s.agents[sent.node-1].site }
+			require.True(s.t, slices.ContainsFunc(s.holders[task], isInSite), "the site of node %d has no copy", sent.node)
+		}
 		if assignment.Remote {
 			s.remoteCount++
 		} else {
@@ -360,6 +364,32 @@ func TestQueuedAndStragglingTasksMoveToTheIdleCopy(t *testing.T) {
 	s.runToEnd()
 	require.Equal(t, 20, s.agents[0].committedCount)
 	require.Zero(t, s.machine.retryCount)
+}
+
+func TestSaturatedHoldersDoNotBoundTheJob(t *testing.T) {
+	for taskDuration, taskCount := range map[time.Duration]int{30 * time.Millisecond: 4000, time.Minute: 20} {
+		s := newSimulation(t, 1, 20, 1)
+		s.taskDuration = taskDuration
+		for range taskCount {
+			s.addTask(1, 2)
+		}
+		s.runToEnd()
+		require.Less(t, s.machine.now, taskDuration*time.Duration(taskCount)/20+3*time.Second, "tasks of %v", taskDuration)
+		for _, n := range s.machine.nodes {
+			require.Zero(t, n.pendingCount)
+		}
+	}
+}
+
+func TestInputIsNotCopiedIfWaitingIsFaster(t *testing.T) {
+	s := newSimulation(t, 1, 4, 1)
+	s.taskDuration = 2 * time.Second
+	for index := range uint32(12) {
+		s.holders = append(s.holders, []rpc.NodeID{1, 2})
+		s.machine.addTask(taskSpec{payload: binary.BigEndian.AppendUint32(nil, index), holders: []rpc.NodeID{1, 2}, size: 4 << 30})
+	}
+	s.runToEnd()
+	require.Zero(t, s.remoteCount)
 }
 
 func TestNodeWithoutResourcesGetsNoTask(t *testing.T) {
