@@ -43,6 +43,8 @@ func (m *Member) ReconcileReplica(ctx context.Context, host *consensus.Host, id 
 			return err
 		}
 		return start()
+	case status.Failure != nil:
+		// The disk cannot record a deletion. The node's next start decides.
 	case !isAssigned && m.isRegistered() && m.isExcludedByLeader(ctx, id):
 		m.logger.Info("deleting an unassigned replica", "group", id)
 		release()

@@ -194,6 +194,20 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 	return append(arguments, c.layout.NodeArguments...)
 }
 
+// AddNode adds a stopped node to the layout, and returns it with its command line. It heals the links.
+func (c *Cluster) AddNode(ctx context.Context, name, site string, roles ...string) (node Node, command []string, err error) {
+	l := c.layout
+	node = Node{Name: name, Site: site, Roles: roles, Address: l.allocateAddress(), ProfileAddress: l.allocateAddress(), MetricsAddress: l.allocateAddress()}
+	if node.HasRole("gateway") {
+		node.HTTPAddress = l.allocateAddress()
+	}
+	l.Nodes = append(l.Nodes, node)
+	if err = l.writeFile(c.directory); err == nil {
+		err = c.Heal(ctx) // The link emulator reads the layout again.
+	}
+	return node, append([]string{c.binary}, c.buildNodeArguments(node)...), err
+}
+
 func (c *Cluster) signalTargets(signal syscall.Signal, targets []string) ([]string, error) {
 	_, names, err := c.selectNodes(targets)
 	if err != nil {

@@ -41,12 +41,13 @@ func TestFullStorageRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 	f.requireObjects(f.West)
 }
 
-// startCombinedNode adds a node with the metadata and gateway roles, and waits until it has a replica.
-func (f *topologyFixture) startCombinedNode(wrapper ...string) (node *extraNode, gateway *client.Client) {
-	httpAddress := f.newExtraNode("", east, "").address
-	node = f.startExtraNode(f.newExtraNode("combined", east, "metadata,gateway", "--http-listen", httpAddress), wrapper...)
-	f.waitForReplicas(node.name)
-	return node, f.NewClient(client.Config{Endpoints: []string{"http://" + httpAddress}})
+const combinedNode = "combined"
+
+// addCombinedNode adds a stopped node with the metadata and gateway roles.
+func (f *topologyFixture) addCombinedNode() (command []string, gateway *client.Client) {
+	node, command, err := f.AddNode(f.t.Context(), combinedNode, east, "metadata", "gateway")
+	require.NoError(f.t, err)
+	return command, f.NewClient(client.Config{Endpoints: []string{"http://" + node.HTTPAddress}})
 }
 
 func (f *topologyFixture) waitForReplicas(name string) {
@@ -74,10 +75,12 @@ func TestFullMetadataDiskLeavesOtherRolesRunningAndRecovers(t *testing.T) {
 		t.Skipf("a small file system needs user namespaces: %v: %s", err, output)
 	}
 	f := newTopologyFixture(t, devcluster.Options{})
-	directory := f.GetDataDirectory("combined")
+	directory := f.GetDataDirectory(combinedNode)
 	require.NoError(t, os.Mkdir(directory, 0o700))
-	node, gateway := f.startCombinedNode("unshare", "-rm", "sh", "-c", `mount -t tmpfs -o size=48m tmpfs "$0" && exec "$@"`, directory)
-	filler := fmt.Sprintf("/proc/%d/root%s/filler", node.process.Process.Pid, directory)
+	command, gateway := f.addCombinedNode()
+	pid, _ := f.startWrapped(combinedNode, command, "unshare", "-rm", "sh", "-c", `mount -t tmpfs -o size=48m tmpfs "$0" && exec "$@"`, directory)
+	f.waitForReplicas(combinedNode)
+	filler := fmt.Sprintf("/proc/%d/root%s/filler", pid, directory)
 	require.ErrorIs(t, os.WriteFile(filler, make([]byte, 48<<20), 0o600), syscall.ENOSPC)
 
 	// The log is preallocated, so it is the database of a further replica that finds no space.
@@ -85,30 +88,32 @@ func TestFullMetadataDiskLeavesOtherRolesRunningAndRecovers(t *testing.T) {
 	f.runAdmin("node", "drain", "east-metadata-1", "--yes")
 	f.runAdmin("node", "drain", "east-metadata-2", "--yes", "--force")
 	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
-		assert.NotEmpty(t, findNode(status, node.name).Problem)
+		assert.NotEmpty(t, findNode(status, combinedNode).Problem)
 	})
 	f.runAdmin("node", "undrain", "east-metadata-1", "--yes")
-	f.requireServiceWithoutReplicas(node.name, "disk is full", gateway)
+	f.requireServiceWithoutReplicas(combinedNode, "disk is full", gateway)
 	require.NoError(t, os.Remove(filler))
-	f.waitForReplicas(node.name)
+	f.waitForReplicas(combinedNode)
 	require.Empty(t, stopLoad())
 	f.requireObjects(gateway)
 }
 
 func TestFailingMetadataDiskLeavesOtherRolesRunning(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{})
-	node, gateway := f.startCombinedNode()
+	command, gateway := f.addCombinedNode()
+	pid, kill := f.startWrapped(combinedNode, command)
+	f.waitForReplicas(combinedNode)
 	stopLoad := f.startLoad(east, west)
 	// Every write to a file fails with EFBIG.
-	require.NoError(t, unix.Prlimit(node.process.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
-	f.requireServiceWithoutReplicas(node.name, "metadata disk of node combined failed", gateway)
+	require.NoError(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	f.requireServiceWithoutReplicas(combinedNode, "metadata disk of node combined failed", gateway)
 
-	node.kill()
-	f.startExtraNode(node, "sh", "-c", `ulimit -f 0 && exec "$@"`, "sh")
-	f.requireServiceWithoutReplicas(node.name, "the metadata role does not answer", gateway)
-	node.kill()
-	f.startExtraNode(node)
-	f.waitForReplicas(node.name)
+	kill()
+	_, kill = f.startWrapped(combinedNode, command, "sh", "-c", `ulimit -f 0 && exec "$@"`, "sh")
+	f.requireServiceWithoutReplicas(combinedNode, "the metadata role does not answer", gateway)
+	kill()
+	f.startWrapped(combinedNode, command)
+	f.waitForReplicas(combinedNode)
 	require.Empty(t, stopLoad())
 	f.requireObjects(gateway)
 }

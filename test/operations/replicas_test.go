@@ -3,7 +3,6 @@ package operations
 import (
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -58,19 +57,20 @@ func TestSiteOutageMovesNoReplica(t *testing.T) {
 
 func TestNodesJoinAndRestartAfterAllInitialMetadataNodesAreReplaced(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{})
-	var successors []*extraNode
+	var successors []devcluster.Node
 	for index, site := range []string{east, east, west, west, witness} {
-		successors = append(successors, f.startExtraNode(f.newExtraNode(fmt.Sprint("successor-", index), site, "metadata")))
+		node, _, err := f.AddNode(t.Context(), fmt.Sprint("successor-", index), site, "metadata")
+		require.NoError(t, err)
+		successors = append(successors, node)
 	}
+	f.Restart(devcluster.Options{})
+	f.waitForHealth()
 	var initial []string
 	for _, node := range f.Status.Nodes {
 		if node.HasRole("metadata") {
 			initial = append(initial, node.Name)
 		}
 	}
-	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
-		assert.False(t, slices.ContainsFunc(successors, func(node *extraNode) bool { return !findNode(status, node.name).Live }))
-	})
 	require.NoError(t, f.Stop(t.Context(), "east-gateway-2"))
 	stopLoad := f.startLoad(east, west)
 	f.requireRefusal("drain it", "node", "remove", "witness-metadata-1", "--yes", "--force")
@@ -85,18 +85,14 @@ func TestNodesJoinAndRestartAfterAllInitialMetadataNodesAreReplaced(t *testing.T
 	f.requireRefusal("no other healthy metadata node", "node", "drain", "successor-4")
 
 	// A full restart has only the saved topologies. One successor has lost its disk, and one gateway has missed the change.
-	require.NoError(t, f.Stop(t.Context(), east, west, witness))
-	for _, node := range successors {
-		node.kill()
-	}
-	require.NoError(t, os.RemoveAll(f.GetDataDirectory(successors[0].name)))
-	seed := fmt.Sprintf("--seed=%s=%s=%s", successors[1].name, east, successors[1].address)
-	successors[0].arguments = append(successors[0].arguments, seed)
-	for _, node := range successors {
-		f.startExtraNode(node)
-	}
-	f.startExtraNode(f.newExtraNode("new-storage", east, "storage", seed))
+	require.NoError(t, f.Kill(t.Context(), east, west, witness))
+	require.NoError(t, os.RemoveAll(f.GetDataDirectory(successors[0].Name)))
+	require.NoError(t, f.Start(t.Context(), "successor-1", west, witness, "east-gateway-1"))
+	f.requireObjects(f.West)
+	_, _, err := f.AddNode(t.Context(), "new-storage", east, "storage")
+	require.NoError(t, err)
+	seed := fmt.Sprintf("--seed=%s=%s=%s", successors[1].Name, east, successors[1].Address)
 	f.Restart(devcluster.Options{NodeArguments: append(f.Options.NodeArguments, seed)})
 	require.True(t, findNode(f.waitForHealth(), "new-storage").Live)
-	f.requireObjects(f.West)
+	f.requireObjects(f.East)
 }

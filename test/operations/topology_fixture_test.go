@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -239,41 +238,19 @@ func (f *topologyFixture) waitForNoReplicaData(names ...string) {
 	})
 }
 
-// extraNode is a node outside the local cluster's layout.
-type extraNode struct {
-	name, site, address string
-	arguments           []string
-	process             *exec.Cmd
-}
-
-func (f *topologyFixture) newExtraNode(name, site, roles string, arguments ...string) *extraNode {
-	// The cluster's own loopback address keeps other tests from taking the port.
-	host, _, err := net.SplitHostPort(f.Status.Nodes[0].Address)
-	require.NoError(f.t, err)
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
-	require.NoError(f.t, err)
-	require.NoError(f.t, listener.Close())
-	address := listener.Addr().String()
-	return &extraNode{name: name, site: site, address: address, arguments: slices.Concat([]string{
-		harness.Binary, "node", "--config", filepath.Join(f.Options.Directory, "config"), "--name", name, "--site", site,
-		"--roles", roles, "--listen", address, "--data-dir", f.GetDataDirectory(name),
-	}, f.Options.NodeArguments, arguments)}
-}
-
-// startExtraNode runs the node's command as the arguments of wrapper.
-func (f *topologyFixture) startExtraNode(node *extraNode, wrapper ...string) *extraNode {
-	log, err := os.OpenFile(f.GetLogPath(node.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+// startWrapped runs a node's command as the arguments of wrapper. The test owns the process, and kill ends it.
+func (f *topologyFixture) startWrapped(name string, command []string, wrapper ...string) (pid int, kill func()) {
+	log, err := os.OpenFile(f.GetLogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	require.NoError(f.t, err)
 	defer log.Close()
-	arguments := slices.Concat(wrapper, node.arguments)
-	node.process = exec.Command(arguments[0], arguments[1:]...)
-	node.process.Stdout, node.process.Stderr, node.process.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(f.t, node.process.Start())
-	f.t.Cleanup(node.kill)
-	return node
-}
-
-func (n *extraNode) kill() {
-	_ = n.process.Process.Kill() // It may have exited.
-	_ = n.process.Wait()
+	arguments := slices.Concat(wrapper, command)
+	process := exec.Command(arguments[0], arguments[1:]...)
+	process.Stdout, process.Stderr, process.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(f.t, process.Start())
+	kill = func() {
+		_ = process.Process.Kill() // It may have exited.
+		_ = process.Wait()
+	}
+	f.t.Cleanup(kill)
+	return process.Process.Pid, kill
 }
