@@ -46,6 +46,8 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&config.DrainDelay, "drain-delay", 0, "after SIGTERM, how long a gateway reports that it is not ready and still serves; set it above a load balancer's detection time")
 	flags.DurationVar(&config.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout, "how long requests and uploads in progress may then delay the stop")
 	flags.StringVar(&config.MetricsListenAddress, "metrics-listen", "", "HOST:PORT of unauthenticated Prometheus metrics and probes")
+	flags.BoolVar(&config.DisableCommitNotices, "no-commit-notices", true, "as a shard's leader, confirm the other site's writes in a second round trip")
+	flags.BoolVar(&config.DisableReadLeases, "no-read-leases", true, "neither hold nor grant read leases, so that each read asks a majority")
 	flags.StringVar(&config.PprofListenAddress, "pprof-listen", "", "HOST:PORT of unauthenticated Go profiles")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	logFormat := flags.String("log-format", "text", "text or json")

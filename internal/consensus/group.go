@@ -77,6 +77,8 @@ type Status struct {
 	Recovering bool
 	Voters     []rpc.NodeID
 	Learners   []rpc.NodeID
+	// LeaseHolder is the replica of this site that answers requests soonest, or 0. It is a hint for a Router.
+	LeaseHolder rpc.NodeID
 	// SilentSite names a data site that does not acknowledge the leader's messages.
 	SilentSite string
 	// StateHash is the hash of the database at StateHashIndex, from the latest comparison.
@@ -104,7 +106,8 @@ type Group struct {
 	store       *store
 	applier     *applier
 	// replica belongs to the event loop.
-	replica *replica
+	replica   *replica
+	spanCache spanCache
 
 	// ctx ends the goroutines.
 	ctx        context.Context
@@ -113,6 +116,7 @@ type Group struct {
 
 	mutex  sync.Mutex
 	status Status
+	lease  leaseView
 	// statusChanged, if not nil, is closed at the next change of status.
 	statusChanged chan struct{}
 	// The batches that the loop has not yet taken.
@@ -208,13 +212,12 @@ func (g *Group) enqueueCommand(command []byte, durability Durability) (batch *pr
 	return batch, batch.commandCount - 1, nil
 }
 
-// Read calls view with state that includes every command committed before the call.
-// An iterator is consistent in itself; view takes a snapshot if it needs more.
-func (g *Group) Read(ctx context.Context, view func(database *pebble.DB) error) error {
+// requestReadIndex returns an applied index that includes every command committed before the call.
+func (g *Group) requestReadIndex(ctx context.Context) (uint64, error) {
 	g.mutex.Lock()
 	if err := g.status.Failure; err != nil {
 		g.mutex.Unlock()
-		return err
+		return 0, err
 	}
 	if g.openRead == nil {
 		g.openRead = &readBatch{completion: newCompletion()}
@@ -223,9 +226,9 @@ func (g *Group) Read(ctx context.Context, view func(database *pebble.DB) error) 
 	batch := g.openRead
 	g.mutex.Unlock()
 	if err := batch.wait(ctx); err != nil {
-		return err
+		return 0, err
 	}
-	return g.store.view(batch.index, view)
+	return batch.index, nil
 }
 
 // View calls view with the local state once it includes minimumIndex. It needs no quorum,
@@ -253,6 +256,7 @@ func (g *Group) GetStatus() Status {
 	return g.status
 }
 
+// waitForStatus calls condition with the mutex held.
 func (g *Group) waitForStatus(ctx context.Context, condition func(*Status) bool) error {
 	for {
 		g.mutex.Lock()
@@ -273,10 +277,10 @@ func (g *Group) waitForStatus(ctx context.Context, condition func(*Status) bool)
 	}
 }
 
-func (g *Group) publishStatus(status *Status) {
+func (g *Group) publishStatus(status *Status, lease leaseView) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.status = *status
+	g.status, g.lease = *status, lease
 	if g.statusChanged != nil {
 		close(g.statusChanged)
 		g.statusChanged = nil

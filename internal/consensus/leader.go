@@ -59,8 +59,10 @@ func (r *replica) startLeading() {
 	r.group.logger.Info("elected leader", "term", r.status.Term)
 	r.catchUpIndex, r.desiredSince, r.candidateTicks = r.log.getLastIndex(), r.loop.now, 0
 	for _, p := range r.peers {
-		p.surveyReadID = 0
+		p.surveyReadID, p.peerProgress = 0, peerProgress{}
 	}
+	r.notices = notices{}
+	r.startLeasing()
 	// Followers do not hear each other, so only a site that was already silent counts as silent.
 	for _, id := range r.status.Voters {
 		if id != r.self && r.getSite(id) != r.status.SilentSite {
@@ -93,10 +95,34 @@ func (r *replica) tickLeader() {
 		return p != nil && p.isLive() && p.canLead && matches[id] >= r.catchUpIndex
 	}
 	r.status.SilentSite = r.findSilentSite()
+	r.offerLeases()
+	r.deferWitness()
 	r.reconcileMembership(isCaughtUp)
 	r.balanceLeadership(isCaughtUp)
 	r.scheduleStateHash()
 	r.catchUpIndex = r.log.commit
+}
+
+// deferWitness lets appends to the witness wait for a tick while the voters of the data sites are a majority and all in good order.
+func (r *replica) deferWitness() {
+	var witnesses []*peer
+	isNeeded := false
+	for _, id := range r.status.Voters {
+		if id == r.self {
+			isNeeded = isNeeded || !slices.Contains(r.loop.dataSites, r.getSite(id))
+			continue
+		}
+		p := r.getPeer(id)
+		p.isDeferred = false
+		if slices.Contains(r.loop.dataSites, r.getSite(id)) {
+			isNeeded = isNeeded || !p.isLive() || !p.canLead
+		} else {
+			witnesses = append(witnesses, p)
+		}
+	}
+	for _, p := range witnesses {
+		p.isDeferred = !isNeeded && 2*len(witnesses) < len(r.status.Voters)
+	}
 }
 
 func (r *replica) findSilentSite() string {
@@ -110,8 +136,7 @@ func (r *replica) findSilentSite() string {
 	return ""
 }
 
-// advanceSiteIndex derives siteIndex from the voters' acknowledgements, each of which
-// follows a sync, and notifies the peers that wait for it.
+// advanceSiteIndex derives siteIndex from the voters' acknowledgements, each of which follows a sync.
 func (r *replica) advanceSiteIndex() {
 	if r.siteIndex >= r.log.commit {
 		return
@@ -131,11 +156,6 @@ func (r *replica) advanceSiteIndex() {
 		return
 	}
 	r.siteIndex = index
-	for _, p := range r.peers {
-		if p.awaitedIndex > p.sentSiteIndex {
-			p.getEnvelope()
-		}
-	}
 }
 
 // rankVoters orders the voters by preference as leader. Those in data sites come first,
@@ -186,6 +206,7 @@ func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
 // beginHandover closes done once this replica does not lead, or has no one to hand over to.
 func (r *replica) beginHandover(done chan struct{}) {
 	r.isStopping = true
+	r.returnLease()
 	if r.isLeader() {
 		r.activate()
 		r.balanceLeadership(func(id rpc.NodeID) bool {

@@ -36,6 +36,8 @@ type memoryLog struct {
 	offsets []int64
 	// appliedIndex is the last entry in the database, or 0 before the group has started.
 	appliedIndex uint64
+	// lastChangeIndex is at least the index of the last membership change in entries.
+	lastChangeIndex uint64
 }
 
 func newMemoryLog(group GroupID) *memoryLog {
@@ -60,9 +62,12 @@ func (l *memoryLog) getID(index uint64) entryID {
 	case index < l.base.index || index > l.getLastIndex():
 		return entryID{index: index}
 	default:
-		return entryID{term: l.entries[index-l.base.index-1].GetTerm(), index: index}
+		return entryID{term: l.getEntry(index).GetTerm(), index: index}
 	}
 }
+
+// getEntry needs an index in the log, after base.
+func (l *memoryLog) getEntry(index uint64) *raftpb.Entry { return l.entries[index-l.base.index-1] }
 
 func (l *memoryLog) contains(id entryID) bool { return l.getID(id.index) == id }
 
@@ -86,7 +91,11 @@ func (l *memoryLog) replaceAfter(previousIndex uint64, entries []*raftpb.Entry) 
 		l.entries, l.offsets = l.entries[:count:count], l.offsets[:count+1]
 	}
 	l.entries = append(l.entries, entries...)
+	l.lastChangeIndex = min(l.lastChangeIndex, previousIndex)
 	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			l.lastChangeIndex = entry.GetIndex()
+		}
 		l.offsets = append(l.offsets, l.offsets[len(l.offsets)-1]+int64(len(entry.Data))+entryOverheadBytes)
 	}
 }

@@ -29,7 +29,9 @@ type eventLoop struct {
 	goroutines    sync.WaitGroup
 
 	// now advances by tickInterval at each tick.
-	now       time.Duration
+	now time.Duration
+	// clock is read after the events of this iteration have arrived, and before it sends anything.
+	clock     bootTime
 	dataSites []string
 	replicas  map[GroupID]*replica
 	logs      map[GroupID]*memoryLog
@@ -44,6 +46,8 @@ type outbox struct {
 	packet    consensuspb.Packet
 	peers     []*peer
 	byteCount int
+	// isUrgent sends the packet at the end of this iteration. Otherwise it waits for the next tick.
+	isUrgent bool
 }
 
 func newEventLoop(host *Host) *eventLoop {
@@ -92,7 +96,7 @@ func (l *eventLoop) run() {
 			return
 		}
 		events = l.events.drain(events)
-		l.dataSites = l.host.config.DataSites()
+		l.clock, l.dataSites = readBootClock(), l.host.config.DataSites()
 		for _, event := range events {
 			event()
 		}
@@ -111,7 +115,9 @@ func (l *eventLoop) run() {
 		l.active = l.active[:0]
 		l.submitWrites()
 		for node, outbox := range l.outboxes {
-			l.sendPacket(node, outbox)
+			if outbox.isUrgent || ticked {
+				l.sendPacket(node, outbox)
+			}
 		}
 	}
 }
@@ -131,8 +137,8 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 	})
 }
 
-// reserveEnvelope returns the envelope for p in this iteration's packet, with room for byteCount more bytes.
-func (l *eventLoop) reserveEnvelope(p *peer, byteCount int) *consensuspb.Envelope {
+// reserveEnvelope returns the envelope for p in the next packet, with room for byteCount more bytes.
+func (l *eventLoop) reserveEnvelope(p *peer, byteCount int, isUrgent bool) *consensuspb.Envelope {
 	box := l.outboxes[p.id]
 	if box == nil {
 		box = &outbox{}
@@ -142,6 +148,7 @@ func (l *eventLoop) reserveEnvelope(p *peer, byteCount int) *consensuspb.Envelop
 		l.sendPacket(p.id, box)
 	}
 	box.byteCount += byteCount
+	box.isUrgent = box.isUrgent || isUrgent
 	if p.envelope == nil {
 		p.envelope = &consensuspb.Envelope{}
 		box.packet.Envelopes, box.peers = append(box.packet.Envelopes, p.envelope), append(box.peers, p)
@@ -161,5 +168,5 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)
 	clear(box.packet.Envelopes)
 	clear(box.peers)
-	box.packet.Envelopes, box.peers, box.byteCount = box.packet.Envelopes[:0], box.peers[:0], 0
+	box.packet.Envelopes, box.peers, box.byteCount, box.isUrgent = box.packet.Envelopes[:0], box.peers[:0], 0, false
 }

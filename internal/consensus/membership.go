@@ -12,6 +12,7 @@ import (
 
 // membershipDelay is how long a leader must have seen the same desired voters before it acts.
 // It gives a leader with an old cluster map the time to receive the current one.
+// It also separates two changes, and so must exceed promiseDuration.
 const membershipDelay = time.Second
 
 func newConfChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChange {

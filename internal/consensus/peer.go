@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ const liveTimeout = 4 * heartbeatInterval
 type peer struct {
 	replica *replica
 	id      rpc.NodeID
-	// envelope is the unsent envelope of this iteration, or nil.
+	// envelope is the unsent envelope, or nil.
 	envelope *consensuspb.Envelope
 
 	// incarnation is the latest that the replica has learned of, directly or from others.
@@ -37,9 +38,21 @@ type peer struct {
 
 	// The last proposal that this replica, as leader, appended for the peer.
 	proposalIncarnation, proposalSequence uint64
-	// awaitedIndex is the entry whose confirmation the peer awaits; sentSiteIndex is what it was told.
-	awaitedIndex, sentSiteIndex uint64
-	stateHash                   *consensuspb.StateHash
+	stateHash                             *consensuspb.StateHash
+	peerProgress
+	peerLease
+}
+
+// peerProgress is a leader's record of one peer in one term.
+type peerProgress struct {
+	// acknowledgedIndex is what the peer has synced. admittedIndex is the part that the library knows of.
+	acknowledgedIndex, admittedIndex uint64
+	// awaitedIndex is the entry whose confirmation the peer awaits. The others are what it was told.
+	awaitedIndex, sentCommit, sentSiteIndex, sentNoticeIndex uint64
+	// readNoticeIndex is the leader's sentNoticeIndex at the peer's latest read request.
+	readNoticeIndex uint64
+	// isDeferred is set while commits do not need the peer, so that its appends can wait for a tick.
+	isDeferred bool
 }
 
 type peerSet struct {
@@ -70,53 +83,77 @@ func (r *replica) getSite(id rpc.NodeID) string {
 func (p *peer) isLive() bool { return p.replica.loop.now < p.liveDeadline }
 
 // getEnvelope makes sure that p is sent an envelope in this iteration.
-func (p *peer) getEnvelope() *consensuspb.Envelope { return p.replica.loop.reserveEnvelope(p, 0) }
+func (p *peer) getEnvelope() *consensuspb.Envelope { return p.replica.loop.reserveEnvelope(p, 0, true) }
 
 // sealEnvelope adds the replica's current state to the envelope, just before it is sent.
 func (p *peer) sealEnvelope() {
 	r, envelope := p.replica, p.envelope
 	envelope.Group, envelope.Incarnation, envelope.KnownIncarnations = uint32(r.log.group), r.group.incarnation, r.knownIncarnations
 	envelope.Epoch, envelope.EchoedEpoch = p.epoch, p.echoedEpoch
-	envelope.Writable, envelope.CanLead = r.isWritable(), r.canLead()
+	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
 	if r.isLeader() {
 		envelope.SiteIndex, envelope.ReplicatedIndex, envelope.SilentSite = r.siteIndex, r.replicatedIndex, r.status.SilentSite
-		p.sentSiteIndex = r.siteIndex
+		p.sentCommit, p.sentSiteIndex = r.log.commit, r.siteIndex
 	}
 	p.envelope = nil
 }
 
 func (r *replica) sendMessage(message *raftpb.Message) {
-	if message.GetTo() == placeholderVoter || message.GetType() == raftpb.MsgPreVote && !r.canCampaign() {
+	if message.GetTo() == placeholderVoter || message.GetType() == raftpb.MsgPreVote && !r.canCampaign() || isLocalCommitResponse(message) {
 		return
 	}
 	byteCount := 0
 	for _, entry := range message.Entries {
 		byteCount += len(entry.Data) + entryOverheadBytes
 	}
-	envelope := r.loop.reserveEnvelope(r.getPeer(rpc.NodeID(message.GetTo())), byteCount)
-	encoded := encodeMessage(message, r.self)
-	if last := len(envelope.Messages) - 1; last >= 0 && supersedes(encoded, envelope.Messages[last]) {
-		envelope.Messages[last] = encoded
-	} else {
+	p, encoded := r.getPeer(rpc.NodeID(message.GetTo())), encodeMessage(message, r.self)
+	envelope := r.loop.reserveEnvelope(p, byteCount, r.isUrgent(p, message))
+	switch message.GetType() {
+	case raftpb.MsgVoteResp:
+		envelope.Promises = r.listPromises()
+	case raftpb.MsgReadIndexResp:
+		encoded.Index = max(encoded.Index, p.readNoticeIndex)
+		p.awaitedIndex = max(p.awaitedIndex, encoded.Index)
+	}
+	if last := len(envelope.Messages) - 1; last < 0 || !mergeMessage(envelope.Messages[last], encoded) {
 		envelope.Messages = append(envelope.Messages, encoded)
 	}
 }
 
-// supersedes reports whether next makes the message just before it redundant.
-func supersedes(next, previous *consensuspb.Message) bool {
+// isUrgent is false for a message that no request waits for. notifyPeers hastens a commit index that one does.
+func (r *replica) isUrgent(p *peer, message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		return len(message.Entries) > 0 && !p.isDeferred
+	case raftpb.MsgAppResp:
+		return message.GetReject() || r.acknowledged.isBehind(entryID{term: message.GetTerm(), index: message.GetIndex()})
+	default:
+		return true
+	}
+}
+
+// mergeMessage makes previous stand for next as well, if it can.
+func mergeMessage(previous, next *consensuspb.Message) bool {
 	if next.Type != previous.Type || next.Term != previous.Term || next.Reject || previous.Reject {
 		return false
 	}
 	switch raftpb.MessageType(next.Type) {
 	case raftpb.MsgApp:
-		return len(previous.Entries) == 0 && next.Index == previous.Index
+		if next.Index != previous.Index+uint64(len(previous.Entries)) {
+			return false
+		}
+		previous.Entries = append(previous.Entries, next.Entries...)
 	case raftpb.MsgAppResp:
-		return next.Index >= previous.Index
+		previous.Index = max(previous.Index, next.Index)
 	case raftpb.MsgHeartbeat:
-		return len(next.Context) > 0 || len(previous.Context) == 0
+		if len(next.Context) > 0 {
+			previous.Context = next.Context
+		}
 	default:
 		return false
 	}
+	previous.Commit = next.Commit
+	return true
 }
 
 func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelope) {
@@ -144,10 +181,28 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	if r.isIsolated {
 		return
 	}
+	if envelope.EchoedEpoch == p.epoch {
+		p.term = max(p.term, envelope.Term)
+	}
+	for _, promise := range envelope.Promises {
+		r.recordPromise(rpc.NodeID(promise.Holder), r.loop.clock+bootTime(promise.RemainingNs))
+	}
 	for _, message := range envelope.Messages {
 		if r.admitMessage(p, message, envelope.EchoedEpoch == p.epoch) {
 			r.step(decodeMessage(message, from, r.self))
 		}
+	}
+	// A change of leader changes the epoch, and the library may have made one since the last iteration.
+	r.observeLeader()
+	isCurrentEpoch := envelope.EchoedEpoch == p.epoch
+	if envelope.Notice != nil {
+		r.receiveNotice(p, envelope.Notice, isCurrentEpoch)
+	}
+	if envelope.LeaseOffer != nil {
+		r.receiveLeaseOffer(p, envelope.LeaseOffer, isCurrentEpoch)
+	}
+	if envelope.LeaseReply != nil && isCurrentEpoch {
+		r.receiveLeaseReply(p, envelope.LeaseReply)
 	}
 	r.siteIndex = max(r.siteIndex, envelope.SiteIndex)
 	if from == r.status.Leader {
@@ -179,6 +234,9 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 		}
 		p.voteTerm = max(p.voteTerm, message.Term)
 	case raftpb.MsgAppResp:
+		if isCurrentEpoch && !message.Reject && r.isLeader() && message.Term == r.status.Term {
+			return r.admitAcknowledgement(p, message)
+		}
 		return isCurrentEpoch
 	case raftpb.MsgTimeoutNow:
 		return r.canCampaign()
@@ -199,6 +257,7 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 			r.startFetch(id.index)
 		}
 	case raftpb.MsgReadIndex:
+		r.getPeer(cmp.Or(rpc.NodeID(message.Origin), p.id)).readNoticeIndex = r.sentNoticeIndex
 		return r.mayRequestReadIndex()
 	}
 	return true

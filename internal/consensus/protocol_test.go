@@ -94,6 +94,10 @@ func (s scriptedPeers) elect() {
 	for i := range 3 {
 		s.deliverMessage(i, raftpb.MsgVoteResp, &consensuspb.Message{Term: 2})
 	}
+	// No peer holds a lease of an earlier term.
+	for i := range s.ids {
+		s.deliver(i, &consensuspb.Envelope{Term: 2})
+	}
 }
 
 func (s scriptedPeers) getNextIncarnation(peerIndex int) uint64 {

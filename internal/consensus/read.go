@@ -29,6 +29,8 @@ type readBatch struct {
 	firstID uint64
 	// index is the answer, or 0.
 	index uint64
+	// noticeIndex is the last notice that this replica had sent as leader when the batch arrived.
+	noticeIndex uint64
 }
 
 type reader struct {
@@ -49,6 +51,9 @@ func (r *replica) takeRead() {
 		return
 	}
 	batch.firstID, batch.deadline = r.lastReadID+1, r.loop.now+readTimeout
+	if r.isLeader() {
+		batch.noticeIndex = r.sentNoticeIndex
+	}
 	if err := r.checkRead(batch); err != nil {
 		batch.complete(err)
 	} else {
@@ -105,10 +110,21 @@ func (r *replica) receiveReadIndex(state raft.ReadState) {
 			break
 		}
 		if batch.index == 0 {
-			batch.index = state.Index
+			// An entry that has since left the log was not committed.
+			batch.index = max(state.Index, min(batch.noticeIndex, r.log.getLastIndex()))
 		}
 	}
 	r.confirmSurveys(id)
+}
+
+// retryReads follows a change of leader. An answer that was raised to a notice may name an entry that never commits.
+func (r *replica) retryReads() {
+	r.isReadRetryDue = true
+	for _, batch := range r.reads {
+		if batch.index > r.log.commit {
+			batch.index = 0
+		}
+	}
 }
 
 func (r *replica) completeReads() {

@@ -276,9 +276,15 @@ func (r *replica) fencePeer(p *peer, incarnation uint64) {
 		}
 	}
 	r.observeLeader()
+	r.discardNotices()
+	// A grant stays in force: incarnations have no order, so the one that holds it may be the live one.
+	p.acknowledgedIndex, p.admittedIndex, p.echoedClock, p.requestClock = 0, 0, 0, 0
 	if r.isLeader() {
 		r.resetProgress(uint64(p.id))
-	} else if r.isCandidate && p.voteTerm == r.status.Term {
+		return
+	}
+	p.term = 0
+	if r.isCandidate && p.voteTerm == r.status.Term {
 		r.abandonedTerm = r.status.Term
 	}
 }

@@ -66,6 +66,8 @@ type replica struct {
 	leadership
 	proposer
 	reader
+	notices
+	leases
 }
 
 func startReplica(g *Group, state appliedState) {
@@ -73,6 +75,7 @@ func startReplica(g *Group, state appliedState) {
 	r := &replica{group: g, loop: loop, self: g.host.self.ID, log: loop.getLog(g.config.ID), leaderDeadline: loop.now + startupTimeout}
 	r.peerSet = peerSet{peers: map[rpc.NodeID]*peer{}, seenIncarnations: map[uint64]bool{}}
 	g.replica, loop.replicas[g.config.ID] = r, r
+	r.anyHolderDeadline = loop.clock + promiseDuration
 	r.restartNode(state)
 	if loop.diskFailure != nil {
 		r.stop(loop.diskFailure)
@@ -160,7 +163,7 @@ func (r *replica) stop(cause error) {
 	}
 	delete(r.loop.replicas, r.log.group)
 	r.status.Failure, r.status.Leader, r.status.Recovering = cause, 0, true
-	r.group.publishStatus(&r.status)
+	r.group.publishStatus(&r.status, leaseView{})
 	r.takeProposals()
 	r.takeRead()
 	r.failProposals(func(*proposalBatch) error { return cause })
@@ -206,13 +209,19 @@ func (r *replica) advance() {
 	if r.status.Failure != nil {
 		return
 	}
+	if r.isLeader() {
+		r.releaseAcknowledgements()
+	}
 	r.handleReady()
+	r.commitLocally()
 	r.sendProposals()
 	r.sendReadRequest()
 	r.handleReady()
 	if r.isLeader() {
 		r.advanceSiteIndex()
+		r.notifyPeers()
 	}
+	r.acceptGrant()
 	r.publishStatus()
 	r.completeProposals()
 	r.completeReads()
@@ -221,7 +230,7 @@ func (r *replica) advance() {
 
 func (r *replica) publishStatus() {
 	r.status.AppliedIndex, r.status.Recovering = r.log.appliedIndex, r.isRecovering()
-	r.group.publishStatus(&r.status)
+	r.group.publishStatus(&r.status, r.buildLeaseView())
 }
 
 // step ignores errors: they mean that the sender is not a member or that a proposal was dropped.
@@ -236,7 +245,10 @@ func (r *replica) observeLeader() {
 		return
 	}
 	r.status.Leader, r.status.Term = leader, term
-	r.isReadRetryDue = true
+	r.retryReads()
+	r.discardNotices()
+	r.dropLease()
+	r.setHolders(nil)
 	if leader != 0 {
 		r.extendLeaderDeadline()
 	}
@@ -331,13 +343,16 @@ func (r *replica) write(record *consensuspb.LogRecord, responses []*raftpb.Messa
 func (r *replica) releaseResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() == uint64(r.self) {
+			if isAcknowledgement(response) && response.GetTerm() == r.status.Term {
+				r.syncedIndex = response.GetIndex()
+			}
 			r.step(response)
 			continue
 		}
+		r.sendMessage(response)
 		if id := (entryID{term: response.GetTerm(), index: response.GetIndex()}); isAcknowledgement(response) && r.acknowledged.isBehind(id) {
 			r.acknowledged = id
 		}
-		r.sendMessage(response)
 	}
 }
 
@@ -352,6 +367,8 @@ func (r *replica) finishApply(report applyReport) {
 	}
 	if len(report.changes) > 0 {
 		r.setMembership(report.membership)
+		// Leases rely on the delay until the next change; see lease.go.
+		r.desiredSince = r.loop.now
 		r.group.logger.Info("membership changed", "voters", r.status.Voters, "learners", r.status.Learners)
 	}
 	last := report.entries[len(report.entries)-1]

@@ -26,6 +26,7 @@ type distance uint8
 
 const (
 	distancePreferred distance = iota
+	distanceHolder
 	distanceSelf
 	distanceSameSite
 	distanceOtherSite
@@ -53,6 +54,8 @@ type Router struct {
 	getReplicas func(GroupID) []rpc.NodeID
 	// preferences maps a GroupID to the preference left by its last fallback.
 	preferences sync.Map
+	// holders maps a GroupID to the latest Status.LeaseHolder that a replica reported.
+	holders sync.Map
 }
 
 type preference struct {
@@ -65,6 +68,19 @@ func NewRouter(transport *rpc.Transport, getReplicas func(GroupID) []rpc.NodeID)
 	return &Router{transport: transport, getReplicas: getReplicas}
 }
 
+// RecordLeaseHolder makes holder, a replica's Status.LeaseHolder, the first choice for group if it is in this site.
+func (r *Router) RecordLeaseHolder(group GroupID, holder rpc.NodeID) {
+	if r.getLeaseHolder(group) != holder {
+		r.holders.Store(group, holder)
+	}
+}
+
+func (r *Router) getLeaseHolder(group GroupID) rpc.NodeID {
+	value, _ := r.holders.Load(group)
+	holder, _ := value.(rpc.NodeID)
+	return holder
+}
+
 // chooseReplica returns the nearest replica that is not in excluded, or 0.
 func (r *Router) chooseReplica(group GroupID, excluded []rpc.NodeID) rpc.NodeID {
 	var preferred, best rpc.NodeID
@@ -72,7 +88,7 @@ func (r *Router) chooseReplica(group GroupID, excluded []rpc.NodeID) rpc.NodeID 
 		preferred = value.(preference).replica
 	}
 	bestDistance := distanceSuspect + 1
-	replicas := r.getReplicas(group)
+	replicas, holder := r.getReplicas(group), r.getLeaseHolder(group)
 	for i := range replicas {
 		// The rotation spreads the groups over equally near replicas.
 		replica := replicas[(i+int(group))%len(replicas)]
@@ -82,6 +98,8 @@ func (r *Router) chooseReplica(group GroupID, excluded []rpc.NodeID) rpc.NodeID 
 		replicaDistance := computeDistance(r.transport, replica)
 		if replica == preferred && replicaDistance != distanceSuspect {
 			replicaDistance = distancePreferred
+		} else if replica == holder && replicaDistance <= distanceSameSite {
+			replicaDistance = distanceHolder
 		}
 		if replicaDistance < bestDistance {
 			best, bestDistance = replica, replicaDistance

@@ -167,6 +167,9 @@ func callShard[Request, Response any](ctx context.Context, c *Client, shardID ui
 		if err != nil && recordFailure != nil {
 			recordFailure(err)
 		}
+		if hint, hasHint := any(response).(interface{ GetLeaseHolder() uint32 }); hasHint && err == nil {
+			c.router.RecordLeaseHolder(cluster.GetShardGroup(shardID), rpc.NodeID(hint.GetLeaseHolder()))
+		}
 		return response, err
 	})
 }

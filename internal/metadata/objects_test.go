@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -127,6 +128,8 @@ func TestIsolatedSiteRefusesReadsAndWrites(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.putObject("key", 1)
 	f.Network.Partition([2]string{clustertest.East, clustertest.West}, [2]string{clustertest.East, clustertest.Witness})
+	// Until then a lease holder's answers are current, because nothing commits without it.
+	time.Sleep(consensus.LeaseDuration)
 	ctx := f.newContext(2 * time.Second)
 	f.runConcurrently(3, func(number int) (err error) {
 		switch number {

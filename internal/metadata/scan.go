@@ -13,8 +13,8 @@ import (
 // maxMergePageRowCount bounds the rows that a merge buffers for one shard in one request.
 const maxMergePageRowCount = 1024
 
-// pager reads a scan of one shard page by page. Only its first page can need a quorum:
-// later ones come from any replica that is as current as the first was.
+// pager reads a scan of one shard page by page. Once a page has given an applied index,
+// later ones need no quorum: they come from any replica that is as current as that.
 type pager struct {
 	// query gives the operation. It is shared and never changed.
 	query        *metadatapb.Query

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -165,7 +166,7 @@ func (s *Server) handlePropose(ctx context.Context, _ rpc.NodeID, request *metad
 	if err != nil {
 		return nil, err
 	}
-	return &metadatapb.ProposeResponse{Reply: reply}, nil
+	return &metadatapb.ProposeResponse{Reply: reply, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder)}, nil
 }
 
 func (r *replica) proposeCommand(ctx context.Context, command *metadatapb.Command, durability consensus.Durability) ([]byte, error) {
@@ -176,7 +177,7 @@ func (r *replica) proposeCommand(ctx context.Context, command *metadatapb.Comman
 	return r.group.Propose(ctx, encoded, durability)
 }
 
-func (s *Server) handleQuery(ctx context.Context, _ rpc.NodeID, query *metadatapb.Query) (*metadatapb.Answer, error) {
+func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metadatapb.Query) (*metadatapb.Answer, error) {
 	local, err := s.getReplica(query.Shard)
 	if err != nil {
 		return nil, err
@@ -196,10 +197,25 @@ func (s *Server) handleQuery(ctx context.Context, _ rpc.NodeID, query *metadatap
 		}
 		return err
 	}
-	if query.MinimumIndex == 0 {
-		err = local.group.Read(ctx, view)
-	} else {
+	// spans, unless nil, bounds the keys for which horizon includes every confirmed write.
+	var spans []consensus.Span
+	switch {
+	case query.MinimumIndex != 0:
 		err = local.group.View(ctx, query.MinimumIndex, view)
+	case shard.HasReadSpans(query):
+		err = local.group.ReadSpans(ctx, func(database *pebble.DB) ([]consensus.Span, error) {
+			horizon = 0
+			if err := view(database); err != nil {
+				return nil, err
+			}
+			spans = shard.ListReadSpans(query, answer)
+			return spans, nil
+		})
+	default:
+		err = local.group.Read(ctx, func(database *pebble.DB) error {
+			horizon = 0
+			return view(database)
+		})
 	}
 	for err == nil && (len(blockers) > 0 || answer.Waiting) {
 		if len(blockers) > 0 {
@@ -217,7 +233,15 @@ func (s *Server) handleQuery(ctx context.Context, _ rpc.NodeID, query *metadatap
 	if err != nil {
 		return nil, s.convertQueryError(query.Shard, err)
 	}
-	answer.AppliedIndex = horizon
+	answer.AppliedIndex, answer.LeaseHolder = horizon, uint32(local.group.GetStatus().LeaseHolder)
+	if spans != nil && query.GetListObjects() != nil {
+		if bytes.Compare(shard.ListReadSpans(query, answer)[0].End, spans[0].End) > 0 {
+			// Keys were deleted during the wait for blockers, and the page has grown beyond spans.
+			return s.handleQuery(ctx, from, query)
+		}
+		// The next page must be a linearizable read too.
+		answer.AppliedIndex = 0
+	}
 	return answer, nil
 }
 

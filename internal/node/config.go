@@ -74,6 +74,9 @@ type Config struct {
 	// Seeds are nodes from which to learn the topology, if none of the initial metadata nodes remains.
 	Seeds []cluster.MetadataNode
 
+	// These are the switches of consensus.Config, which says what they trade.
+	DisableCommitNotices, DisableReadLeases bool
+
 	// Logger defaults to text on stderr.
 	Logger *slog.Logger
 	// Listener, HTTPListener and Dial replace the corresponding addresses, for nodes that share a process.

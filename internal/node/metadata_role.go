@@ -101,6 +101,7 @@ func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 	role.host, err = consensus.OpenHost(consensus.Config{
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger,
+		DisableCommitNotices: n.config.DisableCommitNotices, DisableReadLeases: n.config.DisableReadLeases,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the Raft log: %w", err)

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -60,6 +61,7 @@ func TestReadinessFollowsStorageNodesAndMajority(t *testing.T) {
 	for _, name := range metadataNodes {
 		c.KillNode(name)
 	}
+	time.Sleep(consensus.LeaseDuration)
 	readiness := waitForReadiness(t, c.EastURL, func(readiness node.Readiness) bool { return !readiness.Ready })
 	require.Contains(t, readiness.Reason, "read the cluster map")
 	for _, name := range metadataNodes {

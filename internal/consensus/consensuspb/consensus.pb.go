@@ -98,6 +98,13 @@ type Envelope struct {
 	StateHash   *StateHash   `protobuf:"bytes,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// The high bits of the sender's term. See forced.go.
 	RecoveryEpoch uint64 `protobuf:"varint,40,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// The sender's term. It holds no lease of an earlier one.
+	Term       uint64      `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	Notice     *Notice     `protobuf:"bytes,21,opt,name=notice,proto3" json:"notice,omitempty"`
+	LeaseOffer *LeaseOffer `protobuf:"bytes,22,opt,name=lease_offer,json=leaseOffer,proto3" json:"lease_offer,omitempty"`
+	LeaseReply *LeaseReply `protobuf:"bytes,23,opt,name=lease_reply,json=leaseReply,proto3" json:"lease_reply,omitempty"`
+	// They accompany a vote.
+	Promises      []*Promise `protobuf:"bytes,24,rep,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +251,315 @@ func (x *Envelope) GetRecoveryEpoch() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Envelope) GetNotice() *Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+func (x *Envelope) GetLeaseOffer() *LeaseOffer {
+	if x != nil {
+		return x.LeaseOffer
+	}
+	return nil
+}
+
+func (x *Envelope) GetLeaseReply() *LeaseReply {
+	if x != nil {
+		return x.LeaseReply
+	}
+	return nil
+}
+
+func (x *Envelope) GetPromises() []*Promise {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
+// Notice says that the entries of term up to index are committed and durable
+// in every data site as soon as the receiver has synced them.
+type Notice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The sender is a follower that has committed them.
+	Committed     bool `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Notice) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Notice) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Notice) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+// LeaseOffer accompanies a heartbeat. A clock is nanoseconds of one machine's CLOCK_BOOTTIME.
+type LeaseOffer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Clock   int64                  `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Holders []uint32               `protobuf:"fixed32,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	// A grant: the receiver has a lease until request_clock plus duration_ns, once its log reaches index.
+	RequestClock  int64  `protobuf:"fixed64,4,opt,name=request_clock,json=requestClock,proto3" json:"request_clock,omitempty"`
+	DurationNs    int64  `protobuf:"varint,5,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseOffer) Reset() {
+	*x = LeaseOffer{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseOffer) ProtoMessage() {}
+
+func (x *LeaseOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseOffer.ProtoReflect.Descriptor instead.
+func (*LeaseOffer) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaseOffer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaseOffer) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *LeaseOffer) GetHolders() []uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *LeaseOffer) GetRequestClock() int64 {
+	if x != nil {
+		return x.RequestClock
+	}
+	return 0
+}
+
+func (x *LeaseOffer) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *LeaseOffer) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type LeaseReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender has made its promise for the offer with this clock.
+	EchoedClock int64 `protobuf:"fixed64,2,opt,name=echoed_clock,json=echoedClock,proto3" json:"echoed_clock,omitempty"`
+	// The sender's clock if it requests a lease, or zero.
+	RequestClock int64 `protobuf:"fixed64,3,opt,name=request_clock,json=requestClock,proto3" json:"request_clock,omitempty"`
+	// The sender uses no grant for a request up to this clock.
+	ReleaseClock  int64 `protobuf:"fixed64,4,opt,name=release_clock,json=releaseClock,proto3" json:"release_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseReply) Reset() {
+	*x = LeaseReply{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseReply) ProtoMessage() {}
+
+func (x *LeaseReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
+func (*LeaseReply) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeaseReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaseReply) GetEchoedClock() int64 {
+	if x != nil {
+		return x.EchoedClock
+	}
+	return 0
+}
+
+func (x *LeaseReply) GetRequestClock() int64 {
+	if x != nil {
+		return x.RequestClock
+	}
+	return 0
+}
+
+func (x *LeaseReply) GetReleaseClock() int64 {
+	if x != nil {
+		return x.ReleaseClock
+	}
+	return 0
+}
+
+// Promise says that a replica may hold a lease for some more time.
+type Promise struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero stands for every member.
+	Holder        uint32 `protobuf:"fixed32,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	RemainingNs   int64  `protobuf:"varint,2,opt,name=remaining_ns,json=remainingNs,proto3" json:"remaining_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promise) Reset() {
+	*x = Promise{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promise) ProtoMessage() {}
+
+func (x *Promise) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promise.ProtoReflect.Descriptor instead.
+func (*Promise) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Promise) GetHolder() uint32 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Promise) GetRemainingNs() int64 {
+	if x != nil {
+		return x.RemainingNs
+	}
+	return 0
+}
+
 // Message is the part of raftpb.Message that crosses the network.
 type Message struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +580,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +592,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +605,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Message) GetType() int32 {
@@ -374,7 +690,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +702,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +715,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -434,7 +750,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +762,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +775,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -492,7 +808,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +820,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +833,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SurveyReply) GetIncarnation() uint64 {
@@ -572,7 +888,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +900,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +913,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateHash) GetIndex() uint64 {
@@ -626,7 +942,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +954,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +967,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -688,7 +1004,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +1016,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +1029,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppliedState) GetFormatVersion() uint32 {
@@ -754,7 +1070,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1082,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1095,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogFrame) GetRecords() []*LogRecord {
@@ -808,7 +1124,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1136,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +1149,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogRecord) GetGroup() uint32 {
@@ -905,7 +1221,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1233,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1246,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRequest) GetGroup() uint32 {
@@ -973,7 +1289,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1301,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1314,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotChunk) GetChunkNumber() uint64 {
@@ -1028,7 +1344,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"B\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xfa\x04\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xf5\x06\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1049,7 +1365,36 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\fsurvey_reply\x18\x0e \x01(\v2\x1d.mobula.consensus.SurveyReplyR\vsurveyReply\x12:\n" +
 	"\n" +
 	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\x12%\n" +
-	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\"\x98\x02\n" +
+	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\x120\n" +
+	"\x06notice\x18\x15 \x01(\v2\x18.mobula.consensus.NoticeR\x06notice\x12=\n" +
+	"\vlease_offer\x18\x16 \x01(\v2\x1c.mobula.consensus.LeaseOfferR\n" +
+	"leaseOffer\x12=\n" +
+	"\vlease_reply\x18\x17 \x01(\v2\x1c.mobula.consensus.LeaseReplyR\n" +
+	"leaseReply\x125\n" +
+	"\bpromises\x18\x18 \x03(\v2\x19.mobula.consensus.PromiseR\bpromises\"P\n" +
+	"\x06Notice\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted\"\xac\x01\n" +
+	"\n" +
+	"LeaseOffer\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x10R\x05clock\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\aR\aholders\x12#\n" +
+	"\rrequest_clock\x18\x04 \x01(\x10R\frequestClock\x12\x1f\n" +
+	"\vduration_ns\x18\x05 \x01(\x03R\n" +
+	"durationNs\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\x8d\x01\n" +
+	"\n" +
+	"LeaseReply\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
+	"\fechoed_clock\x18\x02 \x01(\x10R\vechoedClock\x12#\n" +
+	"\rrequest_clock\x18\x03 \x01(\x10R\frequestClock\x12#\n" +
+	"\rrelease_clock\x18\x04 \x01(\x10R\freleaseClock\"D\n" +
+	"\aPromise\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\aR\x06holder\x12!\n" +
+	"\fremaining_ns\x18\x02 \x01(\x03R\vremainingNs\"\x98\x02\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1129,38 +1474,46 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Packet)(nil),          // 0: mobula.consensus.Packet
 	(*Envelope)(nil),        // 1: mobula.consensus.Envelope
-	(*Message)(nil),         // 2: mobula.consensus.Message
-	(*Entry)(nil),           // 3: mobula.consensus.Entry
-	(*Proposal)(nil),        // 4: mobula.consensus.Proposal
-	(*SurveyReply)(nil),     // 5: mobula.consensus.SurveyReply
-	(*StateHash)(nil),       // 6: mobula.consensus.StateHash
-	(*Membership)(nil),      // 7: mobula.consensus.Membership
-	(*AppliedState)(nil),    // 8: mobula.consensus.AppliedState
-	(*LogFrame)(nil),        // 9: mobula.consensus.LogFrame
-	(*LogRecord)(nil),       // 10: mobula.consensus.LogRecord
-	(*SnapshotRequest)(nil), // 11: mobula.consensus.SnapshotRequest
-	(*SnapshotChunk)(nil),   // 12: mobula.consensus.SnapshotChunk
+	(*Notice)(nil),          // 2: mobula.consensus.Notice
+	(*LeaseOffer)(nil),      // 3: mobula.consensus.LeaseOffer
+	(*LeaseReply)(nil),      // 4: mobula.consensus.LeaseReply
+	(*Promise)(nil),         // 5: mobula.consensus.Promise
+	(*Message)(nil),         // 6: mobula.consensus.Message
+	(*Entry)(nil),           // 7: mobula.consensus.Entry
+	(*Proposal)(nil),        // 8: mobula.consensus.Proposal
+	(*SurveyReply)(nil),     // 9: mobula.consensus.SurveyReply
+	(*StateHash)(nil),       // 10: mobula.consensus.StateHash
+	(*Membership)(nil),      // 11: mobula.consensus.Membership
+	(*AppliedState)(nil),    // 12: mobula.consensus.AppliedState
+	(*LogFrame)(nil),        // 13: mobula.consensus.LogFrame
+	(*LogRecord)(nil),       // 14: mobula.consensus.LogRecord
+	(*SnapshotRequest)(nil), // 15: mobula.consensus.SnapshotRequest
+	(*SnapshotChunk)(nil),   // 16: mobula.consensus.SnapshotChunk
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: mobula.consensus.Packet.envelopes:type_name -> mobula.consensus.Envelope
-	2,  // 1: mobula.consensus.Envelope.messages:type_name -> mobula.consensus.Message
-	4,  // 2: mobula.consensus.Envelope.proposals:type_name -> mobula.consensus.Proposal
-	5,  // 3: mobula.consensus.Envelope.survey_reply:type_name -> mobula.consensus.SurveyReply
-	6,  // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
-	3,  // 5: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
-	7,  // 6: mobula.consensus.SurveyReply.membership:type_name -> mobula.consensus.Membership
-	7,  // 7: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
-	10, // 8: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
-	3,  // 9: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 1: mobula.consensus.Envelope.messages:type_name -> mobula.consensus.Message
+	8,  // 2: mobula.consensus.Envelope.proposals:type_name -> mobula.consensus.Proposal
+	9,  // 3: mobula.consensus.Envelope.survey_reply:type_name -> mobula.consensus.SurveyReply
+	10, // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
+	2,  // 5: mobula.consensus.Envelope.notice:type_name -> mobula.consensus.Notice
+	3,  // 6: mobula.consensus.Envelope.lease_offer:type_name -> mobula.consensus.LeaseOffer
+	4,  // 7: mobula.consensus.Envelope.lease_reply:type_name -> mobula.consensus.LeaseReply
+	5,  // 8: mobula.consensus.Envelope.promises:type_name -> mobula.consensus.Promise
+	7,  // 9: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
+	11, // 10: mobula.consensus.SurveyReply.membership:type_name -> mobula.consensus.Membership
+	11, // 11: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
+	14, // 12: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
+	7,  // 13: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }
@@ -1174,7 +1527,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

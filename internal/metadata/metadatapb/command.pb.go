@@ -2019,7 +2019,9 @@ func (x *ProposeRequest) GetMajority() bool {
 type ProposeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Reply.
-	Reply         []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	Reply []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	// As in Answer.
+	LeaseHolder   uint32 `protobuf:"fixed32,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2061,13 @@ func (x *ProposeResponse) GetReply() []byte {
 		return x.Reply
 	}
 	return nil
+}
+
+func (x *ProposeResponse) GetLeaseHolder() uint32 {
+	if x != nil {
+		return x.LeaseHolder
+	}
+	return 0
 }
 
 var File_internal_metadata_metadatapb_command_proto protoreflect.FileDescriptor
@@ -2201,9 +2210,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\acommand\x18\x02 \x01(\v2\x18.mobula.metadata.CommandR\acommand\x12\x1a\n" +
-	"\bmajority\x18\x03 \x01(\bR\bmajority\"'\n" +
+	"\bmajority\x18\x03 \x01(\bR\bmajority\"J\n" +
 	"\x0fProposeResponse\x12\x14\n" +
-	"\x05reply\x18\x01 \x01(\fR\x05reply*S\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply\x12!\n" +
+	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder*S\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +

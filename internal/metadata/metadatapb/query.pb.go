@@ -1215,7 +1215,9 @@ type Answer struct {
 	Pins         []*Pin          `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
 	Buckets      []*BucketState  `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// wait_for_hold: zero if the hold was never granted.
-	PinIndex      uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
+	PinIndex uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
+	// The replica of the answering one's site to which later requests should go, or zero.
+	LeaseHolder   uint32 `protobuf:"fixed32,50,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1397,6 +1399,13 @@ func (x *Answer) GetPinIndex() uint64 {
 	return 0
 }
 
+func (x *Answer) GetLeaseHolder() uint32 {
+	if x != nil {
+		return x.LeaseHolder
+	}
+	return 0
+}
+
 var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
@@ -1477,7 +1486,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04copy\x18\a \x01(\v2\x11.mobula.blob.CopyR\x04copy\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xa9\a\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xcc\a\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -1500,7 +1509,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\awriters\x18\x13 \x03(\v2\x17.mobula.metadata.WriterR\awriters\x12(\n" +
 	"\x04pins\x18\x14 \x03(\v2\x14.mobula.metadata.PinR\x04pins\x126\n" +
 	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets\x12\x1b\n" +
-	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex*x\n" +
+	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex\x12!\n" +
+	"\flease_holder\x182 \x01(\aR\vleaseHolder*x\n" +
 	"\x05Table\x12\x15\n" +
 	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTABLE_BLOBS\x10\x01\x12\x11\n" +

@@ -8,17 +8,23 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
+func computeListingBounds(request *metadatapb.ListObjects, cursor []byte) (prefix, lower, upper []byte) {
+	prefix = makeKey(tableObject, request.Bucket.GetId(), request.Prefix)
+	lower = selectLaterKey(prefix, cursor)
+	if request.StartAfter != "" {
+		lower = selectLaterKey(lower, makeKey(tableObject, request.Bucket.GetId(), request.StartAfter+"\x00"))
+	}
+	return prefix, lower, computePrefixEnd(prefix)
+}
+
 // listObjects answers with keys and common prefixes in order. It seeks over the keys of a common prefix.
 func (q *queryRun) listObjects(request *metadatapb.ListObjects) {
 	if !q.checkBucket(request.Bucket) {
 		return
 	}
-	prefix, delimiter := makeKey(tableObject, request.Bucket.Id, request.Prefix), []byte(request.Delimiter)
-	lower := selectLaterKey(prefix, q.query.Cursor)
-	if request.StartAfter != "" {
-		lower = selectLaterKey(lower, makeKey(tableObject, request.Bucket.Id, request.StartAfter+"\x00"))
-	}
-	q.withIterator(lower, computePrefixEnd(prefix), func(iterator *pebble.Iterator) {
+	prefix, lower, upper := computeListingBounds(request, q.query.Cursor)
+	delimiter := []byte(request.Delimiter)
+	q.withIterator(lower, upper, func(iterator *pebble.Iterator) {
 		for valid := iterator.First(); valid && q.err == nil; {
 			key := iterator.Key()
 			if q.isPageFull() {

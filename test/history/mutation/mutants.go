@@ -39,7 +39,7 @@ var Mutants = []Mutant{
 	},
 	{
 		Name:   "no-read-quorum",
-		Edits:  []Edit{{"internal/consensus/group.go", "if g.openRead == nil {", "if g.status.AppliedIndex > 1 {\ng.mutex.Unlock()\nreturn g.store.view(0, view)\n} else if g.openRead == nil {"}},
+		Edits:  []Edit{{"internal/consensus/group.go", "if g.openRead == nil {", "if g.status.AppliedIndex > 1 {\ng.mutex.Unlock()\nreturn 0, nil\n} else if g.openRead == nil {"}},
 		Checks: []history.Check{history.CheckMinority}, Faults: []string{"isolate-site"},
 	},
 	{

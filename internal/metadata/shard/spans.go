@@ -1,0 +1,76 @@
+package shard
+
+// Lookups and listings wait only for the unapplied entries that name one of their keys. A resolution
+// names none: the write that it decides is already pending, and FindBlockers makes them wait for that.
+
+import (
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+func makeObjectSpan(bucketID uint64, key string) consensus.Span {
+	return consensus.NewKeySpan(makeKey(tableObject, bucketID, key))
+}
+
+// AppendWrittenSpans implements consensus.SpanLister.
+func (*Machine) AppendWrittenSpans(spans []consensus.Span, encoded []byte) []consensus.Span {
+	var command metadatapb.Command
+	if command.UnmarshalVTUnsafe(encoded) != nil {
+		return append(spans, consensus.Span{})
+	}
+	for _, encodedMutation := range command.Mutations {
+		var mutation metadatapb.Mutation
+		if mutation.UnmarshalVTUnsafe(encodedMutation) != nil {
+			return append(spans, consensus.Span{})
+		}
+		spans = appendMutationSpan(spans, &mutation)
+	}
+	return spans
+}
+
+func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) []consensus.Span {
+	bucketID := mutation.Bucket.GetId()
+	switch operation := mutation.Operation.(type) {
+	case *metadatapb.Mutation_PutObject:
+		return append(spans, makeObjectSpan(bucketID, operation.PutObject.GetObject().GetKey()))
+	case *metadatapb.Mutation_DeleteObject:
+		return append(spans, makeObjectSpan(bucketID, operation.DeleteObject.GetKey()))
+	case *metadatapb.Mutation_SetTags:
+		return append(spans, makeObjectSpan(bucketID, operation.SetTags.GetKey()))
+	case *metadatapb.Mutation_CompleteUpload:
+		return append(spans, makeObjectSpan(bucketID, operation.CompleteUpload.GetObject().GetKey()))
+	case *metadatapb.Mutation_CommitResult:
+		return append(spans, makeObjectSpan(bucketID, operation.CommitResult.GetOutput().GetKey()))
+	case *metadatapb.Mutation_DeletePrefix:
+		prefix := makeKey(tableObject, bucketID, operation.DeletePrefix.GetPrefix())
+		return append(spans, consensus.Span{Start: prefix, End: computePrefixEnd(prefix)})
+	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
+		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob:
+		return spans
+	default:
+		// A fence, a moved copy or the end of a hold can change any answer.
+		return append(spans, consensus.Span{})
+	}
+}
+
+// HasReadSpans reports whether query's answer depends only on the spans that ListReadSpans returns.
+func HasReadSpans(query *metadatapb.Query) bool {
+	return query.GetGetObjects() != nil || query.GetListObjects() != nil
+}
+
+// ListReadSpans returns the keys of a batch of lookups, or the range that a page of a listing has covered.
+func ListReadSpans(query *metadatapb.Query, answer *metadatapb.Answer) []consensus.Span {
+	if request := query.GetListObjects(); request != nil {
+		_, lower, upper := computeListingBounds(request, query.Cursor)
+		if answer.Cursor != nil {
+			upper = answer.Cursor
+		}
+		return []consensus.Span{{Start: lower, End: upper}}
+	}
+	keys := query.GetGetObjects().GetKeys()
+	spans := make([]consensus.Span, len(keys))
+	for position, key := range keys {
+		spans[position] = makeObjectSpan(key.Bucket.GetId(), key.Key)
+	}
+	return spans
+}
