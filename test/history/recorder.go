@@ -102,6 +102,9 @@ func (r *Recorder) Close() *History {
 	return r.history
 }
 
+// GetClient returns a gateway's client, for requests that are not recorded.
+func (r *Recorder) GetClient(gateway int) *client.Client { return r.clients[gateway] }
+
 // ListGateways returns the indexes of the gateways in sites.
 func (r *Recorder) ListGateways(sites ...string) (gateways []int) {
 	for index, gateway := range r.history.Gateways {

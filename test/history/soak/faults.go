@@ -48,8 +48,14 @@ var faults = map[string]func(*run) error{
 	"empty-witness-cut":  (*run).emptyWitnessDuringCut,
 	"overlap-metadata":   func(r *run) error { return r.overlapDiskFault(r.chooseNode("metadata")) },
 	"overlap-storage":    func(r *run) error { return r.overlapDiskFault(r.chooseNode("storage")) },
-	"lose-storage":       (*run).loseStorageNode,
-	"add-storage":        func(r *run) error { _, err := r.growCluster(); return err },
+
+	"lose-metadata":     (*run).loseMetadataNode,
+	"drain-metadata":    func(r *run) error { return r.drainNode("metadata") },
+	"drain-storage":     func(r *run) error { return r.drainNode("storage") },
+	"remove-site":       func(r *run) error { return r.removeSite(false) },
+	"force-remove-site": func(r *run) error { return r.removeSite(true) },
+	"lose-storage":      (*run).loseStorageNode,
+	"add-storage":       func(r *run) error { _, err := r.growCluster(); return err },
 }
 
 func getOtherSite(site string) string { return dataSites[1-slices.Index(dataSites, site)] }
@@ -113,8 +119,8 @@ func (r *run) interruptNode(node devcluster.NodeStatus, interrupt func(...string
 // resumeAlone it then can reach no other replica, and is the only one that its site's gateways can reach.
 func (r *run) pauseMetadata(resumeAlone bool) error {
 	node := r.chooseNode("metadata")
-	for resumeAlone && node.Site == devcluster.Witness {
-		node = r.chooseNode("metadata")
+	if resumeAlone {
+		node = r.chooseMovableNode("metadata")
 	}
 	r.noteTargets(node.Name)
 	err := r.cluster.Pause(node.Name)

@@ -32,10 +32,10 @@ const (
 var (
 	dataSites = []string{devcluster.East, devcluster.West}
 	allSites  = []string{devcluster.East, devcluster.West, devcluster.Witness}
-	// nodeArguments make repair and scrubbing race with the nodes that return.
-	nodeArguments = []string{"--repair-delay", "2s", "--scrub-interval", "30s"}
-	// crashPattern finds a crash that a later restart would hide.
-	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+	// nodeArguments make repair, replica moves and scrubbing race with the nodes that return.
+	nodeArguments = []string{"--repair-delay", "2s", "--replica-rebuild-delay", "3s", "--scrub-interval", "30s"}
+	// crashPattern finds a crash or a divergent replica, which a restart or a rebuild would hide.
+	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*|state hash at index .*`)
 )
 
 // Config describes a run.
@@ -212,6 +212,9 @@ func (r *run) waitForRecovery() error {
 	if gateways := r.recorder.ListGateways(dataSites...); err == nil {
 		err = r.waitForService(gateways, gateways)
 	}
+	if err == nil {
+		err = r.waitForStatus(checkRedundancy)
+	}
 	if err != nil {
 		return fmt.Errorf("after its end: %w", err)
 	}
@@ -275,7 +278,7 @@ func (r *run) findCrashes() error {
 			return err
 		}
 		if line := crashPattern.Find(text); line != nil {
-			return fmt.Errorf("%s crashed: %s", node.Name, line)
+			return fmt.Errorf("the log of %s has: %s", node.Name, line)
 		}
 	}
 	return nil
