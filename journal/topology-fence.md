@@ -24,5 +24,6 @@ zero. For the same reason the writer keeps the earlier copies after re-homing an
 matters is that the fence precedes the scan on which a removal or a restoration relies. The controller repeats the
 fence in case the gateway fails between the two steps.
 
-**Test.** A 24 MiB PUT is held before its last byte while its only possible node in east is drained to zero copies.
-It then succeeds, and the node still has no referenced copy.
+**Tests.** The first test held a 24 MiB PUT before its last byte while its node was drained. It did not exercise the
+fence, because a gateway with a current map replaces the copy before it proposes. A second test cuts the gateway from
+all metadata nodes between storing the copies and proposing the record. It fails when the shard's check is removed.
