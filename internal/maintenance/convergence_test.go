@@ -92,8 +92,11 @@ func TestExistingObjectsFollowCopiesPerSite(t *testing.T) {
 	require.NoError(t, f.objects.Member.SetCopiesPerSite(f.ctx, f.bucket.Id, 2))
 	f.waitForCopies(map[string]int{"east": 2, "west": 2})
 
-	// The copy that the plan keeps is corrupt, and nothing knows of that yet.
-	f.corruptLargeCopy(f.getBlob("key1").Copies[0], 100)
+	// Both copies that the plan keeps are corrupt, and nothing knows of that yet.
+	time.Sleep(2 * time.Second) // The scrub that follows a start has ended.
+	for _, kept := range f.getBlob("key1").Copies[:2] {
+		f.corruptLargeCopy(kept, 100)
+	}
 	require.NoError(t, f.objects.Member.SetCopiesPerSite(f.ctx, f.bucket.Id, 1))
 	f.waitForCopies(oneCopyPerSite)
 	f.settle()

@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 // fixture is a cluster with one bucket, and the contents that the bucket must have.
 type fixture struct {
 	*nodetest.Cluster
-	t       *testing.T
+	t       testing.TB
 	ctx     context.Context
 	client  *client.Client
 	objects *object.Service
@@ -54,8 +54,10 @@ type fixture struct {
 	expected map[string][]byte
 }
 
-func newFixture(t *testing.T, options nodetest.Options, config maintenance.Config) *fixture {
-	t.Parallel()
+func newFixture(t testing.TB, options nodetest.Options, config maintenance.Config) *fixture {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
 	configure := options.Configure
 	options.Configure = func(nodeConfig *node.Config) {
 		if nodeConfig.Maintenance = config; configure != nil {

@@ -178,15 +178,24 @@ func TestNothingIsDeletedWithoutBothSites(t *testing.T) {
 	abandoned.Close()
 	require.NoError(t, f.objects.Metadata.ReportProgress(f.ctx))
 	copyCount := f.countStoredCopies()
-	for _, name := range []string{"west-metadata-1", "west-metadata-2", "witness-metadata-1"} {
-		f.StopNode(name)
-		if name != "west-metadata-1" {
-			ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
-			_, err := maintenance.Collect(ctx, f.objects)
-			cancel()
-			require.Error(t, err)
-			require.Equal(t, copyCount, f.countStoredCopies())
+	// East and the witness are a majority, and then east is alone.
+	for _, stopped := range [][]string{{"west-metadata-1", "west-metadata-2"}, {"witness-metadata-1"}} {
+		for _, name := range stopped {
+			f.StopNode(name)
 		}
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		var steps sync.WaitGroup
+		steps.Go(func() {
+			_, err := maintenance.DrainGarbage(ctx, f.objects, 0)
+			assert.Error(t, err)
+		})
+		steps.Go(func() {
+			_, err := maintenance.SweepMethod.Call(ctx, f.objects.Member.GetTransport(), rpc.ComputeNodeID("east-storage-1"), &rpc.Empty{})
+			assert.Error(t, err)
+		})
+		steps.Wait()
+		cancel()
+		require.Equal(t, copyCount, f.countStoredCopies())
 	}
 }
 
