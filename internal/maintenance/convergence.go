@@ -163,7 +163,7 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 	pool := newTransferPool(&w.transfers, w.getRepairBandwidth()/float64(w.objects.Metadata.GetShardCount()))
 	err := readRecords(ctx, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {
-			t, copiesPerSite := *w.topology.Load(), getCopiesPerSite(w.objects.Member.GetMap(), record)
+			t, copiesPerSite := *w.topology.Load(), w.objects.Member.GetMap().CountCopiesPerSite(record.BucketId)
 			if planStep(t, copiesPerSite, record.Blob.GetCopies()).isEmpty() {
 				continue
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -115,4 +116,18 @@ func TestCopiesFollowTheDataSites(t *testing.T) {
 	f.waitForCopies(oneCopyPerSite)
 	f.WaitReady()
 	f.settle()
+}
+
+func TestRemovalPlannedUnderAnOldMapIsRefused(t *testing.T) {
+	f := newFixture(t, nodetest.Options{}, maintenance.Config{Disabled: true})
+	member := f.objects.Member
+	require.NoError(t, member.SetCopiesPerSite(f.ctx, f.bucket.Id, 2))
+	f.putObject("key", generateBytes(1, 3000))
+	require.NoError(t, member.SetCopiesPerSite(f.ctx, f.bucket.Id, 1))
+	plannedEpoch, stored := member.GetMap().GetPlacementEpoch(), f.getBlob("key")
+
+	require.NoError(t, member.SetCopiesPerSite(f.ctx, f.bucket.Id, 2))
+	require.NoError(t, f.objects.Metadata.FencePlacement(f.ctx, member.GetMap()))
+	require.ErrorIs(t, f.objects.Metadata.RemoveCopy(f.ctx, plannedEpoch, stored, stored.Copies[0]), metadata.ErrStalePlacement)
+	f.checkCopies(t, map[string]int{"east": 2, "west": 2})
 }

@@ -37,6 +37,9 @@ const (
 	largeSize       = 3<<20 + 17
 )
 
+// clusterSlots bounds the clusters, of about a dozen nodes each, that share the process.
+var clusterSlots = make(chan struct{}, 8)
+
 func TestMain(m *testing.M) {
 	sandbox.RunChildIfRequested()
 	os.Exit(m.Run())
@@ -57,6 +60,8 @@ type fixture struct {
 func newFixture(t testing.TB, options nodetest.Options, config maintenance.Config) *fixture {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
+		clusterSlots <- struct{}{}
+		t.Cleanup(func() { <-clusterSlots })
 	}
 	configure := options.Configure
 	options.Configure = func(nodeConfig *node.Config) {

@@ -115,7 +115,6 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 		}
 	}
 	clusterMap := c.Objects.Member.GetMap()
-	t := readTopology(c.Objects.Member, clusterMap)
 	for _, record := range page {
 		var problems []*api.FsckProblem
 		copies, siteCounts := record.Blob.GetCopies(), map[string]int{}
@@ -130,8 +129,8 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 			}
 		}
 		intactCount := len(copies) - len(problems)
-		for _, site := range t.dataSites {
-			if record.Blob.GetSize() > 0 && siteCounts[site] < t.countRequiredCopies(getCopiesPerSite(clusterMap, record)) {
+		for _, site := range clusterMap.GetDataSites() {
+			if record.Blob.GetSize() > 0 && siteCounts[site] < clusterMap.CountCopiesPerSite(record.BucketId) {
 				problems = append(problems, &api.FsckProblem{Kind: api.ProblemUnderreplicated, Site: site})
 			}
 		}

@@ -13,13 +13,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// getCopiesPerSite returns 1 for a deleted bucket, whose versions a pin may retain.
-func getCopiesPerSite(clusterMap *cluster.Map, record *metadatapb.BlobRecord) uint32 {
-	return max(clusterMap.GetBucketByID(record.BucketId).GetCopiesPerSite(), 1)
-}
-
 // convergeBlob executes steps until the blob has its placement. A blob that changes meanwhile is left to the next scan.
-func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite uint32, record *metadatapb.BlobRecord) error {
+func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord) error {
 	stored := record.Blob
 	for {
 		next := planStep(t, copiesPerSite, stored.Copies)
@@ -52,10 +47,10 @@ func listNodes(copies []*blobpb.Copy) []rpc.NodeID {
 }
 
 // addCopyInSite chooses among the partners of the kept copies' nodes, so a lost node's copies spread over many.
-func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite uint32, stored *blobpb.Blob, next step) (*blobpb.Copy, error) {
+func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite int, stored *blobpb.Blob, next step) (*blobpb.Copy, error) {
 	member := s.objects.Member
 	nodes, err := member.ChooseNodes(cluster.PlacementRequest{
-		Size: stored.Size, CopiesPerSite: int(copiesPerSite), Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies),
+		Size: stored.Size, CopiesPerSite: copiesPerSite, Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies),
 	})
 	if err != nil {
 		return nil, err
@@ -81,7 +76,7 @@ func (s *Service) copyToNode(ctx context.Context, stored *blobpb.Blob, node rpc.
 }
 
 // removeSurplusCopy unlinks a copy once every byte of the kept ones has been verified.
-func (s *Service) removeSurplusCopy(ctx context.Context, t topology, copiesPerSite uint32, record *metadatapb.BlobRecord, next step) error {
+func (s *Service) removeSurplusCopy(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, next step) error {
 	ctx, cancel := withTransferTimeout(ctx, record.Blob.Size*int64(len(next.kept)))
 	defer cancel()
 	for _, kept := range next.kept {
@@ -102,10 +97,10 @@ func (s *Service) removeSurplusCopy(ctx context.Context, t topology, copiesPerSi
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(clusterMap.GetDataSites(), t.dataSites) || getCopiesPerSite(clusterMap, record) != copiesPerSite {
+	if !slices.Equal(clusterMap.GetDataSites(), t.dataSites) || clusterMap.CountCopiesPerSite(record.BucketId) != copiesPerSite {
 		return rpc.Errorf(rpc.Stale, "placement settings changed by map version %d", clusterMap.GetVersion())
 	}
-	return s.objects.Metadata.RemoveCopy(ctx, record.Blob, next.remove)
+	return s.objects.Metadata.RemoveCopy(ctx, clusterMap.GetPlacementEpoch(), record.Blob, next.remove)
 }
 
 func ignoreChangedBlob(err error) error {

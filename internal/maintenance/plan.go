@@ -23,28 +23,19 @@ func (t topology) isDataSite(site string) bool { return slices.Contains(t.dataSi
 
 func (t topology) getHolder(stored *blobpb.Copy) nodeState { return t.nodes[rpc.NodeID(stored.Node)] }
 
-// countRequiredCopies returns the copies that each data site needs.
-func (t topology) countRequiredCopies(copiesPerSite uint32) int {
-	if len(t.dataSites) == 1 {
-		return 2
-	}
-	return max(int(copiesPerSite), 1)
-}
-
 // planStep returns the next step toward the placement that t and copiesPerSite ask for.
 // It fills every deficit before it removes a surplus, and keeps the copies on live nodes.
-func planStep(t topology, copiesPerSite uint32, copies []*blobpb.Copy) step {
+func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy) step {
 	if len(copies) == 0 {
 		return step{}
 	}
-	requiredCount := t.countRequiredCopies(copiesPerSite)
 	var kept, surplus []*blobpb.Copy
 	keptCounts := map[string]int{}
 	for _, live := range []bool{true, false} {
 		for _, stored := range copies {
 			switch holder := t.getHolder(stored); {
 			case holder.live != live:
-			case !holder.leaving && t.isDataSite(holder.site) && keptCounts[holder.site] < requiredCount:
+			case !holder.leaving && t.isDataSite(holder.site) && keptCounts[holder.site] < copiesPerSite:
 				kept = append(kept, stored)
 				keptCounts[holder.site]++
 			default:
@@ -53,7 +44,7 @@ func planStep(t topology, copiesPerSite uint32, copies []*blobpb.Copy) step {
 		}
 	}
 	for _, site := range t.dataSites {
-		if keptCounts[site] < requiredCount {
+		if keptCounts[site] < copiesPerSite {
 			next := step{addSite: site, kept: kept}
 			// Only a copy in the same site is replaced at once: that step is safe under any map.
 			if index := slices.IndexFunc(surplus, func(stored *blobpb.Copy) bool { return t.getHolder(stored).site == site }); index >= 0 {

@@ -174,5 +174,5 @@ func (w *storageWorker) restoreCopy(ctx context.Context, record *metadatapb.Blob
 	self := t.nodes[w.self]
 	self.leaving = true
 	t.nodes[w.self] = self
-	return w.convergeBlob(ctx, t, getCopiesPerSite(clusterMap, record), record)
+	return w.convergeBlob(ctx, t, clusterMap.CountCopiesPerSite(record.BucketId), record)
 }

@@ -141,7 +141,7 @@ func TestFsckNamesEachKindOfProblem(t *testing.T) {
 	missing, single := f.getBlob("missing").Copies[0], f.getBlob("single")
 	require.NoError(t, f.GetNode("east-storage-1").Store.DeleteCopies([]*blobpb.WriteID{missing.Id}))
 	f.corruptLargeCopy(f.getBlob("corrupt").Copies[0], 2<<20)
-	require.NoError(t, f.objects.Metadata.RemoveCopy(f.ctx, single, single.Copies[1]))
+	require.NoError(t, f.objects.Metadata.RemoveCopy(f.ctx, 0, single, single.Copies[1]))
 	newProblem := func(kind, key, site, node string, intactCount int) api.FsckProblem {
 		return api.FsckProblem{Kind: kind, URL: "s3://samples/" + key, Owner: "object", Site: site, Node: node, IntactCopyCount: intactCount}
 	}

@@ -35,7 +35,7 @@ type simulation struct {
 	index    uint64
 
 	topology      topology
-	copiesPerSite uint32
+	copiesPerSite int
 	lastWriter    uint64
 	// disks holds the stored copies.
 	disks  map[storedCopy]bool
@@ -268,7 +268,7 @@ func TestConcurrentPlannersAndCollectorsKeepACopyInEachSite(t *testing.T) {
 			}
 			s.runAllEvents()
 			records := s.listRecords()
-			require.Len(t, s.disks, len(records)*2*int(s.copiesPerSite))
+			require.Len(t, s.disks, len(records)*2*s.copiesPerSite)
 			for _, record := range records {
 				for _, stored := range record.Blob.Copies {
 					require.False(t, s.topology.getHolder(stored).leaving)

@@ -64,7 +64,12 @@ func (c *Client) ScanRecords(ctx context.Context, shardID uint32, visit func(pag
 // read it; ticket belongs to its shard. If the blob is unlinked, no longer has replaced, or has another
 // copy on node, the shard queues the new copy's deletion and the error is ErrBlobChanged.
 func (c *Client) ReplaceCopy(ctx context.Context, ticket *Ticket, blob *blobpb.Blob, replaced *blobpb.Copy, node rpc.NodeID) error {
-	return c.changeCopy(ctx, ticket, &metadatapb.ChangeCopy{Blob: blob, Remove: replaced, AddNode: uint32(node)})
+	if shardID := blob.Id.GetShard(); ticket.ID.Shard != shardID {
+		return rpc.Errorf(rpc.Invalid, "ticket belongs to shard %d, but the blob to shard %d", ticket.ID.Shard, shardID)
+	}
+	change := &metadatapb.Mutation_ChangeCopy{ChangeCopy: &metadatapb.ChangeCopy{Blob: blob, Remove: replaced, AddNode: uint32(node)}}
+	_, err := c.applyMutation(ctx, ticket, &metadatapb.Mutation{Operation: change}, batched)
+	return err
 }
 
 // AddCopy is ReplaceCopy without a copy to replace.
@@ -74,17 +79,12 @@ func (c *Client) AddCopy(ctx context.Context, ticket *Ticket, blob *blobpb.Blob,
 
 // RemoveCopy queues the deletion of a surplus copy. It fails with ErrBlobChanged
 // unless every copy in blob is still linked, and it never removes the last one.
-func (c *Client) RemoveCopy(ctx context.Context, blob *blobpb.Blob, removed *blobpb.Copy) error {
+// It fails with ErrStalePlacement if placementEpoch, that of the map by which the copy is surplus, is fenced.
+func (c *Client) RemoveCopy(ctx context.Context, placementEpoch uint64, blob *blobpb.Blob, removed *blobpb.Copy) error {
 	ticket := c.OpenTicket(blob.Id.Shard)
 	defer ticket.Close()
-	return c.changeCopy(ctx, ticket, &metadatapb.ChangeCopy{Blob: blob, Remove: removed})
-}
-
-func (c *Client) changeCopy(ctx context.Context, ticket *Ticket, change *metadatapb.ChangeCopy) error {
-	if shardID := change.Blob.Id.GetShard(); ticket.ID.Shard != shardID {
-		return rpc.Errorf(rpc.Invalid, "ticket belongs to shard %d, but the blob to shard %d", ticket.ID.Shard, shardID)
-	}
-	_, err := c.applyMutation(ctx, ticket, &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeCopy{ChangeCopy: change}}, batched)
+	change := &metadatapb.Mutation_ChangeCopy{ChangeCopy: &metadatapb.ChangeCopy{Blob: blob, Remove: removed}}
+	_, err := c.sendMutation(ctx, ticket, &metadatapb.Mutation{PlacementEpoch: placementEpoch, Operation: change}, batched)
 	return err
 }
 

@@ -119,8 +119,8 @@ func TestTwoPlannersCannotBothRemoveACopy(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	require.NoError(t, f.east.AddCopy(f.ctx, f.east.OpenTicket(0), f.putObject("key", 1).Blob, thirdNode))
 	blob := f.collectCopies(thirdNode, nil)[0].Blob
-	require.NoError(t, f.east.RemoveCopy(f.ctx, blob, blob.Copies[0]))
-	require.ErrorIs(t, f.west.RemoveCopy(f.ctx, blob, blob.Copies[2]), ErrBlobChanged)
+	require.NoError(t, f.east.RemoveCopy(f.ctx, 0, blob, blob.Copies[0]))
+	require.ErrorIs(t, f.west.RemoveCopy(f.ctx, 0, blob, blob.Copies[2]), ErrBlobChanged)
 	require.Len(t, f.collectCopies(thirdNode, nil)[0].Blob.Copies, 2)
 }
 

@@ -5,7 +5,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// fencePlacement makes the shard reject new copies that were placed under an earlier epoch.
+// fencePlacement makes the shard reject new copies, and removals of surplus ones, that were planned under an earlier epoch.
 func (m *Machine) fencePlacement(epoch uint64) {
 	if epoch > m.header.PlacementEpoch {
 		m.header.PlacementEpoch = epoch
@@ -14,7 +14,7 @@ func (m *Machine) fencePlacement(epoch uint64) {
 }
 
 func (m *Machine) isPlacementFenced(mutation *metadatapb.Mutation) bool {
-	return mutation.PlacementEpoch < m.header.PlacementEpoch && len(m.getNewCopies(mutation)) > 0
+	return mutation.PlacementEpoch < m.header.PlacementEpoch && (len(m.getNewCopies(mutation)) > 0 || mutation.GetChangeCopy() != nil)
 }
 
 // GetNewBlob returns the blob that mutation asks to link, or nil.
