@@ -8,10 +8,13 @@ package nodetest
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -77,10 +80,16 @@ func New(t testing.TB, options Options) *Cluster {
 		stops.Wait()
 	})
 
+	// On 127.0.0.1, an outgoing connection of any process could take the port of a stopped node.
+	rpcHost := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	listeners := map[string]net.Listener{}
 	openListener := func(name string) string {
 		if listeners[name] == nil {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			address := rpcHost + ":0"
+			if strings.HasSuffix(name, "/http") {
+				address = "127.0.0.1:0"
+			}
+			listener, err := net.Listen("tcp", address)
 			require.NoError(t, err)
 			listeners[name] = listener
 		}
