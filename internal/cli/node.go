@@ -36,6 +36,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, under which BUCKET.NAME addresses a bucket (may repeat)")
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
+	flags.BoolVar(&config.DisableParallelCommit, "no-parallel-commit", false, "commit a small PUT's record after its copies, in a second round trip")
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
 	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")

@@ -177,7 +177,7 @@ func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 	defer cancel()
 	verdict, err := r.chooseVerdict(ctx, write)
 	if err == nil {
-		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Verdict: verdict}
+		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Verdict: verdict, Probed: write.Blob.Copies}
 		command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
 		_, err = r.local.proposeCommand(ctx, command, consensus.Majority)
 	}
@@ -192,9 +192,11 @@ func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (met
 	presences := r.probeCopies(ctx, write)
 	step := planResolution(presences)
 	switch {
-	case step == stepFinalize, step == stepAbort && write.Finalized:
-		// A finalized write without a copy has been overwritten and collected, or is beyond repair.
+	case step == stepFinalize:
 		return metadatapb.Verdict_VERDICT_FINALIZE, nil
+	case step == stepAbort && write.Finalized:
+		// The version has been overwritten and collected, or is beyond repair.
+		return metadatapb.Verdict_VERDICT_END_REPAIR, nil
 	case step == stepAbort:
 		return metadatapb.Verdict_VERDICT_ABORT, nil
 	case step == stepRetry:
@@ -202,9 +204,11 @@ func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (met
 	}
 	err := r.replaceCopies(ctx, write, presences)
 	switch isChanged := errors.Is(err, ErrBlobChanged); {
-	case err == nil, isChanged && write.Executed:
-		// In the second case the version has been overwritten, or repair has replaced the copy.
+	case err == nil:
 		return metadatapb.Verdict_VERDICT_FINALIZE, nil
+	case isChanged && write.Executed:
+		// The version has been overwritten, or repair has replaced the copy.
+		return metadatapb.Verdict_VERDICT_END_REPAIR, nil
 	case !isChanged && !write.Finalized && r.isBlocking(write.ID):
 		// The write may have been confirmed, so only this lets the blocked request proceed.
 		return metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED, nil

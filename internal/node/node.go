@@ -232,6 +232,7 @@ func (n *Node) createObjectService() error {
 	records := metadata.NewClient(n.Member, n.logger)
 	n.addCloser(records.Close)
 	n.Objects = object.NewService(n.Member, records, blob.NewClient(n.transport), n.logger)
+	n.Objects.DisableParallelCommit = n.config.DisableParallelCommit
 	return nil
 }
 

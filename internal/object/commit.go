@@ -5,11 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// commitRecord makes the bytes durable in every data site and then runs propose.
+// commitRecord makes the bytes durable in every data site and then runs propose, unless the write is confirmed as staged.
 func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRef) error) (err error) {
 	digest := w.Finish()
 	if w.err != nil {
@@ -27,13 +28,14 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 	ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
 	defer cancel()
 	if w.stored == nil {
-		if w.stored, err = w.copies.storeSmall(ctx, w.current.data, digest.Checksum, w.preferred); err != nil {
+		if w.stored, err = w.copies.storeSmall(ctx, w.current.data, digest.Checksum, w.preferred, w.staged); err != nil {
+			return err
+		}
+		if confirmed, err := w.staged.confirm(ctx); confirmed || err != nil {
 			return err
 		}
 	}
-	if w.copies.proposed == nil {
-		w.copies.proposed, w.modifiedUnixMs = w.stored.Copies, time.Now().UnixMilli()
-	}
+	w.recordProposal(w.stored)
 	err = w.copies.service.retryStaleBucket(ctx, w.copies.bucket, propose)
 	if err = w.copies.retryStalePlacement(w.ctx, err, w.stored, propose); errors.Is(err, metadata.ErrTicketExpired) {
 		w.err = err
@@ -45,20 +47,32 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 // when it is repeated. Otherwise the bytes must be written again, to a new Writer.
 func (w *Writer) CanRetryCommit() bool { return w.err == nil }
 
-func (w *Writer) newObject(attributes *metadatapb.Attributes) *metadatapb.Object {
-	return &metadatapb.Object{Key: w.key, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes}
+// recordProposal precedes each proposal of a record that names the copies of proposed.
+func (w *Writer) recordProposal(proposed *blobpb.Blob) {
+	if w.copies.proposed == nil {
+		w.modifiedUnixMs = time.Now().UnixMilli()
+	}
+	w.copies.proposed = append(w.copies.proposed, proposed.Copies...)
 }
 
-// CommitObject makes the bytes durable in both sites and then makes them the key's current version.
+func (w *Writer) newObject(stored *blobpb.Blob, attributes *metadatapb.Attributes) *metadatapb.Object {
+	return &metadatapb.Object{Key: w.key, Blob: stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes}
+}
+
+// CommitObject makes the bytes durable in both sites and makes them the key's current version.
+// For a small unconditional write the two steps run in parallel.
 func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *metadatapb.Condition) (object *metadatapb.Object, err error) {
+	if condition == nil && w.copies.proposed == nil && !w.copies.service.DisableParallelCommit {
+		w.staged = &stagedWrite{writer: w, attributes: attributes}
+		defer w.staged.abort()
+	}
 	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) error {
-		object = w.newObject(attributes)
-		return w.copies.service.Metadata.PutObject(ctx, w.copies.ticket, ref, object, condition)
+		return w.copies.service.Metadata.PutObject(ctx, w.copies.ticket, ref, w.newObject(w.stored, attributes), condition)
 	})
-	if err != nil {
+	if w.staged = nil; err != nil {
 		return nil, err
 	}
-	return object, nil
+	return w.newObject(w.stored, attributes), nil
 }
 
 // CommitPart is CommitObject for a Writer from NewPartWriter.
@@ -78,7 +92,7 @@ func (w *Writer) CommitPart(number uint32, checksum *metadatapb.ClientChecksum) 
 func (w *Writer) CommitResult(attributes *metadatapb.Attributes, result *metadatapb.TaskResult) (output *metadatapb.Object, winner *metadatapb.TaskResult, err error) {
 	result.OutputBucketId, result.OutputKey = w.copies.bucket.Id, w.key
 	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) (err error) {
-		output = w.newObject(attributes)
+		output = w.newObject(w.stored, attributes)
 		winner, err = w.copies.service.Metadata.CommitResult(ctx, w.copies.ticket, ref, result, output)
 		return err
 	})

@@ -7,6 +7,10 @@
 // shard can prove that they are orphans. So a write that fails at any step
 // needs no cleanup for safety, and its own deletes only return space sooner.
 //
+// A small unconditional write stages its record while the copies travel, and is
+// confirmed once both are durable. After any deviation it aborts the staged
+// record and commits as above, under the same ticket.
+//
 // A read gets the record, then the bytes. If the version is collected in
 // between, it starts again.
 package object
@@ -45,6 +49,8 @@ type Service struct {
 	Member   *cluster.Member
 	Metadata *metadata.Client
 	Blobs    *blob.Client
+	// DisableParallelCommit is node.Config's switch. It is set before the first write.
+	DisableParallelCommit bool
 
 	logger       *slog.Logger
 	storeLatency latencyEstimate

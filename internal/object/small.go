@@ -33,8 +33,9 @@ func (e *latencyEstimate) getHedgeDelay() time.Duration {
 }
 
 type copyOutcome struct {
-	node rpc.NodeID
-	err  error
+	node        rpc.NodeID
+	incarnation uint64
+	err         error
 }
 
 // smallStore is one attempt to make a buffered blob durable in every data site.
@@ -49,13 +50,15 @@ type smallStore struct {
 }
 
 // storeSmall sends data to a node in each site, replaces a node that fails, and hedges one that is slow.
-func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, preferred []rpc.NodeID) (*blobpb.Blob, error) {
+// Unless staged is nil, it stages the record beside the first copies, and aborts that if one of them fails or is slow.
+func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, preferred []rpc.NodeID, staged *stagedWrite) (*blobpb.Blob, error) {
 	store := smallStore{copySet: c, data: data, checksum: checksum, outcomes: make(chan copyOutcome, maxCopiesInFlight)}
 	c.excluded = nil
 	start, hedgeDelay := time.Now(), c.service.storeLatency.getHedgeDelay()
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
 	store.startCopies(c.selectPreferred(preferred))
+	staged.start(store.inFlight)
 	for {
 		if len(store.inFlight) == 0 && store.placementErr != nil {
 			if err := store.getError(); rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout {
@@ -65,6 +68,7 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 		select {
 		case outcome := <-store.outcomes:
 			store.inFlight = slices.DeleteFunc(store.inFlight, func(node rpc.NodeID) bool { return node == outcome.node })
+			staged.recordOutcome(outcome)
 			if outcome.err != nil {
 				store.nodeErr, c.excluded = outcome.err, append(c.excluded, outcome.node)
 				store.startCopies(nil)
@@ -72,6 +76,7 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 			}
 			c.durable = append(c.durable, outcome.node)
 		case <-hedge.C:
+			staged.abort()
 			if store.placementErr != nil {
 				c.excluded = nil // Every node has failed once; they may have recovered.
 			}
@@ -108,7 +113,9 @@ func (s *smallStore) startCopies(preferred []rpc.NodeID) {
 		if !slices.Contains(s.attempted, node) {
 			s.attempted = append(s.attempted, node)
 		}
-		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, func(_ uint64, err error) { outcomes <- copyOutcome{node, err} })
+		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, func(incarnation uint64, err error) {
+			outcomes <- copyOutcome{node, incarnation, err}
+		})
 	}
 }
 

@@ -56,6 +56,8 @@ type Writer struct {
 	// stored is set once the bytes are durable in every data site.
 	stored         *blobpb.Blob
 	modifiedUnixMs int64
+	// staged is set during a commit that may stage its record.
+	staged *stagedWrite
 }
 
 // NewWriter returns a Writer for a new version of key. The caller must close it.

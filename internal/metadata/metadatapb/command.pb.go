@@ -33,6 +33,8 @@ const (
 	Verdict_VERDICT_ABORT Verdict = 1
 	// Some copy is durable, and the write may have been confirmed. VERDICT_FINALIZE follows the repair.
 	Verdict_VERDICT_FINALIZE_UNVERIFIED Verdict = 2
+	// An unverified write has nothing left to repair. Its writer still cannot confirm it unstaged.
+	Verdict_VERDICT_END_REPAIR Verdict = 3
 )
 
 // Enum value maps for Verdict.
@@ -41,11 +43,13 @@ var (
 		0: "VERDICT_FINALIZE",
 		1: "VERDICT_ABORT",
 		2: "VERDICT_FINALIZE_UNVERIFIED",
+		3: "VERDICT_END_REPAIR",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_FINALIZE":            0,
 		"VERDICT_ABORT":               1,
 		"VERDICT_FINALIZE_UNVERIFIED": 2,
+		"VERDICT_END_REPAIR":          3,
 	}
 )
 
@@ -284,10 +288,13 @@ func (x *Command) GetResolutions() []*Resolution {
 
 // Resolution decides a staged write. The first one in the log counts.
 type Resolution struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writer        uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Verdict       Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=mobula.metadata.Verdict" json:"verdict,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Writer   uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Verdict  Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=mobula.metadata.Verdict" json:"verdict,omitempty"`
+	// The copies that a resolver has probed. Its abort is void unless the record still has all of
+	// them: a replaced copy may have been collected, so that its absence proves nothing.
+	Probed        []*blobpb.Copy `protobuf:"bytes,4,rep,name=probed,proto3" json:"probed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +348,13 @@ func (x *Resolution) GetVerdict() Verdict {
 		return x.Verdict
 	}
 	return Verdict_VERDICT_FINALIZE
+}
+
+func (x *Resolution) GetProbed() []*blobpb.Copy {
+	if x != nil {
+		return x.Probed
+	}
+	return nil
 }
 
 // Progress states which of a writer's sequences are closed: those below mark
@@ -2082,12 +2096,13 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x125\n" +
 	"\bprogress\x18\x05 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x1c\n" +
 	"\tmutations\x18\x06 \x03(\fR\tmutations\x12=\n" +
-	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\"t\n" +
+	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\"\x9f\x01\n" +
 	"\n" +
 	"Resolution\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
-	"\averdict\x18\x03 \x01(\x0e2\x18.mobula.metadata.VerdictR\averdict\"a\n" +
+	"\averdict\x18\x03 \x01(\x0e2\x18.mobula.metadata.VerdictR\averdict\x12)\n" +
+	"\x06probed\x18\x04 \x03(\v2\x11.mobula.blob.CopyR\x06probed\"a\n" +
 	"\bProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12%\n" +
@@ -2213,11 +2228,12 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bmajority\x18\x03 \x01(\bR\bmajority\"J\n" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12!\n" +
-	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder*S\n" +
+	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder*k\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
-	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02*\xe6\x03\n" +
+	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\xe6\x03\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -2283,71 +2299,72 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*Reply)(nil),           // 23: mobula.metadata.Reply
 	(*ProposeRequest)(nil),  // 24: mobula.metadata.ProposeRequest
 	(*ProposeResponse)(nil), // 25: mobula.metadata.ProposeResponse
-	(*BucketRef)(nil),       // 26: mobula.metadata.BucketRef
-	(*Upload)(nil),          // 27: mobula.metadata.Upload
-	(*Job)(nil),             // 28: mobula.metadata.Job
-	(*Object)(nil),          // 29: mobula.metadata.Object
-	(*Condition)(nil),       // 30: mobula.metadata.Condition
-	(*TaskResult)(nil),      // 31: mobula.metadata.TaskResult
-	(*Pair)(nil),            // 32: mobula.metadata.Pair
-	(*Part)(nil),            // 33: mobula.metadata.Part
-	(*blobpb.WriteID)(nil),  // 34: mobula.blob.WriteID
-	(*NamedKey)(nil),        // 35: mobula.metadata.NamedKey
-	(*Selector)(nil),        // 36: mobula.metadata.Selector
-	(*blobpb.Blob)(nil),     // 37: mobula.blob.Blob
-	(*blobpb.Copy)(nil),     // 38: mobula.blob.Copy
+	(*blobpb.Copy)(nil),     // 26: mobula.blob.Copy
+	(*BucketRef)(nil),       // 27: mobula.metadata.BucketRef
+	(*Upload)(nil),          // 28: mobula.metadata.Upload
+	(*Job)(nil),             // 29: mobula.metadata.Job
+	(*Object)(nil),          // 30: mobula.metadata.Object
+	(*Condition)(nil),       // 31: mobula.metadata.Condition
+	(*TaskResult)(nil),      // 32: mobula.metadata.TaskResult
+	(*Pair)(nil),            // 33: mobula.metadata.Pair
+	(*Part)(nil),            // 34: mobula.metadata.Part
+	(*blobpb.WriteID)(nil),  // 35: mobula.blob.WriteID
+	(*NamedKey)(nil),        // 36: mobula.metadata.NamedKey
+	(*Selector)(nil),        // 37: mobula.metadata.Selector
+	(*blobpb.Blob)(nil),     // 38: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	4,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
 	3,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
 	0,  // 2: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	26, // 3: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
-	6,  // 4: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
-	7,  // 5: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
-	8,  // 6: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	9,  // 7: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	10, // 8: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	11, // 9: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	27, // 10: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	13, // 11: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	15, // 12: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	12, // 13: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	16, // 14: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	17, // 15: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	18, // 16: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	28, // 17: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	19, // 18: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	20, // 19: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	29, // 20: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	30, // 21: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	30, // 22: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	31, // 23: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	29, // 24: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	32, // 25: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	26, // 26: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	12, // 27: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	33, // 28: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	34, // 29: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	14, // 30: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	29, // 31: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	30, // 32: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	35, // 33: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	36, // 34: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	35, // 35: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	37, // 36: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	38, // 37: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	38, // 38: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 39: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	29, // 40: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	31, // 41: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
-	21, // 42: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	22, // 43: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 44: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	26, // 3: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	27, // 4: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	6,  // 5: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
+	7,  // 6: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
+	8,  // 7: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
+	9,  // 8: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	10, // 9: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	11, // 10: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	28, // 11: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	13, // 12: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	15, // 13: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	12, // 14: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	16, // 15: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	17, // 16: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	18, // 17: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	29, // 18: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	19, // 19: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	20, // 20: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	30, // 21: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	31, // 22: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	31, // 23: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	32, // 24: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	30, // 25: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	33, // 26: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	27, // 27: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	12, // 28: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	34, // 29: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	35, // 30: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	14, // 31: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	30, // 32: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	31, // 33: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	36, // 34: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	37, // 35: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	36, // 36: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	38, // 37: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	26, // 38: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	26, // 39: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 40: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	30, // 41: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	32, // 42: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
+	21, // 43: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	22, // 44: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 45: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }

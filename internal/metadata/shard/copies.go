@@ -18,6 +18,10 @@ func findCopy(copies []*blobpb.Copy, target *blobpb.Copy) int {
 	})
 }
 
+func hasAllCopies(copies, expected []*blobpb.Copy) bool {
+	return !slices.ContainsFunc(expected, func(known *blobpb.Copy) bool { return findCopy(copies, known) < 0 })
+}
+
 func hasCopyOnNode(copies []*blobpb.Copy, node uint32) bool {
 	return slices.ContainsFunc(copies, func(blobCopy *blobpb.Copy) bool { return blobCopy.Node == node })
 }
@@ -103,7 +107,7 @@ func planCopies(stored *blobpb.Blob, request *metadatapb.ChangeCopy, added []*bl
 		return nil, false
 	}
 	// Without this check, two planners could each remove the copy that the other intends to keep.
-	if len(added) == 0 && slices.ContainsFunc(request.Blob.Copies, func(known *blobpb.Copy) bool { return findCopy(stored.Copies, known) < 0 }) {
+	if len(added) == 0 && !hasAllCopies(stored.Copies, request.Blob.Copies) {
 		return nil, false
 	}
 	copies = slices.Clone(stored.Copies)

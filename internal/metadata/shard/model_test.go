@@ -31,6 +31,9 @@ type model struct {
 	closed   map[writeID]bool
 	expired  map[uint64]bool
 	deferred []*metadatapb.Mutation
+	// pending holds the writes that have not executed, in order. stagings is in model_staging_test.go.
+	pending  []*modelWrite
+	stagings map[writeID]stagingState
 
 	fencedGeneration uint64
 	objects          map[string]writeID
@@ -53,12 +56,15 @@ type modelPin struct {
 	// view is nil until the hold is granted.
 	view     map[string]writeID
 	retained []writeID
+	// earlier holds the writes that were pending and not held when the hold was granted.
+	earlier []*modelWrite
 }
 
 func newModel() *model {
 	return &model{
 		decided: map[writeID]metadatapb.Code{}, closed: map[writeID]bool{}, expired: map[uint64]bool{},
-		objects: map[string]writeID{}, uploads: map[string]map[uint32]writeID{}, completed: map[string]bool{}, results: map[string]bool{},
+		stagings: map[writeID]stagingState{},
+		objects:  map[string]writeID{}, uploads: map[string]map[uint32]writeID{}, completed: map[string]bool{}, results: map[string]bool{},
 		jobs: map[string]bool{}, pins: map[string]*modelPin{}, copies: map[writeID][]copyID{}, undeleted: map[copyID]bool{},
 	}
 }
@@ -113,14 +119,27 @@ func (m *model) deliverMutation(mutation *metadatapb.Mutation) metadatapb.Code {
 		return metadatapb.Code_CODE_SEQUENCE_CLOSED
 	case decided:
 		return code
-	case slices.Contains(m.deferred, mutation):
-		return metadatapb.Code_CODE_DEFERRED
-	case m.isFenced(mutation):
-		return metadatapb.Code_CODE_STALE_BUCKET
-	case len(m.listBlockers(mutation)) > 0:
-		m.deferred = append(m.deferred, mutation)
+	case m.isWaiting(id):
 		return metadatapb.Code_CODE_DEFERRED
 	}
+	if code, answered := m.redeliverStaged(id, mutation); answered {
+		return code
+	}
+	switch isHeld := len(m.listBlockers(mutation)) > 0; {
+	case m.isFenced(mutation):
+		return metadatapb.Code_CODE_STALE_BUCKET
+	case isStaged(mutation):
+		return m.stageWrite(id, mutation, isHeld)
+	case isHeld:
+		m.deferred = append(m.deferred, mutation)
+		return metadatapb.Code_CODE_DEFERRED
+	case m.tryQueueMutation(mutation):
+		return metadatapb.Code_CODE_DEFERRED
+	}
+	return m.decideMutation(id, mutation)
+}
+
+func (m *model) decideMutation(id writeID, mutation *metadatapb.Mutation) metadatapb.Code {
 	m.addCopies(mutation)
 	m.decided[id] = m.executeMutation(id, mutation)
 	return m.decided[id]
@@ -131,6 +150,7 @@ func (m *model) addCopies(mutation *metadatapb.Mutation) {
 	if node := mutation.GetChangeCopy().GetAddNode(); node != 0 {
 		m.undeleted[copyID{node, id}] = true
 	} else if blob, _ := getNewBlob(mutation); blob != nil {
+		m.copies[id] = nil
 		for _, blobCopy := range blob.Copies {
 			m.copies[id] = append(m.copies[id], convertCopy(blobCopy))
 			m.undeleted[convertCopy(blobCopy)] = true
@@ -168,10 +188,14 @@ func (m *model) executeMutation(id writeID, mutation *metadatapb.Mutation) metad
 	case *metadatapb.Mutation_DeleteObject:
 		m.deleteObject(operation.DeleteObject.Key)
 	case *metadatapb.Mutation_DeletePrefix:
+		stopKey := m.findFirstPendingKey(operation.DeletePrefix.Prefix)
 		for key := range m.objects {
-			if strings.HasPrefix(key, operation.DeletePrefix.Prefix) {
+			if strings.HasPrefix(key, operation.DeletePrefix.Prefix) && (stopKey == "" || key < stopKey) {
 				m.deleteObject(key)
 			}
+		}
+		if stopKey != "" {
+			break
 		}
 		maps.DeleteFunc(m.uploads, func(uploadID string, _ map[uint32]writeID) bool {
 			return strings.HasPrefix(uploadID, operation.DeletePrefix.Prefix)
@@ -248,7 +272,7 @@ func (m *model) completeUpload(id writeID, request *metadatapb.CompleteUpload) m
 func (m *model) changeCopy(id writeID, request *metadatapb.ChangeCopy) metadatapb.Code {
 	blobID, removed := convertWriteID(request.Blob.Id), convertCopy(request.Remove)
 	copies := slices.DeleteFunc(slices.Clone(m.copies[blobID]), func(other copyID) bool { return other == removed })
-	if !m.listReferencedCopies()[removed] || slices.ContainsFunc(copies, func(other copyID) bool { return other.node == request.AddNode }) {
+	if !m.listReferencedCopies()[removed] && !m.listStagedCopies()[removed] || slices.ContainsFunc(copies, func(other copyID) bool { return other.node == request.AddNode }) {
 		return metadatapb.Code_CODE_BLOB_CHANGED
 	}
 	m.copies[blobID] = append(copies, copyID{request.AddNode, id})
@@ -272,7 +296,16 @@ func (m *model) beginHold(hold *metadatapb.BeginHold) metadatapb.Code {
 
 func (m *model) tryGrantHold(pin *modelPin) {
 	isAsYoung := func(other *modelPin) bool { return other.hold.Priority >= pin.hold.Priority }
-	if !slices.ContainsFunc(m.deferred, func(mutation *metadatapb.Mutation) bool {
+	waiting := slices.Clone(m.deferred)
+	pin.earlier = nil
+	for _, write := range m.pending {
+		if write.isHeld {
+			waiting = append(waiting, write.mutation)
+		} else {
+			pin.earlier = append(pin.earlier, write)
+		}
+	}
+	if !slices.ContainsFunc(waiting, func(mutation *metadatapb.Mutation) bool {
 		return pin.conflictsWith(mutation) && !slices.ContainsFunc(m.listBlockers(mutation), isAsYoung)
 	}) {
 		pin.state, pin.view = metadatapb.PinState_PIN_STATE_HELD, maps.Clone(m.objects)
@@ -300,13 +333,14 @@ func compareModelPins(first, second *modelPin) int {
 }
 
 func (m *model) resumeWaiters() {
+	m.releaseHeldWrites()
 	waiting := m.deferred
 	m.deferred = nil
 	for _, mutation := range waiting {
 		if len(m.listBlockers(mutation)) > 0 {
 			m.deferred = append(m.deferred, mutation)
-		} else if code := m.deliverMutation(mutation); code == metadatapb.Code_CODE_WRITER_EXPIRED || code == metadatapb.Code_CODE_SEQUENCE_CLOSED {
-			m.addCopies(mutation)
+		} else if !m.tryQueueMutation(mutation) {
+			m.resumeMutation(mutation)
 		}
 	}
 	for _, pin := range slices.SortedFunc(maps.Values(m.pins), compareModelPins) {

@@ -67,6 +67,8 @@ func TestSimulationMatchesModel(t *testing.T) {
 		})
 	}
 	t.Logf("outcomes: %v", codeCounts)
+	require.Positive(t, codeCounts[metadatapb.Code_CODE_STAGING_ABORTED])
+	require.Positive(t, codeCounts[metadatapb.Code_CODE_UNVERIFIED])
 	for code := metadatapb.Code_CODE_STALE_BUCKET; code <= metadatapb.Code_CODE_BLOB_CHANGED; code++ {
 		if !slices.Contains([]metadatapb.Code{metadatapb.Code_CODE_OVERLOADED, metadatapb.Code_CODE_NO_SUCH_JOB, metadatapb.Code_CODE_JOB_REVISION}, code) {
 			require.Positive(t, codeCounts[code], "no seed reached %v", code)
@@ -99,6 +101,10 @@ func (s *simulation) runStep() {
 		s.restarting.restartMachine()
 	case choice < 59 && s.model.expired[writer.id]:
 		*writer = simulatedWriter{id: s.random.Uint64()}
+	case choice < 67:
+		s.sendResolution(writer)
+	case choice < 69 && len(writer.open) > 0:
+		s.sendUnstaged(writer)
 	case len(s.network) > 0:
 		s.deliverPacket(chooseRecentItem(s, s.network, chooseItem(s, []int{1, 3, 10, 1000})))
 	}
@@ -131,6 +137,9 @@ func (s *simulation) deliverPacket(delivered packet) {
 	}
 	for _, id := range delivered.closed {
 		s.model.closed[id] = true
+	}
+	for _, resolution := range delivered.command.Resolutions {
+		s.model.resolveStaged(resolution)
 	}
 	outcomes := s.restarting.applyCommand(s.index, delivered.command)
 	require.Equal(s.t, outcomes, s.steady.applyCommand(s.index, delivered.command))
@@ -175,6 +184,8 @@ func (s *simulation) generateMutation(writer *simulatedWriter) *metadatapb.Mutat
 		}}
 	case choice < 150:
 		mutation.Operation = &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: &metadatapb.CopyList{Copies: s.garbage}}
+	case choice < 185:
+		mutation.Operation = &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object, Incarnations: []uint64{1, 1}}}
 	default:
 		mutation.Operation = &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object, Condition: condition}}
 	}
@@ -242,6 +253,7 @@ func (s *simulation) checkState() {
 	require.Equal(s.t, s.steady.dumpRows('a', 'z'), s.restarting.dumpRows('a', 'z'), "a restart changed the state")
 	s.checkCopies()
 	s.checkRecords()
+	s.checkPending()
 	for id, pin := range s.model.pins {
 		if pin.view != nil {
 			s.checkPin(id, pin)
@@ -268,8 +280,8 @@ func (s *simulation) checkCopies() {
 		queued[convertCopy(blobCopy)] = true
 	}
 	require.Equal(s.t, s.model.listReferencedCopies(), referenced)
-	expectedQueued := maps.Clone(s.model.undeleted)
-	maps.DeleteFunc(expectedQueued, func(id copyID, _ bool) bool { return referenced[id] })
+	expectedQueued, staged := maps.Clone(s.model.undeleted), s.model.listStagedCopies()
+	maps.DeleteFunc(expectedQueued, func(id copyID, _ bool) bool { return referenced[id] || staged[id] })
 	require.Equal(s.t, expectedQueued, queued)
 
 	answer := s.steady.runQuery(&metadatapb.Query{Operation: &metadatapb.Query_ClassifyCopies{ClassifyCopies: &metadatapb.CopyList{Copies: s.issued}}})[0]
@@ -278,7 +290,7 @@ func (s *simulation) checkCopies() {
 		if referenced[id] {
 			require.False(s.t, s.unreferenceable[id], "copy %v was declared an orphan", id)
 			expected = metadatapb.CopyStatus_COPY_STATUS_REFERENCED
-		} else if s.model.closed[id.writeID] || s.model.expired[id.writer] {
+		} else if !staged[id] && (s.model.closed[id.writeID] || s.model.expired[id.writer]) {
 			expected, s.unreferenceable[id] = metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE, true
 		}
 		require.Equal(s.t, expected, status)
@@ -332,6 +344,9 @@ func (s *simulation) checkPin(id string, pin *modelPin) {
 		}
 	}
 	require.Equal(s.t, expected, actual, "pin %v", pin.hold)
+
+	query.Limit = 0
+	s.checkBlockers(query, index, func(write *modelWrite) bool { return slices.Contains(pin.earlier, write) && pin.coversKey(write.key) })
 
 	key := chooseItem(s, simulatedKeys)
 	lookup := &metadatapb.PinQuery{SnapshotId: id, Keys: []*metadatapb.NamedKey{{Bucket: &metadatapb.BucketRef{Id: testBucketID}, Key: key}}}

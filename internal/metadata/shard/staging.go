@@ -43,7 +43,7 @@ func (m *Machine) redeliverStaged(mutation *metadatapb.Mutation, state byte) (ou
 	switch {
 	case state == sequenceAborted:
 		return newOutcome(metadatapb.Code_CODE_STAGING_ABORTED), isStaged(mutation)
-	case isStaged(mutation) && write.Index == 0:
+	case isStaged(mutation) && state == sequenceStaged && write.Index == 0:
 		return m.newDeferredOutcome(), true
 	case isStaged(mutation):
 		return nil, true
@@ -67,31 +67,32 @@ func (m *Machine) releaseHeldWrites() {
 // resolveStaged is idempotent. It ignores the finalization of a held write, which nobody has confirmed.
 func (m *Machine) resolveStaged(resolution *metadatapb.Resolution) {
 	write := m.pending.findStaged(resolution.Writer, resolution.Sequence)
-	isAbort, isUnverified := resolution.Verdict == metadatapb.Verdict_VERDICT_ABORT, resolution.Verdict == metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED
-	switch {
+	switch verdict := resolution.Verdict; {
 	case write == nil:
 		// A writer's abort can overtake its staged write.
 		writer := m.getWriter(resolution.Writer, false)
-		if position, open := findSequence(writer, resolution.Sequence); isAbort && open && writer.States[position] == sequenceUndecided {
+		position, open := findSequence(writer, resolution.Sequence)
+		if verdict == metadatapb.Verdict_VERDICT_ABORT && open && writer.States[position] == sequenceUndecided {
 			m.getWriter(resolution.Writer, true).States[position] = sequenceAborted
 		}
-	case isAbort:
-		if !write.Finalized {
+	case verdict == metadatapb.Verdict_VERDICT_ABORT && !write.Finalized:
+		if hasAllCopies(m.getNewCopies(write.Mutation), resolution.Probed) {
 			m.abortStaged(write)
 		}
-	case write.Index != 0 && (!write.Finalized || write.Unverified && !isUnverified):
-		m.finalizeStaged(write, isUnverified)
+	case write.Index == 0:
+	case verdict == metadatapb.Verdict_VERDICT_FINALIZE && (!write.Finalized || write.Unverified):
+		m.finalizeStaged(write, sequenceSucceeded, false)
+	case verdict == metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED && !write.Finalized:
+		m.finalizeStaged(write, sequenceUnverified, true)
+	case verdict == metadatapb.Verdict_VERDICT_END_REPAIR && write.Unverified:
+		m.finalizeStaged(write, sequenceUnverified, false)
 	}
 }
 
-func (m *Machine) finalizeStaged(write *pendingWrite, isUnverified bool) {
-	write.Finalized, write.Unverified = true, isUnverified
+func (m *Machine) finalizeStaged(write *pendingWrite, state byte, needsRepair bool) {
+	write.Finalized, write.Unverified = true, needsRepair
 	m.pending.markChanged(write)
-	if isUnverified {
-		m.setSequenceState(write.Mutation, sequenceUnverified)
-	} else {
-		m.setSequenceState(write.Mutation, sequenceSucceeded)
-	}
+	m.setSequenceState(write.Mutation, state)
 	if write.Executed {
 		m.pending.removeWrite(write)
 	} else {

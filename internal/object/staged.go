@@ -1,0 +1,78 @@
+package object
+
+import (
+	"context"
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// stagedWrite is the writer's side of parallel commit. A nil one stages nothing.
+type stagedWrite struct {
+	writer     *Writer
+	attributes *metadatapb.Attributes
+	// put is set from staging until the write is confirmed or aborted.
+	put          *metadata.StagedPut
+	nodes        []rpc.NodeID
+	incarnations []uint64
+}
+
+// start stages the record, if nodes are a full set and each one's incarnation is known.
+func (s *stagedWrite) start(nodes []rpc.NodeID) {
+	if s == nil {
+		return
+	}
+	w, service := s.writer, s.writer.copies.service
+	var complete bool
+	if s.nodes, complete = w.copies.selectBySite(nodes); !complete || len(s.nodes) != len(nodes) {
+		return
+	}
+	s.incarnations = make([]uint64, len(s.nodes))
+	for position, node := range s.nodes {
+		if s.incarnations[position] = service.Blobs.GetIncarnation(node); s.incarnations[position] == 0 {
+			return
+		}
+	}
+	proposed := w.copies.newBlob(w.digest.Size, w.digest.Checksum, s.nodes)
+	w.recordProposal(proposed)
+	// After an error, the unstaged commit meets the same cause and reports it.
+	s.put, _ = service.Metadata.StagePut(w.copies.ticket, metadatapb.NewBucketRef(w.copies.bucket), w.newObject(proposed, s.attributes), s.incarnations)
+}
+
+// recordOutcome aborts unless the named incarnation has acknowledged its copy.
+func (s *stagedWrite) recordOutcome(outcome copyOutcome) {
+	if s != nil && s.put != nil && (outcome.err != nil || outcome.incarnation != s.incarnations[slices.Index(s.nodes, outcome.node)]) {
+		s.abort()
+	}
+}
+
+// abort does nothing to a write that is not staged, or that is confirmed.
+func (s *stagedWrite) abort() {
+	if s != nil && s.put != nil {
+		s.put.Abort()
+		s.put = nil
+	}
+}
+
+// confirm follows the success of storeSmall. If it neither confirms nor fails, the record must be committed unstaged.
+func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
+	if s == nil || s.put == nil {
+		return false, nil
+	}
+	// A change of the map can make storeSmall content with some of the named copies.
+	if len(s.writer.copies.durable) != len(s.nodes) {
+		s.abort()
+		return false, nil
+	}
+	if err := s.put.Wait(ctx); err != nil {
+		if s.abort(); ctx.Err() != nil {
+			return false, err
+		}
+		return false, nil
+	}
+	s.put.Finalize()
+	s.put = nil
+	return true, nil
+}

@@ -1,0 +1,367 @@
+package object_test
+
+import (
+	"context"
+	"crypto/md5"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/link"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// The nodes that an abandoned write names.
+const eastStore, westStore = "east-storage-1", "west-storage-1"
+
+type stagingFixture struct {
+	*nodetest.Cluster
+	t          *testing.T
+	east, west *object.Service
+	bucket     *clusterpb.Bucket
+	ref        *metadatapb.BucketRef
+}
+
+func newStagingFixture(t *testing.T) *stagingFixture {
+	t.Parallel()
+	f := &stagingFixture{Cluster: nodetest.New(t, nodetest.Options{ShardCount: 1}), t: t}
+	f.east, f.west = f.GetGateway(clustertest.East).Objects, f.GetGateway(clustertest.West).Objects
+	var err error
+	f.bucket, err = f.east.CreateBucket(t.Context(), "bucket", cluster.AdministratorID)
+	require.NoError(t, err)
+	f.ref = metadatapb.NewBucketRef(f.bucket)
+	// A gateway stages only on nodes that have acknowledged an earlier copy.
+	ticket := f.east.Metadata.OpenTicket(0)
+	defer ticket.Close()
+	for _, name := range []string{eastStore, westStore, "east-storage-2", "west-storage-2"} {
+		f.storeCopy(name, ticket.ID, "")
+	}
+	return f
+}
+
+func (f *stagingFixture) storeCopy(name string, id *blobpb.WriteID, content string) (incarnation uint64) {
+	done := make(chan error)
+	f.east.Blobs.StartPut(rpc.ComputeNodeID(name), id, []byte(content), checksum.Compute([]byte(content)), func(acknowledged uint64, err error) {
+		incarnation = acknowledged
+		done <- err
+	})
+	require.NoError(f.t, <-done)
+	return incarnation
+}
+
+func (f *stagingFixture) putObject(ctx context.Context, key, content string, condition *metadatapb.Condition) error {
+	writer := f.east.NewWriter(ctx, f.bucket, key, object.WriteOptions{SizeHint: -1})
+	defer writer.Close()
+	if _, err := writer.Write([]byte(content)); err != nil {
+		return err
+	}
+	_, err := writer.CommitObject(nil, condition)
+	return err
+}
+
+// abandonedWrite is the state that a gateway leaves if it dies or pauses after staging.
+type abandonedWrite struct {
+	ticket *metadata.Ticket
+	object *metadatapb.Object
+	put    *metadata.StagedPut
+}
+
+// startWrite stages content for key, and delivers its copies to receivers only.
+func (f *stagingFixture) startWrite(key, content string, receivers ...string) abandonedWrite {
+	ticket, digest := f.east.Metadata.OpenTicket(0), md5.Sum([]byte(content))
+	stored := &blobpb.Blob{Id: ticket.ID, Size: int64(len(content)), Checksum: checksum.Compute([]byte(content))}
+	var incarnations []uint64
+	for _, name := range []string{eastStore, westStore} {
+		node := rpc.ComputeNodeID(name)
+		stored.Copies, incarnations = append(stored.Copies, &blobpb.Copy{Node: uint32(node), Id: ticket.ID}), append(incarnations, f.east.Blobs.GetIncarnation(node))
+	}
+	for _, name := range receivers {
+		f.storeCopy(name, ticket.ID, content)
+	}
+	write := abandonedWrite{ticket: ticket, object: &metadatapb.Object{Key: key, Blob: stored, Md5: digest[:]}}
+	var err error
+	write.put, err = f.east.Metadata.StagePut(ticket, f.ref, write.object, incarnations)
+	require.NoError(f.t, err)
+	return write
+}
+
+// abandonWrite returns once the record is staged. With both stores as receivers, the client may have seen success.
+func (f *stagingFixture) abandonWrite(key, content string, receivers ...string) abandonedWrite {
+	write := f.startWrite(key, content, receivers...)
+	require.NoError(f.t, write.put.Wait(f.t.Context()))
+	return write
+}
+
+// readObject retries transient errors, as clients do.
+func (f *stagingFixture) readObject(service *object.Service, key string) (version *metadatapb.Object, content string) {
+	var reader io.ReadCloser
+	var err error
+	require.Eventually(f.t, func() bool {
+		version, reader, err = service.OpenObject(f.t.Context(), f.bucket, key, func(version *metadatapb.Object) (int64, int64, error) { return 0, version.Blob.Size, nil })
+		return !rpc.IsTransient(err)
+	}, clustertest.Timeout, time.Millisecond)
+	require.NoError(f.t, err)
+	defer reader.Close()
+	data, err := io.ReadAll(reader)
+	require.NoError(f.t, err)
+	return version, string(data)
+}
+
+func (f *stagingFixture) requireContent(service *object.Service, key, expected string) *metadatapb.Object {
+	version, content := f.readObject(service, key)
+	require.Equal(f.t, expected, content, "key %q", key)
+	return version
+}
+
+func (f *stagingFixture) listCopySites(version *metadatapb.Object) (sites []string) {
+	for _, node := range f.east.ListConfirmedCopies(f.t.Context(), version) {
+		sites = append(sites, node.Site)
+	}
+	slices.Sort(sites)
+	return sites
+}
+
+func (f *stagingFixture) cutLinks(from string, others ...string) {
+	var cuts []link.Direction
+	for _, other := range others {
+		cuts = append(cuts, link.Direction{From: from, To: other}, link.Direction{From: other, To: from})
+	}
+	f.Links.SetCuts(cuts...)
+}
+
+var bothSites = []string{clustertest.East, clustertest.West}
+
+func TestEveryOperationSeesAConfirmedWriteWhoseGatewayDied(t *testing.T) {
+	f := newStagingFixture(t)
+	ctx := t.Context()
+	abandon := func(key string) { f.abandonWrite(key, "new", eastStore, westStore).ticket.Close() }
+
+	abandon("only")
+	require.ErrorIs(t, f.west.DeleteBucket(ctx, f.bucket), object.ErrBucketNotEmpty)
+
+	require.NoError(t, f.putObject(ctx, "get", "old", nil))
+	abandon("get")
+	f.requireContent(f.west, "get", "new")
+
+	abandon("listed/directory/key")
+	listing, err := f.west.ListObjects(ctx, f.bucket, metadata.ListOptions{Prefix: "listed/", Delimiter: "/", Limit: 10})
+	require.NoError(t, err)
+	require.Equal(t, []string{"listed/directory/"}, listing.CommonPrefixes)
+
+	abandon("conditional")
+	require.ErrorIs(t, f.putObject(ctx, "conditional", "other", &metadatapb.Condition{MustNotExist: true}), metadata.ErrPreconditionFailed)
+
+	abandon("tagged")
+	require.NoError(t, f.west.SetObjectTags(ctx, f.bucket, "tagged", []*metadatapb.Pair{{Name: "name"}}))
+	require.Len(t, f.requireContent(f.west, "tagged", "new").Attributes.Tags, 1)
+
+	abandon("overwritten")
+	require.NoError(t, f.putObject(ctx, "overwritten", "newest", nil))
+	f.requireContent(f.west, "overwritten", "newest")
+
+	abandon("deleted")
+	abandon("prefix/deleted")
+	require.NoError(t, f.west.DeleteObject(ctx, f.bucket, "deleted", nil))
+	require.NoError(t, f.west.Metadata.DeletePrefix(ctx, f.bucket.Id, "prefix/"))
+	for _, key := range []string{"deleted", "prefix/deleted"} {
+		_, err = f.west.GetObject(ctx, f.bucket, key)
+		require.ErrorIs(t, err, metadata.ErrNoSuchKey, key)
+	}
+
+	abandon("fenced")
+	other, err := f.east.CreateBucket(ctx, "other", cluster.AdministratorID)
+	require.NoError(t, err)
+	f.ref = metadatapb.NewBucketRef(other)
+	abandon("fenced")
+	isEmpty, err := f.west.Metadata.FenceBucket(ctx, f.ref)
+	require.NoError(t, err)
+	require.False(t, isEmpty)
+}
+
+func TestSnapshotHasConfirmedWritesAndNoHeldOne(t *testing.T) {
+	f := newStagingFixture(t)
+	ctx := t.Context()
+	for _, key := range []string{"aborted", "confirmed"} {
+		require.NoError(t, f.putObject(ctx, key, "1", nil))
+	}
+	f.abandonWrite("aborted", "22", eastStore)
+	f.abandonWrite("confirmed", "22", eastStore, westStore)
+	snapshot, err := f.west.Metadata.PinSnapshot(ctx, metadata.SnapshotRequest{ID: "snapshot", Selectors: []*metadatapb.Selector{{Bucket: f.ref}}})
+	require.NoError(t, err)
+	for _, key := range []string{"aborted", "confirmed", "later"} {
+		require.NoError(t, f.putObject(ctx, key, "333", nil))
+		f.requireContent(f.west, key, "333")
+	}
+	sizes := map[string]int64{}
+	require.NoError(t, f.west.Metadata.ScanSnapshot(ctx, snapshot, 0, func(page []*metadatapb.PinnedObject) error {
+		for _, pinned := range page {
+			sizes[pinned.Key] = pinned.Object.Blob.Size
+		}
+		return nil
+	}))
+	require.Equal(t, map[string]int64{"aborted": 1, "confirmed": 2}, sizes)
+}
+
+func TestPausedGatewayCannotConfirmAnAbortedWrite(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	write := f.abandonWrite("key", "new", eastStore)
+	f.requireContent(f.west, "key", "old")
+	require.Zero(t, f.storeCopy(westStore, write.ticket.ID, "new"), "the acknowledgement of a refused copy")
+
+	write.put.Abort()
+	require.NoError(t, f.east.Metadata.PutObject(t.Context(), write.ticket, f.ref, write.object, nil))
+	require.Equal(t, bothSites, f.listCopySites(f.requireContent(f.west, "key", "new")))
+}
+
+func TestPausedGatewayDoesNotRepeatAFinalizedWrite(t *testing.T) {
+	f := newStagingFixture(t)
+	write := f.abandonWrite("key", "first", eastStore, westStore)
+	f.requireContent(f.west, "key", "first")
+	require.NoError(t, f.putObject(t.Context(), "key", "second", nil))
+	write.put.Abort()
+	require.NoError(t, f.east.Metadata.PutObject(t.Context(), write.ticket, f.ref, write.object, nil))
+	f.requireContent(f.west, "key", "second")
+}
+
+func TestStagedCopiesSurviveWriterExpiry(t *testing.T) {
+	f := newStagingFixture(t)
+	confirmed, unconfirmed := f.abandonWrite("confirmed", "new", eastStore, westStore), f.abandonWrite("unconfirmed", "new", eastStore)
+	require.NoError(t, f.west.Metadata.ExpireWriter(t.Context(), 0, confirmed.ticket.ID.Writer))
+	// Nothing here waits for the staged writes, so only the background pass can resolve them.
+	expected := []metadatapb.CopyStatus{metadatapb.CopyStatus_COPY_STATUS_REFERENCED, metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE}
+	for deadline := time.Now().Add(clustertest.Timeout); ; time.Sleep(20 * time.Millisecond) {
+		statuses, err := f.west.Metadata.ClassifyCopies(t.Context(), []*blobpb.Copy{confirmed.object.Blob.Copies[0], unconfirmed.object.Blob.Copies[0]})
+		require.NoError(t, err)
+		require.NotEqual(t, metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE, statuses[0])
+		if slices.Equal(expected, statuses) {
+			break
+		}
+		require.True(t, time.Now().Before(deadline), "statuses are %v", statuses)
+	}
+}
+
+func TestResolverReplacesTheCopyOfAFailedNode(t *testing.T) {
+	for name, fail := range map[string]func(*stagingFixture){
+		"killed": func(f *stagingFixture) { f.KillNode(westStore) },
+		"restarted without its disk": func(f *stagingFixture) {
+			f.KillNode(westStore)
+			require.NoError(f.t, os.RemoveAll(f.GetConfig(westStore).DataDirectory))
+			f.StartNode(westStore)
+			f.WaitReady()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStagingFixture(t)
+			write := f.startWrite("key", "new", eastStore, westStore)
+			fail(f)
+			require.NoError(t, write.put.Wait(t.Context()))
+			f.requireContent(f.east, "key", "new")
+			f.waitForBothSites("key")
+		})
+	}
+}
+
+func (f *stagingFixture) waitForBothSites(key string) {
+	require.Eventually(f.t, func() bool {
+		version, err := f.east.GetObject(f.t.Context(), f.bucket, key)
+		return err == nil && slices.Equal(bothSites, f.listCopySites(version))
+	}, clustertest.Timeout, 20*time.Millisecond)
+}
+
+func TestCutBetweenDataSitesExposesNoSingleCopy(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	f.abandonWrite("key", "new", eastStore)
+	f.cutLinks(clustertest.East, clustertest.West)
+	f.requireContent(f.east, "key", "old")
+	f.requireContent(f.west, "key", "old")
+}
+
+func TestSurvivingSiteResolvesAlone(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "lost", "old", nil))
+	f.requireContent(f.east, "lost", "old")
+	f.abandonWrite("confirmed", "new", eastStore, westStore)
+	f.abandonWrite("lost", "new", westStore)
+	// East cannot tell this write from the confirmed one.
+	f.abandonWrite("single", "new", eastStore)
+	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
+	f.requireContent(f.east, "confirmed", "new")
+	f.requireContent(f.east, "lost", "old")
+	f.requireContent(f.east, "single", "new")
+
+	f.Links.SetCuts()
+	f.waitForBothSites("single")
+	f.requireContent(f.west, "single", "new")
+}
+
+func TestWriteHedgesASilentNode(t *testing.T) {
+	f := newStagingFixture(t)
+	f.cutLinks(westStore, "east-gateway-1")
+	var writes errgroup.Group
+	for number := range 16 {
+		writes.Go(func() error { return f.putObject(t.Context(), fmt.Sprint(number), "new", nil) })
+	}
+	require.NoError(t, writes.Wait())
+	for number := range 16 {
+		require.Equal(t, bothSites, f.listCopySites(f.requireContent(f.west, fmt.Sprint(number), "new")))
+	}
+}
+
+// With the copies cut off from west, a write that is confirmed after its record alone would succeed.
+func TestStagedWriteNeedsBothCopies(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	f.cutLinks("east-gateway-1", westStore, "west-storage-2")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.True(t, rpc.IsTransient(f.putObject(ctx, "key", "new", nil)))
+	f.requireContent(f.west, "key", "old")
+}
+
+func TestHotKeyIsReadableUnderConstantWrites(t *testing.T) {
+	f := newStagingFixture(t)
+	f.Links.SetRoundTrip(10 * time.Millisecond)
+	require.NoError(t, f.putObject(t.Context(), "hot/key", "content", nil))
+	writes, ctx := errgroup.WithContext(t.Context())
+	stop := make(chan struct{})
+	for range 16 {
+		writes.Go(func() (err error) {
+			for err == nil {
+				select {
+				case <-stop:
+					return nil
+				default:
+					err = f.putObject(ctx, "hot/key", "content", nil)
+				}
+			}
+			return err
+		})
+	}
+	for range 10 {
+		_, err := f.west.GetObject(ctx, f.bucket, "hot/key")
+		require.NoError(t, err)
+		listing, err := f.west.ListObjects(ctx, f.bucket, metadata.ListOptions{Prefix: "hot/", Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, listing.Objects, 1)
+		require.ErrorIs(t, f.putObject(ctx, "hot/key", "other", &metadatapb.Condition{MustNotExist: true}), metadata.ErrPreconditionFailed)
+	}
+	close(stop)
+	require.NoError(t, writes.Wait())
+}

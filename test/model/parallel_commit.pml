@@ -1,0 +1,259 @@
+/*
+ * Parallel commit of one write, version 1, to a key that holds version 0.
+ *
+ * The shard is one atomic state, as Raft makes it, and an inline whose name starts with apply_ is a log entry.
+ * Every process can pause between any two steps, for ever if it crashes, and every request can be late or lost.
+ * Each site has three possible copies: on the named node, on a hedge node, and a resolver's replacement.
+ * A named node can restart, with or without its disk, and a site can be lost.
+ *
+ * Each BUG_ macro breaks one rule. parallel_commit_test.go checks that the verifier then finds a violation.
+ */
+
+#define NAMED 0
+#define HEDGE 1
+#define REPLACEMENT 2
+#define COPY(site, kind) ((site) * 3 + (kind))
+#define IS_STORED(copy) ((stored >> (copy)) & 1)
+#define HAS_LINKED_COPY(site) IS_STORED(COPY(site, record[site]))
+
+mtype = { UNDECIDED, STAGED, ABORTED, FINALIZED, UNVERIFIED, UNKNOWN, DURABLE, REFUSED, MISSING, NAMED_ACK, OTHER_ACK };
+
+/* The shard. record has the kind of each site's copy. */
+mtype state = UNDECIDED;
+byte record[2], current_version;
+bool is_ticket_closed, is_successor_queued;
+
+/* The stores. stored has one bit for each copy. */
+byte stored;
+bool is_restarted[2], is_refused[2], is_site_lost[2];
+
+/* The staged record and both named copies are in flight from the start. A copy's delivery sets its acknowledgement. */
+mtype acknowledgement[2];
+
+/* The history. minimum_version is the newest version that has been confirmed or read. */
+bool is_confirmed, is_rejected, is_disk_lost, has_replacement_failed;
+byte minimum_version;
+
+#define IS_EXECUTED (state == FINALIZED || state == UNVERIFIED)
+#define LOSS_COUNT (is_disk_lost + is_site_lost[0] + is_site_lost[1])
+
+inline raise_minimum(version) {
+  if
+  :: minimum_version < version -> minimum_version = version
+  :: else
+  fi
+}
+
+inline advance_queue() {
+  if
+  :: is_successor_queued -> is_successor_queued = false; current_version = 2
+  :: else
+  fi
+}
+
+inline apply_abort() {
+  if
+  :: state == STAGED || state == UNDECIDED && !is_ticket_closed -> state = ABORTED; advance_queue()
+  :: else
+  fi
+}
+
+inline apply_finalize(verdict) {
+  if
+  :: state == STAGED -> state = verdict; current_version = 1; advance_queue()
+  :: state == UNVERIFIED -> state = verdict
+  :: else
+  fi
+}
+
+inline confirm_write() { is_confirmed = true; raise_minimum(1) }
+
+inline store_copy(site, kind) { stored = stored | (1 << COPY(site, kind)) }
+
+inline deliver_put(site) {
+  store_copy(site, NAMED);
+  if
+#if defined(BUG_ACKNOWLEDGE_AFTER_REFUSAL)
+  :: !is_restarted[site] -> acknowledgement[site] = NAMED_ACK
+#elif defined(BUG_COUNT_ANY_INCARNATION)
+  :: !is_refused[site] -> acknowledgement[site] = NAMED_ACK
+#else
+  :: !is_restarted[site] && !is_refused[site] -> acknowledgement[site] = NAMED_ACK
+#endif
+  :: else -> acknowledgement[site] = OTHER_ACK
+  fi
+}
+
+inline restart_node(site) { is_restarted[site] = true; is_refused[site] = false }
+
+#ifdef BUG_COLLECT_STAGED_COPIES
+#define IS_REFERENCED(site, kind) (IS_EXECUTED && record[site] == kind)
+#else
+#define IS_REFERENCED(site, kind) ((IS_EXECUTED || state == STAGED) && record[site] == kind)
+#endif
+
+/* The events of one site: a delivery, a fault, or the collection of an orphan. */
+#define SITE_EVENTS(site) \
+  :: d_step { acknowledgement[site] == 0 && !is_site_lost[site] -> deliver_put(site) } \
+  :: d_step { !is_restarted[site] -> restart_node(site) } \
+  :: d_step { !is_disk_lost -> restart_node(site); is_disk_lost = true; stored = stored & ~(1 << COPY(site, NAMED)) } \
+  :: d_step { !is_site_lost[0] && !is_site_lost[1] -> is_site_lost[site] = true; stored = stored & ~(7 << COPY(site, 0)) } \
+  :: d_step { is_ticket_closed && !IS_REFERENCED(site, NAMED) -> stored = stored & ~(1 << COPY(site, NAMED)) }
+
+active proctype environment() {
+  do
+  SITE_EVENTS(0)
+  SITE_EVENTS(1)
+  /* The staged record, which can be delivered repeatedly. */
+  :: d_step { state == UNDECIDED && !is_ticket_closed -> state = STAGED }
+  /* The writer closes its ticket, or is expired. */
+  :: is_ticket_closed = true
+  /* Version 2 starts after version 1 is confirmed, and is confirmed once it has executed. */
+  :: d_step { is_confirmed && current_version != 2 ->
+       if
+#ifndef BUG_ORDER_BY_FINALIZATION
+       :: state == STAGED -> is_successor_queued = true
+#else
+       :: false
+#endif
+       :: else -> current_version = 2
+       fi;
+       raise_minimum(current_version)
+     }
+  /* A read waits while the record is staged. */
+#if defined(BUG_READ_SKIPS_STAGED)
+  :: d_step { true ->
+#elif defined(BUG_READ_RETURNS_STAGED)
+  :: d_step { state == STAGED -> raise_minimum(1) }
+  :: d_step { state != STAGED ->
+#else
+  :: d_step { state != STAGED ->
+#endif
+       assert(current_version >= minimum_version || LOSS_COUNT > 1);
+       raise_minimum(current_version)
+     }
+  :: d_step {
+       /* A confirmed write is never aborted, and a rejected one never applied. */
+       assert(!is_confirmed || state == STAGED || IS_EXECUTED || LOSS_COUNT > 1);
+       assert(!is_rejected || !IS_EXECUTED);
+       /* A confirmed or readable version has a copy in each site, apart from those that faults have destroyed. */
+       assert(!is_confirmed && state != FINALIZED || HAS_LINKED_COPY(0) + HAS_LINKED_COPY(1) + LOSS_COUNT >= 2);
+       /* The exception: one copy, if the other site could not take a replacement. */
+       assert(state != UNVERIFIED || has_replacement_failed && HAS_LINKED_COPY(0) + HAS_LINKED_COPY(1) + LOSS_COUNT >= 1)
+     }
+  od
+}
+
+active proctype gateway() {
+  byte chosen = NAMED;
+  if
+  :: state == STAGED || IS_EXECUTED;
+     d_step { acknowledgement[0] == NAMED_ACK && acknowledgement[1] == NAMED_ACK -> confirm_write() }
+     d_step { apply_finalize(FINALIZED) }
+  /* At any time the gateway can give up the staged record, hedge (the sites are symmetric), and commit unstaged. */
+  :: atomic { acknowledgement[0] != 0 ->
+       if
+       :: acknowledgement[1] != 0
+       :: !is_site_lost[1] -> store_copy(1, HEDGE); chosen = HEDGE
+       fi
+     }
+#ifdef BUG_CONFIRM_HEDGED_COPY
+     d_step { state == STAGED -> confirm_write() }
+#endif
+     /* The abort is a separate request, and can be lost. */
+     atomic { if :: apply_abort() :: skip fi }
+     atomic { !is_ticket_closed ->
+#ifndef BUG_REJECT_WITHOUT_ABORT
+       apply_abort();
+#endif
+       if
+       :: state == FINALIZED -> confirm_write()
+#ifdef BUG_CONFIRM_UNVERIFIED
+       :: state == UNVERIFIED -> confirm_write()
+#else
+       :: state == UNVERIFIED
+#endif
+       /* The bucket is fenced. */
+       :: !IS_EXECUTED -> is_rejected = true
+       :: !IS_EXECUTED -> record[0] = NAMED; record[1] = chosen; state = FINALIZED; current_version = 1; confirm_write()
+       fi;
+       chosen = NAMED
+     }
+  fi
+}
+
+inline probe_copy(site) {
+  if
+  /* The node is paused, cut off or lost. */
+  :: presence[site] = UNKNOWN; is_timely = is_timely && is_site_lost[site]
+  :: !is_site_lost[site] ->
+     if
+     :: IS_STORED(COPY(site, probed[site])) -> presence[site] = DURABLE
+#ifdef BUG_REFUSE_AFTER_RESTART
+     :: !IS_STORED(COPY(site, probed[site])) && probed[site] == NAMED ->
+#else
+     :: !IS_STORED(COPY(site, probed[site])) && probed[site] == NAMED && !is_restarted[site] ->
+#endif
+        presence[site] = REFUSED; is_refused[site] = true
+     :: else -> presence[site] = MISSING
+     fi
+  fi
+}
+
+#define HAS_ANY(value) (presence[0] == value || presence[1] == value)
+
+/* Two replicas resolve concurrently. Each acts on a view that can be stale. */
+active [2] proctype resolver() {
+  byte probed[2], missing;
+  mtype presence[2];
+  bool was_finalized, is_timely = true;
+  d_step { state == STAGED || state == UNVERIFIED -> was_finalized = state == UNVERIFIED; probed[0] = record[0]; probed[1] = record[1] }
+  atomic { probe_copy(0) }
+  atomic { probe_copy(1) }
+  atomic {
+    if
+#ifdef BUG_ABORT_IF_UNREACHABLE
+    :: !was_finalized && HAS_ANY(UNKNOWN) -> apply_abort()
+#endif
+#ifdef BUG_REQUIRE_BOTH_SITES
+    :: HAS_ANY(UNKNOWN) && HAS_ANY(DURABLE) -> goto undecided
+#endif
+    :: !was_finalized && (HAS_ANY(REFUSED) || !HAS_ANY(DURABLE) && !HAS_ANY(UNKNOWN)) ->
+       if
+#ifdef BUG_ABORT_AFTER_REPLACEMENT
+       :: apply_abort()
+#else
+       /* A copy that another resolver has replaced may have been collected, so its absence proves nothing. */
+       :: record[0] == probed[0] && record[1] == probed[1] -> apply_abort()
+       :: else
+#endif
+       fi
+    :: presence[0] == DURABLE && presence[1] == DURABLE -> apply_finalize(FINALIZED)
+    /* Without a copy the repair ends, and the write stays unverified for its writer. */
+    :: was_finalized && !HAS_ANY(DURABLE) && !HAS_ANY(UNKNOWN) ->
+#ifdef BUG_VERIFY_WITHOUT_COPY
+       apply_finalize(FINALIZED);
+#endif
+       skip
+    :: !HAS_ANY(DURABLE) && HAS_ANY(UNKNOWN) && (was_finalized || !HAS_ANY(REFUSED)) -> goto undecided
+    :: else -> missing = presence[0] == DURABLE; goto replace
+    fi;
+    goto done
+  }
+replace:
+  if
+#ifdef BUG_FINALIZE_WITHOUT_REPLACEMENT
+  :: d_step { apply_finalize(FINALIZED) }
+#endif
+  :: d_step { !is_site_lost[missing] && IS_STORED(COPY(1 - missing, probed[1 - missing])) -> store_copy(missing, REPLACEMENT) }
+     d_step { (state == STAGED || IS_EXECUTED) && record[missing] == probed[missing] -> record[missing] = REPLACEMENT }
+     d_step { apply_finalize(FINALIZED) }
+  :: d_step { !was_finalized -> has_replacement_failed = true; apply_finalize(UNVERIFIED) }
+  fi;
+  goto done;
+undecided:
+  /* After a site loss, a surviving node that answers and has not restarted suffices for a decision. */
+  assert(was_finalized || state != STAGED || !is_timely || is_restarted[0] || is_restarted[1] || HAS_ANY(MISSING));
+done:
+  atomic { probed[0] = 0; probed[1] = 0; presence[0] = 0; presence[1] = 0; missing = 0; was_finalized = false; is_timely = false }
+}

@@ -1,0 +1,59 @@
+// Package model checks the Promela models of the protocols with Spin.
+package model
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/test/harness"
+)
+
+var bugPattern = regexp.MustCompile(`\bBUG_[A-Z_]+\b`)
+
+// runParallelCommitVerifier searches the model's states for a failed assertion, and returns the report.
+func runParallelCommitVerifier(t *testing.T, source []byte, optimization string, spinOptions ...string) string {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.pml"), source, 0o600))
+	var output []byte
+	for _, arguments := range [][]string{
+		slices.Concat([]string{"spin"}, spinOptions, []string{"-a", "model.pml"}),
+		{"gcc", optimization, "-w", "-DSAFETY", "-DNOFAIR", "-o", "pan", "pan.c"},
+		// -E: a process that blocks for ever has crashed, which is no error.
+		{"./pan", "-E", "-n", "-w24", "-m10000"},
+	} {
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Dir = directory
+		var err error
+		output, err = command.CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+	}
+	return string(output)
+}
+
+func TestParallelCommit(t *testing.T) {
+	harness.RequireTool(t, "spin")
+	harness.RequireTool(t, "gcc")
+	source, err := os.ReadFile("parallel_commit.pml")
+	require.NoError(t, err)
+	t.Run("correct", func(t *testing.T) {
+		t.Parallel()
+		report := runParallelCommitVerifier(t, source, "-O1")
+		t.Log(report)
+		require.Contains(t, report, "errors: 0")
+		require.NotRegexp(t, "Search not completed|max search depth too small", report)
+	})
+	bugs := slices.Compact(slices.Sorted(slices.Values(bugPattern.FindAllString(string(source), -1))))
+	require.NotEmpty(t, bugs)
+	for _, bug := range bugs {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			require.Contains(t, runParallelCommitVerifier(t, source, "-O0", "-D"+bug), "assertion violated")
+		})
+	}
+}
