@@ -31,14 +31,14 @@ so its key does not admit anyone to the cluster.
 ## Rolling restart
 
 The test restarts all 17 nodes under reads, writes of 4 KiB and 3 MiB, and jobs. Its clients never retry, and follow only the readiness probe.
-It passed at the first run; the longest request during any restart took 237 ms, with a 20 ms round trip on a busy machine. Two things were added for it:
+It passed at the first run. In two runs the longest request during any restart took 237 and 376 ms, with a 20 ms round trip on a busy machine. Two things were added for it:
 
 - `http.Server.Shutdown` closes idle connections, which races with a client's next request (reasoned). So a stopping gateway
   first fails its readiness probe and sends `Connection: close`, for `--drain-delay`.
 - Readiness on every node, which includes Raft recovery. A restarted replica neither votes nor answers at first, so "the process is up" is too early to stop the next.
 
 The short requests of that test hide one case: a long upload survives the loss of one of its two nodes, and a rolling restart reaches both. A leaving
-storage node now waits for its streams, for at most `--drain-timeout`. An upload that outlasts both waits still fails, and its client must resend it.
+storage node now waits for its streams, for at most `--drain-timeout`; without that wait, the test with one storage node a site gets a 503. An upload that outlasts both waits still fails, and its client must resend it.
 
 ## Real clients
 

@@ -134,11 +134,13 @@ func TestConsoleShowsTheClusterAndJobs(t *testing.T) {
 	b.runSteps(chromedp.Click("#sign-out"))
 	require.Equal(t, "0", b.evaluateText("sessionStorage.length"))
 	b.signIn(c.Status.AccessKey, c.Status.SecretKey)
-	b.waitForText("all live", "witness-metadata-1", `Requests per second\s+[1-9]`, "4 gateways")
+	b.waitForText("healthy", "17 of 17", `shard-3\s+\w+-metadata-\d`, `Copies to repair\s+0`, `Requests per second\s+[1-9]`, "4 gateways")
 	require.NoError(t, c.Kill(t.Context(), "west-storage-2"))
 	b.runSteps(chromedp.Reload())
-	b.waitForText("1 down", `west-storage-2\s+down`)
-	require.Regexp(t, `^M[\d.,]+h0L`, b.evaluateText(`document.querySelector("svg path.second").getAttribute("d")`))
+	b.waitForText("degraded", "16 of 17", `west-storage-2\s+down`)
+	waitUntil(t, func(t *assert.CollectT) {
+		assert.Regexp(t, `^M[\d.,]+h0L`, b.evaluateText(`document.querySelector("svg path.second").getAttribute("d")`))
+	})
 	b.saveScreenshot("cluster")
 	require.Empty(t, b.evaluateText(`performance.getEntriesByType("resource").map((entry) => entry.name).filter((url) => !url.startsWith(location.origin))`))
 }

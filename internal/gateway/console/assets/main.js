@@ -4,7 +4,7 @@ import { fetchJson } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { renderJob, renderJobs } from "./jobs.js";
 
-const refreshMilliseconds = 2000;
+const refreshMilliseconds = 3000;
 const storageKey = "mobula-session";
 const getElement = (id) => document.getElementById(id);
 
