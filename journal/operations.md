@@ -40,6 +40,10 @@ It passed at the first run. In two runs the longest request during any restart t
 The short requests of that test hide one case: a long upload survives the loss of one of its two nodes, and a rolling restart reaches both. A leaving
 storage node now waits for its streams, for at most `--drain-timeout`; without that wait, the test with one storage node a site gets a 503. An upload that outlasts both waits still fails, and its client must resend it.
 
+The third run of the restart test failed one 3 MiB PUT. It had lost one west node, and its replacement copy went to the second just as that one
+stopped. The first was back by then, but a write excluded a failed node for good, so it waited 3 s and answered 503. When placement runs out of nodes,
+the write now clears its exclusions and retries, for the same 3 s. A test with one storage node a site, restarted in the middle of a PUT, covers it.
+
 ## Real clients
 
 - boto3 and the AWS CLI presign with Signature Version 2 in `us-east-1`. That version signs neither the host nor most of the query, so

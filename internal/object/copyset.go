@@ -107,11 +107,21 @@ func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error
 func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uint64) (*blobpb.Blob, error) {
 	defer func() { c.excluded = nil }() // A later attempt may use any node.
 	var replicationErr error
+	var exhaustedAt time.Time
 	for {
 		if complete := c.getCompleteBlob(size, checksum); complete != nil {
 			return complete, nil
 		}
-		nodes, err := c.waitForNodes(ctx, size, c.durable)
+		nodes, err := c.chooseNodes(size, c.durable)
+		if err != nil && rpc.GetCode(err) != rpc.NoSpace {
+			if exhaustedAt.IsZero() {
+				exhaustedAt = time.Now()
+			}
+			if time.Since(exhaustedAt) <= placementTimeout && waitForRetry(ctx) {
+				c.excluded = nil // A node that failed during the transfer may have restarted since.
+				continue
+			}
+		}
 		// Placement has run out of nodes because none could fetch the source, which is no outage of a site.
 		if rpc.GetCode(err) == rpc.SiteUnreachable && replicationErr != nil && c.areDataSitesReachable() {
 			return nil, rpc.Errorf(rpc.NotReady, "no storage node could replicate the blob: %w", replicationErr)

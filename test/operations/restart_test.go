@@ -169,6 +169,27 @@ func TestRollingRestartFailsNoRequestAndNoTask(t *testing.T) {
 // With one storage node in a site, an upload can only succeed if that node waits for it.
 func TestStoppingNodesFinishAnUploadInProgress(t *testing.T) {
 	c := harness.StartCluster(t, devcluster.Options{StorageNodes: 1})
+	var stopping errgroup.Group
+	requireInterruptedUpload(t, c, func() {
+		stopping.Go(func() error { return c.Stop(t.Context(), "east-gateway-1", "west-storage-1") })
+		waitUntil(t, func(t *assert.CollectT) {
+			_, readiness := fetchText(c.Status.Endpoints[devcluster.West][0] + "/_mobula/ready")
+			assert.Contains(t, readiness, "has no live storage node")
+		})
+	})
+	require.NoError(t, stopping.Wait())
+}
+
+func TestUploadUsesANodeThatRestartedDuringIt(t *testing.T) {
+	c := harness.StartCluster(t, devcluster.Options{StorageNodes: 1})
+	requireInterruptedUpload(t, c, func() {
+		require.NoError(t, c.Kill(t.Context(), "west-storage-1"))
+		c.Restart(devcluster.Options{})
+	})
+}
+
+// requireInterruptedUpload calls interrupt in the middle of one PUT to east-gateway-1, and requires that the PUT succeeds.
+func requireInterruptedUpload(t *testing.T, c *harness.Cluster, interrupt func()) {
 	require.NoError(t, c.East.CreateBucket(t.Context(), "runs"))
 	// The first half exceeds all buffers between the client and the storage nodes.
 	data := generateBytes(1, 96<<20)
@@ -193,12 +214,7 @@ func TestStoppingNodesFinishAnUploadInProgress(t *testing.T) {
 	})
 	_, err = sender.Write(data[:len(data)/2])
 	require.NoError(t, err)
-
-	upload.Go(func() error { return c.Stop(t.Context(), "east-gateway-1", "west-storage-1") })
-	waitUntil(t, func(t *assert.CollectT) {
-		_, readiness := fetchText(c.Status.Endpoints[devcluster.West][0] + "/_mobula/ready")
-		assert.Contains(t, readiness, "has no live storage node")
-	})
+	interrupt()
 	_, writeErr := sender.Write(data[len(data)/2:])
 	require.NoError(t, errors.Join(writeErr, sender.Close(), upload.Wait()))
 	stored, _, err := c.West.GetObject(t.Context(), "runs", "large")
