@@ -40,6 +40,7 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
 	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")
+	flags.IntVar(&config.NodesPerMachine, "nodes-per-machine", 1, "storage nodes on this machine, which divide its cores for short tasks")
 	flags.IntVar(&config.TaskSlots, "task-slots", 0, "cores offered to tasks (0: all)")
 	seedSpecs := flags.StringSlice("seed", nil, "a running node as `NAME=SITE=HOST:PORT`, for a first start after all initial metadata nodes are gone; may repeat")
 	flags.DurationVar(&config.ReplicaRebuildDelay, "replica-rebuild-delay", topology.DefaultRebuildDelay, "time for which a metadata node must be down before its replicas are rebuilt on other nodes")

@@ -185,6 +185,13 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 		"--proxy", c.layout.Proxies[node.Site], "--pprof-listen", node.ProfileAddress, "--repair-delay", "30s",
 		"--metrics-listen", node.MetricsAddress, "--replica-rebuild-delay", "30s",
 	}
+	storageNodeCount := 0
+	for _, other := range c.layout.Nodes {
+		if slices.Contains(other.Roles, "storage") {
+			storageNodeCount++
+		}
+	}
+	arguments = append(arguments, fmt.Sprint("--nodes-per-machine=", storageNodeCount))
 	if node.HTTPAddress != "" {
 		arguments = append(arguments, "--http-listen", node.HTTPAddress)
 		if directory := c.getConfigDirectory(); c.layout.TLS {

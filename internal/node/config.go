@@ -73,6 +73,8 @@ type Config struct {
 	ToolDirectories []string
 	// TaskSlots, if positive, is the number of cores offered to tasks. The default is all cores.
 	TaskSlots int
+	// NodesPerMachine is the number of storage nodes that share this machine's cores. Zero means 1.
+	NodesPerMachine int
 
 	Maintenance maintenance.Config
 	// ReplicaRebuildDelay is how long a metadata node must be down before its replicas are rebuilt elsewhere.

@@ -251,7 +251,7 @@ func (n *Node) startStorage() error {
 	}
 	taskAgent, err := agent.New(agent.Config{
 		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Logger: n.logger,
-		Resources: n.taskResources, Directory: n.getDataPath(agentDirectoryName),
+		Resources: n.taskResources, NodesPerMachine: n.config.NodesPerMachine, Directory: n.getDataPath(agentDirectoryName),
 	})
 	if err != nil {
 		return fmt.Errorf("start the task agent: %w", err)

@@ -38,6 +38,8 @@ func (j *jobState) getCharge(capacity Resources) Resources {
 type ledger struct {
 	capacity, used Resources
 	usedByUser     map[uint64]Resources
+	// launchLimit bounds the young attempts of a paced job. Zero means no bound.
+	launchLimit int
 	// startCount orders starts, so that equal shares alternate.
 	startCount uint64
 }
@@ -84,7 +86,7 @@ func (l *ledger) chooseJob(jobs map[string]*jobState) *jobState {
 	withHeadroom.Millicores += max(minHeadroomMillicores, l.capacity.Millicores/4)
 	var first, firstInHeadroom *jobState
 	for _, j := range jobs {
-		if len(j.queue) == 0 {
+		if len(j.queue) == 0 || l.launchLimit > 0 && j.youngCount >= l.launchLimit && j.isPaced() {
 			continue
 		}
 		if l.precedes(j, first) {

@@ -43,6 +43,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Resources are the node's task resources, as in its row of the cluster map.
 	Resources Resources
+	// NodesPerMachine is the number of storage nodes that offer the same cores. Zero means 1.
+	NodesPerMachine int
 	// Directory holds cached assets and remote inputs, and is emptied at start. It is on the
 	// file system of Store and Sandboxes.
 	Directory string
@@ -80,7 +82,7 @@ func New(config Config) (*Agent, error) {
 	member := config.Objects.Member
 	a := &Agent{
 		config: config, self: member.GetTransport().Self(), jobs: map[string]*jobState{}, shells: map[string]*shellSession{},
-		ledger: ledger{capacity: config.Resources, usedByUser: map[uint64]Resources{}},
+		ledger: ledger{capacity: config.Resources, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(config.Resources.Millicores, config.NodesPerMachine)},
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.commitTimer = time.AfterFunc(commitDelay, func() {
@@ -154,6 +156,7 @@ func (a *Agent) startAttempts() {
 		t.charge, t.startedAt = a.ledger.acquire(j), time.Now()
 		t.ctx, t.cancel = context.WithCancel(j.ctx)
 		j.started = append(j.started, t.id)
+		a.markYoung(t)
 		a.scheduleResponse(j)
 		run := a.runAttempt
 		if j.shell != nil {
@@ -166,12 +169,13 @@ func (a *Agent) startAttempts() {
 // releaseSlot moves a running attempt, which buffers bufferedSize bytes, to the committing state. It returns a
 // channel that is closed when the commit is to start: at once, unless the job has queued tasks that end later anyway.
 func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) <-chan struct{} {
-	duration := time.Since(t.startedAt)
+	duration := max(1, time.Since(t.startedAt)-t.setupDuration)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	j := t.job
 	t.isCommitting, t.duration, t.bufferedSize = true, duration, bufferedSize
 	a.ledger.release(j, t.charge)
+	t.markOld()
 	j.recordDuration(duration)
 	j.committingCount++
 	a.committingCount++
@@ -208,6 +212,7 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) {
 		a.committingSize -= t.bufferedSize
 	} else {
 		a.ledger.release(j, t.charge)
+		t.markOld()
 	}
 	if j.attempts[t.id] == t {
 		delete(j.attempts, t.id)

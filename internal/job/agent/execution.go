@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
@@ -156,7 +157,9 @@ func (e *execution) startReduceInput() io.Reader {
 // runCommands runs the stage's commands back to back in one sandbox. Each one's output is the input of the next.
 func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *jobpb.Failure, err error) {
 	j, stage := e.attempt.job, e.plan.Stages[e.attempt.task.Stage]
+	start := time.Now()
 	box, err := e.agent.acquireSandbox(e.ctx, j)
+	e.attempt.setupDuration = time.Since(start)
 	if err != nil {
 		return nil, err
 	}

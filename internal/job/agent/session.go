@@ -43,6 +43,10 @@ type attempt struct {
 	cancel    context.CancelFunc
 	charge    Resources
 	startedAt time.Time
+	// youthTimer is set while the attempt counts as young.
+	youthTimer *time.Timer
+	// setupDuration is the wait for a sandbox, which says nothing of the job's later tasks.
+	setupDuration time.Duration
 
 	isCommitting bool
 	duration     time.Duration
@@ -71,6 +75,8 @@ type jobState struct {
 	runningCount, committingCount int
 	lastStart                     uint64
 	meanDuration                  time.Duration
+	youngCount                    int
+	lastTaskEnd, lastShortTaskEnd time.Time
 
 	// heldReply answers the held request, at responseDeadline at the latest.
 	heldReply        func(*jobpb.ExchangeResponse, error)
@@ -88,6 +94,9 @@ type jobState struct {
 }
 
 func (j *jobState) recordDuration(duration time.Duration) {
+	if j.lastTaskEnd = time.Now(); duration < shortTaskDuration {
+		j.lastShortTaskEnd = j.lastTaskEnd
+	}
 	if j.meanDuration == 0 {
 		j.meanDuration = duration
 	}
@@ -213,7 +222,11 @@ func (a *Agent) computeWindow(j *jobState) int {
 	if j.meanDuration > 0 {
 		queuedPerSlot = min(max(1, int(queueDuration/j.meanDuration)), maxQueuedPerSlot)
 	}
-	return max(1, j.getCharge(a.ledger.capacity).countFitting(a.ledger.capacity))*(1+queuedPerSlot) + j.committingCount
+	slotCount := max(1, j.getCharge(a.ledger.capacity).countFitting(a.ledger.capacity))
+	if j.meanDuration > 0 && j.meanDuration < shortTaskDuration {
+		slotCount = min(slotCount, max(a.ledger.launchLimit, j.runningCount))
+	}
+	return slotCount*(1+queuedPerSlot) + j.committingCount
 }
 
 // scheduleResponse answers the held request now if the scheduler is waiting for this node, and soon if there is news.

@@ -1,0 +1,42 @@
+package agent
+
+import "time"
+
+// Short tasks are bound by the CPU cost of their launch. Running more than two of them for each core only adds sandboxes,
+// context switches and lock contention, and a node that shares its machine has fewer cores than it offers. So a job has at
+// most launchLimit young attempts. Older ones do not count, which lets long tasks fill the node. See journal/job-launch-pacing.md.
+
+const (
+	youngAttemptAge = 100 * time.Millisecond
+	// A job whose tasks have all been long for shortTaskMemory is not paced.
+	shortTaskMemory = time.Second
+)
+
+func computeLaunchLimit(millicores uint64, nodesPerMachine int) int {
+	divisor := 1000 * max(1, nodesPerMachine)
+	return max(2, (2*int(millicores)+divisor-1)/divisor)
+}
+
+// isPaced reports whether the job's tasks may be short. The mean duration cannot tell: it grows with the concurrency.
+func (j *jobState) isPaced() bool {
+	return j.meanDuration == 0 || j.lastTaskEnd.Sub(j.lastShortTaskEnd) < shortTaskMemory
+}
+
+// markYoung counts an admitted attempt until markOld, or for youngAttemptAge. The caller holds the mutex.
+func (a *Agent) markYoung(t *attempt) {
+	t.job.youngCount++
+	t.youthTimer = time.AfterFunc(youngAttemptAge, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		t.markOld()
+		a.startAttempts()
+	})
+}
+
+func (t *attempt) markOld() {
+	if t.youthTimer != nil {
+		t.youthTimer.Stop()
+		t.youthTimer = nil
+		t.job.youngCount--
+	}
+}
