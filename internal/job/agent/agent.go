@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,10 +26,11 @@ import (
 )
 
 const (
-	// commitDelay groups the commits of a busy node, so that they share fsyncs, packets and log entries.
+	// A busy node groups commitBatchCount commits, or those of commitDelay, so that they share fsyncs, packets and log entries.
 	// See journal/job-commit-batching.md.
-	commitDelay    = 50 * time.Millisecond
-	expiryInterval = 2 * time.Second
+	commitDelay      = 200 * time.Millisecond
+	commitBatchCount = 96
+	expiryInterval   = 2 * time.Second
 	// After silenceTimeout without a request, the agent reads from the job's record whether it has ended.
 	silenceTimeout = 3 * time.Second
 	// jobIdleTimeout drops a job without attempts. Schedulers close idle sessions much sooner.
@@ -67,8 +69,9 @@ type Agent struct {
 	committingCount int
 	committingSize  int64
 	// commitBatch is closed when the commits that wait for it start. It is nil if none waits.
-	commitBatch chan struct{}
-	commitTimer *time.Timer
+	commitBatch  chan struct{}
+	batchedCount int
+	commitTimer  *time.Timer
 }
 
 // New registers the agent's methods.
@@ -185,7 +188,7 @@ func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) <-chan struct{} {
 		a.commitTimer.Reset(commitDelay)
 	}
 	batch := a.commitBatch
-	if len(j.queue) == 0 {
+	if a.batchedCount++; len(j.queue) == 0 || a.batchedCount >= commitBatchCount || a.committingSize >= maxCommittingSize/2 {
 		a.startCommitBatch()
 	}
 	a.startAttempts()
@@ -196,7 +199,7 @@ func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) <-chan struct{} {
 func (a *Agent) startCommitBatch() {
 	if a.commitBatch != nil {
 		close(a.commitBatch)
-		a.commitBatch = nil
+		a.commitBatch, a.batchedCount = nil, 0
 		a.commitTimer.Stop()
 	}
 }
@@ -232,6 +235,7 @@ func (a *Agent) runExpiry() {
 		a.sandboxes.closeIdle(func(idle idleSandbox) bool { return now.Sub(idle.since) > sandboxIdleTimeout })
 		a.assets.evict(now)
 		a.expireShells(now)
+		a.connectMetadataNodes()
 		a.mutex.Lock()
 		for _, j := range a.jobs {
 			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.orphans) > 0
@@ -244,6 +248,16 @@ func (a *Agent) runExpiry() {
 			}
 		}
 		a.mutex.Unlock()
+	}
+}
+
+// connectMetadataNodes keeps connections open, so that a job does not begin with a handshake from every node to every replica.
+func (a *Agent) connectMetadataNodes() {
+	member := a.config.Objects.Member
+	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_METADATA) {
+		if id := rpc.NodeID(node.Id); member.IsLive(id) && slices.Contains(member.GetDataSites(), node.Site) {
+			member.GetTransport().Connect(id, rpc.Control)
+		}
 	}
 }
 

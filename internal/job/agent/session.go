@@ -18,8 +18,10 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// reportDelay batches the outcomes of a job that has other work on the node. No task waits for it.
 	reportDelay = 20 * time.Millisecond
+	// backlogReportDelay replaces it while the queue holds twice as much work. A scheduler may have 1,000 nodes to answer.
+	backlogReportDelay = 75 * time.Millisecond
 	// The window lets the queue hold queueDuration of work, and at most maxQueuedPerSlot tasks for each slot.
-	queueDuration    = 100 * time.Millisecond
+	queueDuration    = 250 * time.Millisecond
 	maxQueuedPerSlot = 64
 	// waitingLifetime is how long responses repeat the reason of a failed commit.
 	waitingLifetime = 2 * time.Second
@@ -232,13 +234,17 @@ func (a *Agent) computeWindow(j *jobState) int {
 // scheduleResponse answers the held request now if the scheduler is waiting for this node, and soon if there is news.
 func (a *Agent) scheduleResponse(j *jobState) {
 	hasNews := len(j.outcomes)+len(j.started) > 0
+	delay := reportDelay
+	if time.Duration(len(j.queue))*j.meanDuration >= 2*backlogReportDelay*time.Duration(max(1, j.runningCount)) {
+		delay = backlogReportDelay
+	}
 	switch {
 	case j.heldReply == nil:
 	case len(j.attempts) == 0, hasNews && j.meanDuration > 0 && a.computeWindow(j) >= 2*j.reportedWindow:
 		a.sendResponse(j)
-	case hasNews && time.Until(j.responseDeadline) > reportDelay:
-		j.responseDeadline = time.Now().Add(reportDelay)
-		j.responseTimer.Reset(reportDelay)
+	case hasNews && time.Until(j.responseDeadline) > delay:
+		j.responseDeadline = time.Now().Add(delay)
+		j.responseTimer.Reset(delay)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	// initialWindowPerSlot sizes a node's window until its agent reports one.
 	initialWindowPerSlot = 2
 	// A task that has not started after queueTimeout is also queued on an idle node.
-	queueTimeout = 200 * time.Millisecond
+	queueTimeout = 300 * time.Millisecond
 	// A straggler has run for minStragglerAge and stragglerFactor times its expected duration.
 	minStragglerAge = 5 * time.Second
 	stragglerFactor = 4
