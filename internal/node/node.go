@@ -185,7 +185,7 @@ func (n *Node) openSandboxes() error {
 	}
 	manager, err := sandbox.NewManager(sandbox.Config{
 		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
-		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), Logger: n.logger,
+		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), KeepsSpare: true, Logger: n.logger,
 	})
 	if err != nil {
 		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)

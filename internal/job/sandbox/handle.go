@@ -47,20 +47,30 @@ func (s *Sandbox) startRunner(ctx context.Context) error {
 		return err
 	}
 	s.runner = &runnerHandle{requests: frameWriter{socket: -1}}
-	err := s.runner.launch(&s.manager.launcher, s.directory)
-	if err == nil {
-		s.runner.stopKill = context.AfterFunc(s.closing, s.runner.kill)
-		stopKill := context.AfterFunc(ctx, s.runner.kill)
-		if err = s.setUpRunner(); !stopKill() {
-			err = ctx.Err()
-		}
+	if err := s.runner.launch(&s.manager.launcher, s.directory); err != nil {
+		return s.abandonRunner(err)
+	}
+	return s.configureRunner(ctx)
+}
+
+// configureRunner makes a launched runner the sandbox's. After an error there is no runner.
+func (s *Sandbox) configureRunner(ctx context.Context) error {
+	s.runner.stopKill = context.AfterFunc(s.closing, s.runner.kill)
+	stopKill := context.AfterFunc(ctx, s.runner.kill)
+	err := s.setUpRunner()
+	if !stopKill() {
+		err = ctx.Err()
 	}
 	if err != nil {
-		diagnostics := s.runner.stop()
-		s.runner = nil
-		return fmt.Errorf("start sandbox: %w%s", err, strings.TrimSuffix(": "+diagnostics, ": "))
+		return s.abandonRunner(err)
 	}
 	return nil
+}
+
+func (s *Sandbox) abandonRunner(cause error) error {
+	diagnostics := s.runner.stop()
+	s.runner = nil
+	return fmt.Errorf("start sandbox: %w%s", cause, strings.TrimSuffix(": "+diagnostics, ": "))
 }
 
 func (s *Sandbox) setUpRunner() (err error) {

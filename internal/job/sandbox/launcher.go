@@ -32,24 +32,21 @@ const (
 var runnerCapabilities = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_SYS_PTRACE, unix.CAP_SYS_NICE}
 
 func init() {
-	// A runner's limits and credentials are set on its main thread, and only init can keep main there.
+	// A runner's limits and credentials are set on its main thread, to which init is bound. Starting here
+	// also skips the initialization of the binary's later packages, which is half of a runner's start.
 	if len(os.Args) > 0 && os.Args[0] == runnerName {
-		runtime.LockOSThread()
+		serveTasks()
+		syscall.Exit(0)
 	}
 }
 
-// RunChildIfRequested takes over the process if it was started as one of this package's
-// child processes. main, and TestMain of tests that build sandboxes, call it first.
+// RunChildIfRequested takes over the process if it was started as this package's
+// launcher. main, and TestMain of tests that build sandboxes, call it first.
 func RunChildIfRequested() {
-	switch os.Args[0] {
-	case launcherName:
+	if os.Args[0] == launcherName {
 		serveLaunches()
-	case runnerName:
-		serveTasks()
-	default:
-		return
+		syscall.Exit(0)
 	}
-	syscall.Exit(0)
 }
 
 func getTaskHostIDs() (uid, gid int) {

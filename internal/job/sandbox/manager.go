@@ -42,7 +42,9 @@ type Config struct {
 	PrivatePaths []string
 	// ReserveBytes is the free space below which tasks that use scratch space are killed.
 	ReserveBytes int64
-	Logger       *slog.Logger
+	// KeepsSpare keeps one runner started, which shortens the next NewSandbox.
+	KeepsSpare bool
+	Logger     *slog.Logger
 }
 
 // Manager creates a node's sandboxes. They all die with the node's process.
@@ -53,6 +55,7 @@ type Manager struct {
 	// cgroups is nil if the runners enforce all limits themselves.
 	cgroups      *cgroupTree
 	launcher     launcher
+	spareSlot    spareSlot
 	runnerNumber atomic.Uint64
 
 	mutex sync.Mutex
@@ -167,6 +170,7 @@ func (m *Manager) Close() {
 	if sandboxes == nil {
 		return
 	}
+	m.closeSpareSlot()
 	var group sync.WaitGroup
 	for sandbox := range sandboxes {
 		group.Go(sandbox.Close)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -90,17 +89,12 @@ const (
 	scratchDirectory = "scratch"
 )
 
-func (s *Sandbox) create(ctx context.Context) error {
-	s.directory = filepath.Join(s.manager.config.Directory, s.manager.allocateName())
-	for _, name := range []string{"", assetsDirectory, inputDirectory, rootDirectory, scratchDirectory} {
-		path := filepath.Join(s.directory, name)
-		if err := errors.Join(os.Mkdir(path, 0o755), os.Chmod(path, 0o755)); err != nil {
+func (s *Sandbox) create(ctx context.Context) (err error) {
+	spare := s.manager.takeSpare()
+	if s.directory, s.runner = spare.directory, spare.runner; s.runner == nil {
+		if s.directory, err = s.manager.createDirectory(); err != nil {
 			return err
 		}
-	}
-	uid, gid := getTaskHostIDs()
-	if err := os.Chown(filepath.Join(s.directory, scratchDirectory), uid, gid); err != nil {
-		return err
 	}
 	assets, failure := normalizeNames(s.spec.Assets)
 	s.spec.Assets, s.permanentFailure = nil, failure
@@ -109,6 +103,10 @@ func (s *Sandbox) create(ctx context.Context) error {
 			return err
 		}
 		s.assetNames = append(s.assetNames, []byte(asset.Name))
+	}
+	// A spare runner may have been killed while it waited.
+	if s.runner != nil && s.configureRunner(ctx) == nil {
+		return nil
 	}
 	return s.startRunner(ctx)
 }
@@ -235,10 +233,9 @@ func (s *Sandbox) Close() {
 		s.runner = nil
 	}
 	if s.directory != "" {
-		if err := errors.Join(removeContents(s.directory), os.Remove(s.directory)); err != nil {
-			s.manager.config.Logger.Warn("cannot remove sandbox directory", "directory", s.directory, "error", err)
-		}
+		s.manager.removeDirectory(s.directory)
 		s.directory = ""
+		s.manager.prepareSpare()
 	}
 	s.manager.mutex.Lock()
 	delete(s.manager.sandboxes, s)
