@@ -67,6 +67,8 @@ func (p *planner) configure(setup *sandboxpb.Setup) error {
 	p.plans = map[string]*plan{}
 	p.environment = appendStrings(nil,
 		"PATH="+p.searchPath, "HOME="+workPath, "PWD="+workPath, "TMPDIR="+temporaryPath, "LC_ALL=C", "USER=task",
+		// Without SHELL, bash reads the user database at each start.
+		"SHELL="+p.bashPath,
 		// nproc, sort and OpenMP programs size their thread pools by this.
 		fmt.Sprint("OMP_NUM_THREADS=", int(min(math.Ceil(setup.CpuLimit), float64(runtime.NumCPU())))),
 		shell.JobIDVariable+"="+p.jobID)

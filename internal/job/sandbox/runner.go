@@ -36,7 +36,8 @@ type runner struct {
 	inputs    inputStore
 	workspace workspace
 	// stdout and stderr are reused by each task.
-	stdout, stderr []byte
+	stdout, stderr     []byte
+	expectsSmallOutput bool
 }
 
 // serveTasks is the runner's main function. Its return kills everything in the sandbox.
