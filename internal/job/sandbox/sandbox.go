@@ -197,7 +197,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		return nil, nil
 	}
 	return &api.TaskError{
-		Code:     api.TaskErrorCode(result.Code),
+		Code:     api.TaskErrorCode(strings.Clone(result.Code)), // result aliases the buffer of the next reply.
 		ExitCode: int(result.ExitCode),
 		Message:  strings.ToValidUTF8(string(result.Message), replacementCharacter),
 		Stderr:   strings.ToValidUTF8(string(result.Stderr), "?"),
