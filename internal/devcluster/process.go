@@ -29,7 +29,8 @@ func readStartTime(pid int) string {
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	const state, threadCount, startTime = 0, 17, 19
 	// The main thread is a zombie while the other threads still hold the process's files.
-	if len(fields) <= startTime || fields[state] == "Z" && fields[threadCount] == "1" {
+	// While it is being reaped, its state is X and its thread count can be 0.
+	if len(fields) <= startTime || fields[state] == "X" || fields[state] == "Z" && (fields[threadCount] == "1" || fields[threadCount] == "0") {
 		return ""
 	}
 	return fields[startTime]
