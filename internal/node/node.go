@@ -157,9 +157,18 @@ func (n *Node) openListener(listener net.Listener, address string) (_ net.Listen
 			return nil, err
 		}
 	}
+	listener = &onceClosedListener{listener, sync.OnceValue(listener.Close)}
 	n.addCloser(func() { _ = listener.Close() }) // Its server has usually closed it.
 	return listener, nil
 }
+
+// onceClosedListener makes a second Close wait for the first, so that the port is free when Node.Close returns.
+type onceClosedListener struct {
+	net.Listener
+	closeOnce func() error
+}
+
+func (l *onceClosedListener) Close() error { return l.closeOnce() }
 
 func (n *Node) openStore() (err error) {
 	if !n.config.hasRole(clusterpb.Role_ROLE_STORAGE) {
