@@ -17,6 +17,7 @@ import (
 const linkProcessName = "link"
 
 // Partition replaces the cut links. "east:west" cuts both directions, and "east>west" only what east sends.
+// An end may be a node, which then stands for the connections that the other end opens to it.
 func (c *Cluster) Partition(ctx context.Context, links ...string) error {
 	cuts := []link.Direction{}
 	for _, name := range links {
@@ -24,8 +25,8 @@ func (c *Cluster) Partition(ctx context.Context, links ...string) error {
 		if !symmetric {
 			from, to, _ = strings.Cut(name, ">")
 		}
-		if from == to || !slices.Contains(sites, from) || !slices.Contains(sites, to) {
-			return fmt.Errorf("link is %q, expected SITE:SITE or SITE>SITE with two of %s", name, strings.Join(sites, ", "))
+		if _, _, err := c.selectNodes([]string{from, to}); err != nil || from == to || !slices.Contains(sites, from) && !slices.Contains(sites, to) {
+			return fmt.Errorf("link is %q, expected SITE:SITE or SITE>SITE with two of %s, or a node in place of one", name, strings.Join(sites, ", "))
 		}
 		cuts = append(cuts, link.Direction{From: from, To: to})
 		if symmetric {

@@ -43,6 +43,27 @@ var Mutants = []Mutant{
 		Checks: []history.Check{history.CheckMinority}, Faults: []string{"isolate-site"},
 	},
 	{
+		// A holder keeps its lease until it hears of the end.
+		Name: "no-lease-expiry",
+		Edits: []Edit{
+			{"internal/consensus/lease_read.go", " && readBootClock() < lease.expiry", ""},
+			{"internal/consensus/lease_read.go", "r.leaseExpiry <= r.loop.clock", "r.leaseExpiry == 0"},
+		},
+		Checks: lostWriteChecks, Faults: []string{"cut-metadata"},
+	},
+	{
+		// An entry commits although a lease holder lacks it.
+		Name:   "no-holder-wait",
+		Edits:  []Edit{{"internal/consensus/lease.go", "if p != excluded && (", "if false && p != excluded && ("}},
+		Checks: lostWriteChecks, Faults: []string{"cut-metadata"},
+	},
+	{
+		// A lease holder answers while an entry for the key is in flight.
+		Name:   "no-conflict-wait",
+		Edits:  []Edit{{"internal/consensus/lease_read.go", "if len(spans) == 0 {", "if len(spans) >= 0 {"}},
+		Checks: lostWriteChecks, Faults: []string{"kill-scheduler"},
+	},
+	{
 		// A Raft majority confirms a write.
 		Name:   "no-two-site-commit",
 		Edits:  []Edit{{"internal/metadata/server.go", "durability := consensus.AllSites", "durability := consensus.Majority"}},

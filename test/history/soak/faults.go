@@ -27,7 +27,9 @@ var faults = map[string]func(*run) error{
 	"pause-storage":  func(r *run) error { return r.interruptNode(r.chooseNode("storage"), r.cluster.Pause) },
 	"pause-metadata": func(r *run) error { return r.pauseMetadata(false) },
 	"resume-alone":   func(r *run) error { return r.pauseMetadata(true) },
+	"metadata-burst": (*run).pauseMetadataBriefly,
 	"gateway-burst":  (*run).interruptGateways,
+	"cut-metadata":   (*run).cutMetadataNodes,
 	"cut-witness":    (*run).cutWitness,
 	"cut-data-sites": (*run).cutDataSites,
 	"isolate-site":   (*run).isolateSite,
@@ -137,9 +139,26 @@ func (r *run) pauseMetadata(resumeAlone bool) error {
 			err = errors.Join(err, r.cluster.Pause(other.Name))
 		}
 	}
-	err = errors.Join(err, r.cluster.Partition(r.ctx, listLinks(node.Site)...), r.cluster.Resume(node.Name))
+	err = errors.Join(err, r.cluster.Partition(r.ctx, listLinks(node.Site)...))
+	history.Sleep(r.ctx, burstLead) // The gateways hedge their reads to every replica.
+	err = errors.Join(err, r.cluster.Resume(node.Name))
 	r.sleepBetween(time.Second, 2*time.Second)
 	return errors.Join(err, r.cluster.Resume(node.Site), r.cluster.Heal(r.ctx))
+}
+
+// pauseMetadataBriefly resumes nodes just before and just after their leases expire, with reads waiting in their sockets.
+func (r *run) pauseMetadataBriefly() (err error) {
+	for range 6 {
+		node := r.chooseMovableNode("metadata")
+		r.noteTargets(node.Name)
+		duration := 100*time.Millisecond + time.Duration(r.random.Int64N(int64(1400*time.Millisecond)))
+		err = errors.Join(err, r.cluster.Pause(node.Name))
+		r.workload.StartReadBurst(r.recorder.ListGateways(node.Site), duration+burstLead)
+		history.Sleep(r.ctx, duration)
+		err = errors.Join(err, r.cluster.Resume(node.Name))
+		r.sleepBetween(200*time.Millisecond, time.Second)
+	}
+	return err
 }
 
 // interruptGateways kills and pauses gateways in the middle of their writes.
@@ -163,6 +182,20 @@ func (r *run) cutLinks(links []string, minimum time.Duration, readSites, writeSi
 func (r *run) cutWitness() error {
 	links := chooseItem(r, [][]string{{"east:witness"}, {"west:witness"}, {"east:witness", "west:witness"}})
 	return r.cutLinks(links, 3*time.Second, dataSites, dataSites)
+}
+
+// cutMetadataNodes keeps the other sites' messages from one node at a time. Writes continue, and
+// the node's own gateways still read from it, so only its lease keeps it from answering stale.
+func (r *run) cutMetadataNodes() (err error) {
+	for range 3 {
+		node := r.chooseMovableNode("metadata")
+		r.noteTargets(node.Name)
+		err = errors.Join(err, r.cluster.Partition(r.ctx, getOtherSite(node.Site)+":"+node.Name, devcluster.Witness+":"+node.Name))
+		r.sleepBetween(300*time.Millisecond, 3*time.Second)
+		err = errors.Join(err, r.cluster.Heal(r.ctx))
+		r.sleepBetween(200*time.Millisecond, time.Second)
+	}
+	return err
 }
 
 func (r *run) cutDataSites() error {

@@ -17,7 +17,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.NoError(t, err)
 	config := Config{
 		Directory: filepath.Join(directory, "cluster"), Binary: filepath.Join(directory, "mobula"), Seed: 1, GroupCount: 2, Log: t.Output(),
-		Faults: []string{"pause-metadata", "pause-storage", "gateway-burst", "isolate-site", "roll-back-metadata", "flip-storage", "kill-all"},
+		Faults: []string{"pause-metadata", "cut-metadata", "gateway-burst", "isolate-site", "roll-back-metadata", "flip-storage", "kill-all"},
 	}
 	require.NoError(t, mutation.BuildBinary(config.Binary))
 	h, err := Run(t.Context(), config)
