@@ -56,6 +56,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return addAccessKey(m, operation.AddAccessKey)
 	case *clusterpb.Command_RevokeAccessKey:
 		return revokeAccessKey(m, operation.RevokeAccessKey)
+	case *clusterpb.Command_ChangeAccess:
+		return changeAccess(m, newID, operation.ChangeAccess)
 	default:
 		return nil, rpc.Errorf(rpc.Invalid, "unknown operation %T", operation)
 	}
@@ -63,6 +65,9 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 
 // getDurability lets the commands that recover from a site loss commit without that site.
 func getDurability(command *clusterpb.Command) consensus.Durability {
+	if isRevocation(command) {
+		return consensus.Majority
+	}
 	switch command.Operation.(type) {
 	case nil, *clusterpb.Command_RegisterNode, *clusterpb.Command_SetReplicas, *clusterpb.Command_SetDataSites, *clusterpb.Command_ChangeTopology:
 		return consensus.Majority
@@ -194,7 +199,7 @@ func finishBucketDeletion(m *Map, request *clusterpb.BucketGeneration) ([]*clust
 	case bucket.Generation != request.Generation || !bucket.Deleting:
 		return nil, rpc.Errorf(rpc.Conflict, "bucket %q is not being deleted at generation %d", bucket.Name, request.Generation)
 	}
-	return []*clusterpb.Row{markDeleted(newBucketRow(bucket))}, nil
+	return append(deleteGrantsOf(m, bucket.Id), markDeleted(newBucketRow(bucket))), nil
 }
 
 func cancelBucketDeletion(m *Map, request *clusterpb.BucketGeneration) ([]*clusterpb.Row, error) {
@@ -241,21 +246,21 @@ func deleteUser(m *Map, id uint64) ([]*clusterpb.Row, error) {
 	}
 	for _, bucket := range m.ListBuckets() {
 		if bucket.OwnerId == id {
-			return nil, rpc.Errorf(rpc.Conflict, "user %q still owns bucket %q", user.Name, bucket.Name)
+			return nil, rpc.Errorf(rpc.Conflict, "user %q still owns bucket %q; delete the user's buckets, or name a new owner for them", user.Name, bucket.Name)
 		}
 	}
 	rows, err := deleteAccessKeys(m, m.ListAccessKeys(id))
 	if err != nil {
 		return nil, err
 	}
-	return append(rows, markDeleted(newUserRow(user))), nil
+	return append(append(rows, deleteUserAccess(m, id)...), markDeleted(newUserRow(user))), nil
 }
 
 func buildAccessKeyRow(m *Map, userID uint64, key *clusterpb.AccessKey) (*clusterpb.Row, error) {
 	if m.accessKeys[key.GetId()] != nil {
 		return nil, rpc.Errorf(rpc.Conflict, "access key %q already exists", key.GetId())
 	}
-	return newAccessKeyRow(&clusterpb.AccessKey{Id: key.GetId(), Secret: key.GetSecret(), UserId: userID}), nil
+	return newAccessKeyRow(&clusterpb.AccessKey{Id: key.GetId(), Secret: key.GetSecret(), UserId: userID, CreatedUnixMs: key.GetCreatedUnixMs()}), nil
 }
 
 func addAccessKey(m *Map, key *clusterpb.AccessKey) ([]*clusterpb.Row, error) {

@@ -23,8 +23,8 @@ const IntermediateBucketID = 1
 var intermediateBucket = &clusterpb.Bucket{Id: IntermediateBucketID, Name: "_intermediate", Generation: 1, CopiesPerSite: 1}
 
 // Map is an immutable version of the control group's rows. Getters return nil for an
-// absent row, and callers must not modify a result. Users and keys are present on
-// gateways and schedulers only.
+// absent row, and callers must not modify a result. Users, keys, grants and quotas are
+// present on gateways and schedulers only.
 type Map struct {
 	version uint64
 	// topologyVersion is the version of the last change to the settings, a group or a metadata node.
@@ -37,6 +37,7 @@ type Map struct {
 	accessKeys      map[string]*clusterpb.AccessKey
 	buckets         map[uint64]*clusterpb.Bucket
 	bucketsByName   map[string]*clusterpb.Bucket
+	accessTables
 }
 
 type groupMembers struct{ initialVoters, replicas []rpc.NodeID }
@@ -106,21 +107,6 @@ func (m *Map) ListAccessKeys(userID uint64) []*clusterpb.AccessKey {
 	return keys
 }
 
-// Permission is a kind of access to a bucket's keys.
-type Permission uint8
-
-// Permissions.
-const (
-	PermissionRead Permission = iota
-	PermissionWrite
-)
-
-// IsAllowed reports whether user has permission on every key that starts with prefix.
-// The owner and the administrators have every permission on every key; nobody else has any.
-func (m *Map) IsAllowed(user *clusterpb.User, bucket *clusterpb.Bucket, prefix string, permission Permission) bool {
-	return user != nil && bucket != nil && (user.Administrator || user.Id == bucket.OwnerId)
-}
-
 func sortByName[Key comparable, Value interface{ GetName() string }](table map[Key]Value) []Value {
 	return slices.SortedFunc(maps.Values(table), func(a, b Value) int { return cmp.Compare(a.GetName(), b.GetName()) })
 }
@@ -177,6 +163,7 @@ func (m *Map) applyRows(version uint64, rows []*clusterpb.Row) *Map {
 			bucketsByName.write(value.Bucket.Name, value.Bucket, row.Deleted)
 		}
 	}
+	next.applyAccessRows(rows)
 	if nodes.modified {
 		next.nodesByRole = indexNodesByRole(next.nodes)
 	}

@@ -115,6 +115,7 @@ func (m *Member) Start() {
 	m.goroutines.Go(m.runWatch)
 	m.goroutines.Go(m.runRefreshes)
 	m.goroutines.Go(m.runDiscovery)
+	m.goroutines.Go(m.runCredentialRefreshes)
 	m.goroutines.Go(m.runRegistration)
 	m.goroutines.Go(m.runConnectionWarming)
 }

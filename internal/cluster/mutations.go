@@ -11,7 +11,7 @@ import (
 )
 
 // The mutations in this file are applied at most once and are in GetMap on return. They are durable
-// in both sites, except for SetReplicas and SetDataSites, which need only a majority. They are resent
+// in both sites, except for SetReplicas, SetDataSites and revocations, which need only a majority. They are resent
 // until ctx ends; a transient error (rpc.IsTransient) leaves the outcome unknown.
 
 // propose runs command and returns the first row that it wrote.
@@ -73,7 +73,7 @@ func (m *Member) SetCopiesPerSite(ctx context.Context, bucketID uint64, count ui
 
 func generateAccessKey(userID uint64) *clusterpb.AccessKey {
 	credentials := generateCredentials()
-	return &clusterpb.AccessKey{Id: credentials.AccessKey, Secret: credentials.SecretKey, UserId: userID}
+	return &clusterpb.AccessKey{Id: credentials.AccessKey, Secret: credentials.SecretKey, UserId: userID, CreatedUnixMs: time.Now().UnixMilli()}
 }
 
 // CreateUser creates a user with one access key. It fails with Conflict if the name is taken.
@@ -84,7 +84,7 @@ func (m *Member) CreateUser(ctx context.Context, name string, administrator bool
 		return nil, nil, err
 	}
 	user := row.GetUser()
-	return user, &clusterpb.AccessKey{Id: request.AccessKey.Id, Secret: request.AccessKey.Secret, UserId: user.Id}, nil
+	return user, &clusterpb.AccessKey{Id: request.AccessKey.Id, Secret: request.AccessKey.Secret, UserId: user.Id, CreatedUnixMs: request.AccessKey.CreatedUnixMs}, nil
 }
 
 // DeleteUser deletes a user and their access keys. It fails with Conflict if the user

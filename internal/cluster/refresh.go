@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"context"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -13,9 +15,14 @@ import (
 // refreshTimeout bounds one read of the map, so that its callers learn the cause of a long outage.
 const refreshTimeout = 3 * time.Second
 
+// credentialRefreshInterval separates the periodic reads of a member that holds keys and grants.
+const credentialRefreshInterval = time.Second
+
 // refreshQueue coalesces linearizable reads. A caller joins only a read that has not been sent.
 type refreshQueue struct {
 	wake chan struct{}
+	// confirmedAt is when the last successful read began.
+	confirmedAt atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	next      *refresh
@@ -68,6 +75,22 @@ func (m *Member) RefreshMap(ctx context.Context) (*Map, error) {
 	}
 }
 
+// GetMapAge returns a duration such that the cached map includes every change confirmed earlier than that.
+func (m *Member) GetMapAge() time.Duration {
+	if confirmedAt := m.refreshes.confirmedAt.Load(); confirmedAt != nil {
+		return time.Since(*confirmedAt)
+	}
+	return math.MaxInt64
+}
+
+// runCredentialRefreshes keeps GetMapAge low. The watch proves nothing, since its replica may be cut off itself.
+func (m *Member) runCredentialRefreshes() {
+	for m.withCredentials && m.ctx.Err() == nil {
+		sleep(m.ctx, credentialRefreshInterval)
+		_, _ = m.RefreshMap(m.ctx) // GetMapAge exposes a failure.
+	}
+}
+
 func (m *Member) runRefreshes() {
 	queue := &m.refreshes
 	for {
@@ -93,11 +116,13 @@ func (m *Member) runRefreshes() {
 func (m *Member) readMap() error {
 	ctx, cancel := context.WithTimeout(m.ctx, refreshTimeout)
 	defer cancel()
+	startedAt := time.Now()
 	delta, err := consensus.Route(ctx, m.router, ControlGroup, func(ctx context.Context, replica rpc.NodeID) (*clusterpb.MapDelta, error) {
 		return readMapMethod.Call(ctx, m.transport, replica, m.buildCursor())
 	})
 	if err == nil {
 		m.applyDeltas(delta, nil)
+		m.refreshes.confirmedAt.Store(&startedAt)
 	}
 	return err
 }

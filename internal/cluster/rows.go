@@ -43,7 +43,9 @@ func markDeleted(row *clusterpb.Row) *clusterpb.Row {
 	return row
 }
 
-func isCredential(row *clusterpb.Row) bool { return row.GetUser() != nil || row.GetAccessKey() != nil }
+func isCredential(row *clusterpb.Row) bool {
+	return row.GetUser() != nil || row.GetAccessKey() != nil || row.GetUserGroup() != nil || row.GetGrant() != nil || row.GetQuota() != nil
+}
 
 func encodeNumericKey(prefix string, number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(prefix), number)
@@ -61,6 +63,13 @@ func encodeRowKey(row *clusterpb.Row) []byte {
 		return []byte(rowPrefix + "k" + value.AccessKey.Id)
 	case *clusterpb.Row_Bucket:
 		return encodeNumericKey(rowPrefix+"b", value.Bucket.Id)
+	case *clusterpb.Row_UserGroup:
+		return encodeNumericKey(rowPrefix+"m", value.UserGroup.Id)
+	case *clusterpb.Row_Grant:
+		key := binary.BigEndian.AppendUint64(encodeNumericKey(rowPrefix+"a", value.Grant.BucketId), value.Grant.GranteeId)
+		return append(key, value.Grant.Prefix...)
+	case *clusterpb.Row_Quota:
+		return encodeNumericKey(rowPrefix+"q", value.Quota.UserId)
 	default:
 		return []byte(rowPrefix + "s")
 	}

@@ -250,6 +250,17 @@ func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
 	}
 }
 
+// Add returns the sum of two usages.
+func (u Usage) Add(other Usage) Usage {
+	u.ObjectCount, u.ObjectBytes = u.ObjectCount+other.ObjectCount, u.ObjectBytes+other.ObjectBytes
+	u.RetainedCount, u.RetainedBytes = u.RetainedCount+other.RetainedCount, u.RetainedBytes+other.RetainedBytes
+	u.PartCount, u.PartBytes = u.PartCount+other.PartCount, u.PartBytes+other.PartBytes
+	return u
+}
+
+// GetTotalBytes returns the bytes that count against a storage quota. It must include every byte counter.
+func (u Usage) GetTotalBytes() int64 { return u.ObjectBytes + u.RetainedBytes + u.PartBytes }
+
 // GetUsage returns the counters by bucket ID and by shard, without a scan. Deleted buckets stay listed.
 func (c *Client) GetUsage(ctx context.Context) (byBucket map[uint64]Usage, byShard []Usage, err error) {
 	bucketsByShard, err := collectAllShards(ctx, c, newTableQuery(metadatapb.Table_TABLE_BUCKETS), (*metadatapb.Answer).GetBuckets)

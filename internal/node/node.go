@@ -242,6 +242,7 @@ func (n *Node) createObjectService() error {
 	n.addCloser(records.Close)
 	n.Objects = object.NewService(n.Member, records, blob.NewClient(n.transport), n.logger)
 	n.Objects.DisableParallelCommit = n.config.DisableParallelCommit
+	n.addCloser(n.Objects.StartUsagePolling())
 	return nil
 }
 

@@ -52,13 +52,14 @@ type Service struct {
 	// DisableParallelCommit is node.Config's switch. It is set before the first write.
 	DisableParallelCommit bool
 
+	usage        *usageTracker
 	logger       *slog.Logger
 	storeLatency latencyEstimate
 }
 
 // NewService returns a service over a node's clients.
 func NewService(member *cluster.Member, records *metadata.Client, blobs *blob.Client, logger *slog.Logger) *Service {
-	return &Service{Member: member, Metadata: records, Blobs: blobs, logger: logger}
+	return &Service{Member: member, Metadata: records, Blobs: blobs, usage: newUsageTracker(), logger: logger}
 }
 
 // RefreshMap is Member.RefreshMap with the service's timeout.

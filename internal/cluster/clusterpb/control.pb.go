@@ -194,6 +194,9 @@ type Row struct {
 	//	*Row_User
 	//	*Row_AccessKey
 	//	*Row_Bucket
+	//	*Row_UserGroup
+	//	*Row_Grant
+	//	*Row_Quota
 	Value         isRow_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -304,6 +307,33 @@ func (x *Row) GetBucket() *Bucket {
 	return nil
 }
 
+func (x *Row) GetUserGroup() *UserGroup {
+	if x != nil {
+		if x, ok := x.Value.(*Row_UserGroup); ok {
+			return x.UserGroup
+		}
+	}
+	return nil
+}
+
+func (x *Row) GetGrant() *Grant {
+	if x != nil {
+		if x, ok := x.Value.(*Row_Grant); ok {
+			return x.Grant
+		}
+	}
+	return nil
+}
+
+func (x *Row) GetQuota() *Quota {
+	if x != nil {
+		if x, ok := x.Value.(*Row_Quota); ok {
+			return x.Quota
+		}
+	}
+	return nil
+}
+
 type isRow_Value interface {
 	isRow_Value()
 }
@@ -332,6 +362,18 @@ type Row_Bucket struct {
 	Bucket *Bucket `protobuf:"bytes,8,opt,name=bucket,proto3,oneof"`
 }
 
+type Row_UserGroup struct {
+	UserGroup *UserGroup `protobuf:"bytes,20,opt,name=user_group,json=userGroup,proto3,oneof"`
+}
+
+type Row_Grant struct {
+	Grant *Grant `protobuf:"bytes,21,opt,name=grant,proto3,oneof"`
+}
+
+type Row_Quota struct {
+	Quota *Quota `protobuf:"bytes,22,opt,name=quota,proto3,oneof"`
+}
+
 func (*Row_Settings) isRow_Value() {}
 
 func (*Row_Group) isRow_Value() {}
@@ -343,6 +385,12 @@ func (*Row_User) isRow_Value() {}
 func (*Row_AccessKey) isRow_Value() {}
 
 func (*Row_Bucket) isRow_Value() {}
+
+func (*Row_UserGroup) isRow_Value() {}
+
+func (*Row_Grant) isRow_Value() {}
+
+func (*Row_Quota) isRow_Value() {}
 
 // MapDelta advances a map from the requested version to version.
 type MapDelta struct {
@@ -615,6 +663,7 @@ type Command struct {
 	//	*Command_DeleteUser
 	//	*Command_AddAccessKey
 	//	*Command_RevokeAccessKey
+	//	*Command_ChangeAccess
 	//	*Command_ChangeTopology
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -796,6 +845,15 @@ func (x *Command) GetRevokeAccessKey() string {
 	return ""
 }
 
+func (x *Command) GetChangeAccess() *AccessChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ChangeAccess); ok {
+			return x.ChangeAccess
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChangeTopology() *TopologyChange {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ChangeTopology); ok {
@@ -866,6 +924,10 @@ type Command_RevokeAccessKey struct {
 	RevokeAccessKey string `protobuf:"bytes,16,opt,name=revoke_access_key,json=revokeAccessKey,proto3,oneof"`
 }
 
+type Command_ChangeAccess struct {
+	ChangeAccess *AccessChange `protobuf:"bytes,30,opt,name=change_access,json=changeAccess,proto3,oneof"`
+}
+
 type Command_ChangeTopology struct {
 	ChangeTopology *TopologyChange `protobuf:"bytes,40,opt,name=change_topology,json=changeTopology,proto3,oneof"`
 }
@@ -895,6 +957,8 @@ func (*Command_DeleteUser) isCommand_Operation() {}
 func (*Command_AddAccessKey) isCommand_Operation() {}
 
 func (*Command_RevokeAccessKey) isCommand_Operation() {}
+
+func (*Command_ChangeAccess) isCommand_Operation() {}
 
 func (*Command_ChangeTopology) isCommand_Operation() {}
 
@@ -1510,7 +1574,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a$internal/cluster/clusterpb/map.proto\"\x8c\x02\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\x8c\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1525,7 +1589,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\aR\breplicas\"\xef\x02\n" +
+	"\breplicas\x18\x03 \x03(\aR\breplicas\"\x89\x04\n" +
 	"\x03Row\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x126\n" +
@@ -1535,7 +1599,11 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x04user\x18\x06 \x01(\v2\x14.mobula.cluster.UserH\x00R\x04user\x12:\n" +
 	"\n" +
 	"access_key\x18\a \x01(\v2\x19.mobula.cluster.AccessKeyH\x00R\taccessKey\x120\n" +
-	"\x06bucket\x18\b \x01(\v2\x16.mobula.cluster.BucketH\x00R\x06bucketB\a\n" +
+	"\x06bucket\x18\b \x01(\v2\x16.mobula.cluster.BucketH\x00R\x06bucket\x12:\n" +
+	"\n" +
+	"user_group\x18\x14 \x01(\v2\x19.mobula.cluster.UserGroupH\x00R\tuserGroup\x12-\n" +
+	"\x05grant\x18\x15 \x01(\v2\x15.mobula.cluster.GrantH\x00R\x05grant\x12-\n" +
+	"\x05quota\x18\x16 \x01(\v2\x15.mobula.cluster.QuotaH\x00R\x05quotaB\a\n" +
 	"\x05value\"a\n" +
 	"\bMapDelta\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -1557,7 +1625,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\x8a\b\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xcf\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -1577,7 +1645,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\vdelete_user\x18\x0e \x01(\x04H\x00R\n" +
 	"deleteUser\x12A\n" +
 	"\x0eadd_access_key\x18\x0f \x01(\v2\x19.mobula.cluster.AccessKeyH\x00R\faddAccessKey\x12,\n" +
-	"\x11revoke_access_key\x18\x10 \x01(\tH\x00R\x0frevokeAccessKey\x12I\n" +
+	"\x11revoke_access_key\x18\x10 \x01(\tH\x00R\x0frevokeAccessKey\x12C\n" +
+	"\rchange_access\x18\x1e \x01(\v2\x1c.mobula.cluster.AccessChangeH\x00R\fchangeAccess\x12I\n" +
 	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopologyB\v\n" +
 	"\toperation\"^\n" +
 	"\aOutcome\x12\x12\n" +
@@ -1655,7 +1724,11 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*User)(nil),              // 20: mobula.cluster.User
 	(*AccessKey)(nil),         // 21: mobula.cluster.AccessKey
 	(*Bucket)(nil),            // 22: mobula.cluster.Bucket
-	(*NodeStatus)(nil),        // 23: mobula.cluster.NodeStatus
+	(*UserGroup)(nil),         // 23: mobula.cluster.UserGroup
+	(*Grant)(nil),             // 24: mobula.cluster.Grant
+	(*Quota)(nil),             // 25: mobula.cluster.Quota
+	(*AccessChange)(nil),      // 26: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 27: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
@@ -1664,40 +1737,44 @@ var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	20, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
 	21, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
 	22, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
-	2,  // 6: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	20, // 7: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	21, // 8: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	1,  // 9: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
-	2,  // 10: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	19, // 11: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	19, // 12: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
-	1,  // 13: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
-	0,  // 14: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	22, // 15: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
-	4,  // 16: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	4,  // 17: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	22, // 18: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
-	5,  // 19: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	21, // 20: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
-	6,  // 21: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	2,  // 22: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	7,  // 23: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	9,  // 24: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	8,  // 25: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 26: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	23, // 27: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	23, // 28: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	14, // 29: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	15, // 30: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	9,  // 31: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	14, // 32: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 33: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	16, // 34: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	23, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
+	24, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
+	25, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
+	2,  // 9: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
+	20, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	21, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	1,  // 12: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
+	2,  // 13: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
+	19, // 14: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	19, // 15: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	1,  // 16: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
+	0,  // 17: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
+	22, // 18: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	4,  // 19: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	4,  // 20: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	22, // 21: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	5,  // 22: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
+	21, // 23: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	26, // 24: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	6,  // 25: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
+	2,  // 26: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	7,  // 27: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	9,  // 28: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	8,  // 29: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 30: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	27, // 31: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	27, // 32: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	14, // 33: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	15, // 34: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	9,  // 35: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	14, // 36: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 37: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	16, // 38: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -1705,6 +1782,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 	if File_internal_cluster_clusterpb_control_proto != nil {
 		return
 	}
+	file_internal_cluster_clusterpb_access_proto_init()
 	file_internal_cluster_clusterpb_map_proto_init()
 	file_internal_cluster_clusterpb_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*Row_Settings)(nil),
@@ -1713,6 +1791,9 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Row_User)(nil),
 		(*Row_AccessKey)(nil),
 		(*Row_Bucket)(nil),
+		(*Row_UserGroup)(nil),
+		(*Row_Grant)(nil),
+		(*Row_Quota)(nil),
 	}
 	file_internal_cluster_clusterpb_control_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_RegisterNode)(nil),
@@ -1728,6 +1809,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_DeleteUser)(nil),
 		(*Command_AddAccessKey)(nil),
 		(*Command_RevokeAccessKey)(nil),
+		(*Command_ChangeAccess)(nil),
 		(*Command_ChangeTopology)(nil),
 	}
 	type x struct{}

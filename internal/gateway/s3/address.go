@@ -91,7 +91,7 @@ func (e *exchange) inferHostBucket(host, firstSegment string) (string, error) {
 		}
 		return bucket, nil
 	}
-	if other := clusterMap.GetBucket(firstSegment); other != nil && e.isAllowed(clusterMap, other, "", accessRead) {
+	if other := clusterMap.GetBucket(firstSegment); other != nil && e.isAllowed(clusterMap, other, "", accessAnyGrant) {
 		return "", newBadRequest("InvalidRequest", "the address is ambiguous: host %q names bucket %q and the path names bucket %q; "+
 			"use the gateway's IP address, or start the gateway with --http-domain", host, bucket, firstSegment)
 	}

@@ -67,7 +67,7 @@ func (e *exchange) deleteBucket() error {
 
 // confirmBucket authorizes an operation that reaches no shard, where no fence would expose a stale map.
 func (e *exchange) confirmBucket() error {
-	bucket, err := e.openFreshBucket(e.bucketName, "", accessRead)
+	bucket, err := e.openFreshBucket(e.bucketName, "", accessAnyGrant)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (e *exchange) listBuckets() error {
 	prefix, startAfter := e.query.Get("prefix"), e.query.Get("continuation-token")
 	var buckets []*clusterpb.Bucket
 	for _, bucket := range current.ListBuckets() {
-		if bucket.OwnerId == e.user.Id && strings.HasPrefix(bucket.Name, prefix) && bucket.Name > startAfter {
+		if (bucket.OwnerId == e.user.Id || current.HasGrant(e.user, bucket)) && strings.HasPrefix(bucket.Name, prefix) && bucket.Name > startAfter {
 			buckets = append(buckets, bucket)
 		}
 	}

@@ -245,6 +245,9 @@ func (e *exchange) uploadPartCopy() error {
 			return err
 		}
 		defer reader.Close()
+		if err := e.reserveQuota(length); err != nil {
+			return err
+		}
 		writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, length)
 		defer writer.Close()
 		partChecksum, err := transferBytes(writer, reader, length, getUploadAlgorithm(state.Upload))

@@ -77,9 +77,15 @@ func (e *exchange) deleteObjects() error {
 	if err := e.reserveMemory(int64(len(request.Objects)) * deleteMemoryBytes); err != nil {
 		return err
 	}
-	outcomes := make([]error, len(request.Objects))
+	outcomes, err := e.authorizeDeletions(request.Objects)
+	if err != nil {
+		return err
+	}
 	var deletions sync.WaitGroup
 	for index := range request.Objects {
+		if outcomes[index] != nil {
+			continue
+		}
 		entry := &request.Objects[index]
 		var condition *metadatapb.Condition
 		if condition, outcomes[index] = entry.parseCondition(); outcomes[index] == nil {

@@ -31,6 +31,7 @@ var knownErrors = []struct {
 	{metadata.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},
 	{metadata.ErrStaleBucket, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{object.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
+	{object.ErrQuotaExceeded, http.StatusForbidden, "QuotaExceeded"},
 	{object.ErrBucketExists, http.StatusConflict, "BucketAlreadyExists"},
 	{object.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
 	{object.ErrBucketReplaced, http.StatusServiceUnavailable, "ServiceUnavailable"},

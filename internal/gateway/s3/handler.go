@@ -67,6 +67,7 @@ type exchange struct {
 	bucket *clusterpb.Bucket
 
 	reservedBytes int64
+	reservation   object.QuotaReservation
 	// keptAlive means that status 200 and the XML declaration have been sent.
 	keptAlive bool
 
@@ -99,8 +100,14 @@ func (e *exchange) serveRequest() (err error) {
 	if err := e.admission.admitRequest(); err != nil {
 		return err
 	}
-	defer func() { e.admission.releaseRequest(e.reservedBytes) }()
+	defer func() {
+		e.admission.releaseRequest(e.reservedBytes)
+		e.objects.ReleaseQuota(e.reservation)
+	}()
 
+	if err := e.objects.RequireRecentMap(e.ctx); err != nil {
+		return err
+	}
 	if e.user, err = e.authenticator.Verify(e.request, e.query, &e.body.payload); err != nil {
 		return err
 	}
@@ -149,6 +156,8 @@ type access uint8
 const (
 	// accessNone is for operations without an existing bucket.
 	accessNone access = iota
+	// accessAnyGrant requires a permission on some part of the bucket.
+	accessAnyGrant
 	accessRead
 	accessWrite
 	accessOwner
@@ -174,7 +183,7 @@ func (e *exchange) openFreshBucket(name, prefix string, required access) (*clust
 		return nil, object.ErrNoSuchBucket
 	}
 	if !e.isAllowed(current, bucket, prefix, required) {
-		return nil, auth.Errorf(http.StatusForbidden, "AccessDenied", "user %q has no permission for this operation on bucket %q", e.user.Name, name)
+		return nil, e.newDenial(current, bucket, prefix, required)
 	}
 	return bucket, nil
 }
@@ -185,8 +194,10 @@ func (e *exchange) isAllowed(clusterMap *cluster.Map, bucket *clusterpb.Bucket, 
 		return clusterMap.IsAllowed(e.user, bucket, prefix, cluster.PermissionRead)
 	case accessWrite:
 		return clusterMap.IsAllowed(e.user, bucket, prefix, cluster.PermissionWrite)
+	case accessAnyGrant:
+		return cluster.IsBucketManager(e.user, bucket) || clusterMap.HasGrant(e.user, bucket)
 	default:
-		return e.user.Administrator || e.user.Id == bucket.OwnerId
+		return cluster.IsBucketManager(e.user, bucket)
 	}
 }
 

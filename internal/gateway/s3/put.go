@@ -51,6 +51,9 @@ func (e *exchange) admitUpload() (integrityCheck, error) {
 	if err != nil {
 		return check, err
 	}
+	if err := e.reserveQuota(e.body.payload.Size); err != nil {
+		return check, err
+	}
 	return check, e.reserveStream(e.body.payload.Size)
 }
 
@@ -59,6 +62,11 @@ func (e *exchange) receiveUpload(writer *object.Writer, check integrityCheck) (*
 	check.attach(&e.body)
 	if _, err := writer.ReadFrom(&e.body); err != nil {
 		return nil, err
+	}
+	if e.body.payload.Size < 0 {
+		if err := e.reserveQuota(writer.Finish().Size); err != nil {
+			return nil, err
+		}
 	}
 	return check.verify(&e.body, writer.Finish())
 }

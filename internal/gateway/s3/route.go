@@ -48,7 +48,7 @@ var bucketOperations = []operation{
 		parameters: []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}},
 	{name: "GetBucketLocation", method: http.MethodGet, subresource: "location", run: (*exchange).getBucketLocation},
 	{name: "GetBucketVersioning", method: http.MethodGet, subresource: "versioning", run: (*exchange).getBucketVersioning},
-	{name: "DeleteObjects", method: http.MethodPost, subresource: "delete", access: accessWrite, run: (*exchange).deleteObjects},
+	{name: "DeleteObjects", method: http.MethodPost, subresource: "delete", access: accessAnyGrant, run: (*exchange).deleteObjects},
 	{name: "ListObjects", method: http.MethodGet, access: accessRead, run: (*exchange).listObjectsV1,
 		parameters: []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}},
 	{name: "HeadBucket", method: http.MethodHead, run: (*exchange).headBucket},

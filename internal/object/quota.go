@@ -1,0 +1,181 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/metadata"
+)
+
+const (
+	// usagePollInterval separates the background reads of the shards' counters.
+	usagePollInterval = time.Second
+	// maxUsageAge is the greatest age of counters that admit a write.
+	maxUsageAge = 5 * time.Second
+)
+
+// ErrQuotaExceeded means that a write would exceed the storage quota of its bucket's owner.
+var ErrQuotaExceeded = errors.New("storage quota exceeded")
+
+// usageTracker estimates each owner's bytes as the shards' last counters plus this node's writes since.
+// It admits a write from memory, and refuses one only on counters read after the write arrived.
+type usageTracker struct {
+	mutex sync.Mutex
+	// readAt is when the read of storedBytes began.
+	readAt      time.Time
+	storedBytes map[uint64]int64
+	// reservedBytes are writes in progress. finishedBytes ended after the latest read
+	// began, and unreadBytes before it, if that read has not succeeded yet.
+	reservedBytes, finishedBytes, unreadBytes map[uint64]int64
+	// reading holds a token during a read.
+	reading chan struct{}
+}
+
+func newUsageTracker() *usageTracker {
+	return &usageTracker{reservedBytes: map[uint64]int64{}, finishedBytes: map[uint64]int64{}, unreadBytes: map[uint64]int64{}, reading: make(chan struct{}, 1)}
+}
+
+// getUsedBytes requires the mutex.
+func (t *usageTracker) getUsedBytes(ownerID uint64) int64 {
+	return t.storedBytes[ownerID] + t.reservedBytes[ownerID] + t.finishedBytes[ownerID] + t.unreadBytes[ownerID]
+}
+
+// GetUsageByOwner reads the shards' counters, and sums them over the buckets of each user.
+func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]metadata.Usage, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	byBucket, _, err := s.Metadata.GetUsage(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the storage usage: %w", err)
+	}
+	clusterMap, byOwner := s.Member.GetMap(), map[uint64]metadata.Usage{}
+	for id, usage := range byBucket {
+		if ownerID := clusterMap.GetBucketByID(id).GetOwnerId(); ownerID != 0 {
+			byOwner[ownerID] = byOwner[ownerID].Add(usage)
+		}
+	}
+	return byOwner, nil
+}
+
+// RefreshUsage returns once the estimates rest on a read that began after the call. Concurrent calls share one.
+func (s *Service) RefreshUsage(ctx context.Context) error {
+	t, calledAt := s.usage, time.Now()
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	select {
+	case t.reading <- struct{}{}:
+		defer func() { <-t.reading }()
+	case <-ctx.Done():
+		return fmt.Errorf("read the storage usage: %w", ctx.Err())
+	}
+	t.mutex.Lock()
+	if t.readAt.After(calledAt) {
+		t.mutex.Unlock()
+		return nil
+	}
+	for ownerID, size := range t.finishedBytes {
+		t.unreadBytes[ownerID] += size
+	}
+	clear(t.finishedBytes)
+	startedAt := time.Now()
+	t.mutex.Unlock()
+
+	byOwner, err := s.GetUsageByOwner(ctx)
+	if err != nil {
+		return err
+	}
+	storedBytes := make(map[uint64]int64, len(byOwner))
+	for ownerID, usage := range byOwner {
+		storedBytes[ownerID] = usage.GetTotalBytes()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.readAt, t.storedBytes = startedAt, storedBytes
+	clear(t.unreadBytes)
+	return nil
+}
+
+// StartUsagePolling keeps the estimates recent while any user has a quota, until stop is called.
+func (s *Service) StartUsagePolling() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var polling sync.WaitGroup
+	polling.Go(func() {
+		for ctx.Err() == nil && s.Member.WaitUntil(ctx, func() bool { return s.Member.GetMap().HasQuotas() }) {
+			_ = s.RefreshUsage(ctx) // A write that finds old counters reads them itself, and reports the error.
+			select {
+			case <-time.After(usagePollInterval):
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() { cancel(); polling.Wait() }
+}
+
+// EstimateUsedBytes returns an owner's bytes without a call, and whether the estimate is recent.
+func (s *Service) EstimateUsedBytes(ownerID uint64) (usedBytes int64, isRecent bool) {
+	s.usage.mutex.Lock()
+	defer s.usage.mutex.Unlock()
+	return s.usage.getUsedBytes(ownerID), time.Since(s.usage.readAt) <= maxUsageAge
+}
+
+// QuotaReservation is the share of a quota that one write in progress holds. The zero value holds nothing.
+type QuotaReservation struct {
+	ownerID uint64
+	size    int64
+}
+
+// ReserveQuota reserves size bytes of a bucket owner's quota, or fails with ErrQuotaExceeded.
+func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) (QuotaReservation, error) {
+	for isFresh := false; ; isFresh = true {
+		clusterMap := s.Member.GetMap()
+		limit, isLimited := clusterMap.GetStorageQuota(ownerID)
+		if !isLimited || size <= 0 {
+			return QuotaReservation{}, nil
+		}
+		t := s.usage
+		t.mutex.Lock()
+		usedBytes := t.getUsedBytes(ownerID)
+		isAdmitted := size <= limit-usedBytes && (isFresh || time.Since(t.readAt) <= maxUsageAge)
+		if isAdmitted {
+			t.reservedBytes[ownerID] += size
+		}
+		t.mutex.Unlock()
+		if isAdmitted {
+			return QuotaReservation{ownerID, size}, nil
+		}
+		if isFresh {
+			return QuotaReservation{}, fmt.Errorf("%w: the write has %s, and %s", ErrQuotaExceeded, humanize.IBytes(uint64(size)), DescribeStorageQuota(clusterMap, ownerID, usedBytes))
+		}
+		// The quota may have been raised, or objects deleted, just now.
+		if _, err := s.RefreshMap(ctx); err != nil {
+			return QuotaReservation{}, err
+		}
+		if err := s.RefreshUsage(ctx); err != nil {
+			return QuotaReservation{}, err
+		}
+	}
+}
+
+// ReleaseQuota ends a reservation. Its bytes count as stored until the next read of the counters, whatever the write's outcome.
+func (s *Service) ReleaseQuota(reservation QuotaReservation) {
+	if reservation.size == 0 {
+		return
+	}
+	s.usage.mutex.Lock()
+	defer s.usage.mutex.Unlock()
+	s.usage.reservedBytes[reservation.ownerID] -= reservation.size
+	s.usage.finishedBytes[reservation.ownerID] += reservation.size
+}
+
+// DescribeStorageQuota explains a refusal.
+func DescribeStorageQuota(clusterMap *cluster.Map, ownerID uint64, usedBytes int64) string {
+	limit, _ := clusterMap.GetStorageQuota(ownerID)
+	return fmt.Sprintf("the bucket's owner %s uses %s of a quota of %s; delete objects, old versions or open uploads, or ask an administrator to raise the quota",
+		clusterMap.GetUser(ownerID).GetName(), humanize.IBytes(uint64(max(0, usedBytes))), humanize.IBytes(uint64(limit)))
+}
