@@ -23,6 +23,143 @@ paths:
           description: The object.
           content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStatus"}}}
         default: {$ref: "#/components/responses/Error"}
+  /keys:
+    post:
+      summary: Create another access key
+      parameters:
+        - {name: user, in: query, schema: {type: string}, description: By default the caller. Only an administrator may name another user.}
+      responses:
+        "200":
+          description: The key. No later call returns the secret.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UserCredentials"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: List a user's access keys
+      parameters:
+        - {name: user, in: query, schema: {type: string}, description: By default the caller. Only an administrator may name another user.}
+      responses:
+        "200":
+          description: The keys, without secrets.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AccessKeyList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /keys/{id}:
+    delete:
+      summary: Revoke one of the caller's keys, or any key for an administrator
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /groups:
+    get:
+      summary: List groups and their members
+      responses:
+        "200":
+          description: The groups by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GroupList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /grants:
+    put:
+      summary: Add a grant or replace its permission, as the bucket's owner or an administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+      responses:
+        "200":
+          description: The grant.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: List the grants that the caller manages or holds
+      parameters:
+        - {name: bucket, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The grants by bucket and prefix.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GrantList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a grant, as the bucket's owner or an administrator
+      parameters:
+        - {name: bucket, in: query, required: true, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: user, in: query, schema: {type: string}}
+        - {name: group, in: query, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /usage:
+    get:
+      summary: Show a user's usage and quota
+      parameters:
+        - {name: user, in: query, schema: {type: string}, description: By default the caller. Only an administrator may name another user.}
+      responses:
+        "200":
+          description: The usage.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/users/{user}:
+    delete:
+      summary: Delete a user with their keys and grants (administrators only)
+      parameters:
+        - {name: user, in: path, required: true, schema: {type: string}}
+        - {name: transfer_to, in: query, schema: {type: string}, description: The new owner of the user's buckets. Required if there are any.}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/groups/{group}:
+    put:
+      summary: Create a group unless it exists (administrators only)
+      parameters:
+        - {name: group, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a group and its grants (administrators only)
+      parameters:
+        - {name: group, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/groups/{group}/members/{user}:
+    put:
+      summary: Add a user to a group (administrators only)
+      parameters:
+        - {name: group, in: path, required: true, schema: {type: string}}
+        - {name: user, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a user from a group (administrators only)
+      parameters:
+        - {name: group, in: path, required: true, schema: {type: string}}
+        - {name: user, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/quotas:
+    get:
+      summary: List every user's usage and quota (administrators only)
+      responses:
+        "200":
+          description: The usages by user.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UsageList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/quotas/{user}:
+    put:
+      summary: Change a user's quota (administrators only)
+      parameters:
+        - {name: user, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
+      responses:
+        "200":
+          description: The resulting quota.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
+        default: {$ref: "#/components/responses/Error"}
   /user-bucket:
     put:
       summary: Name the user's own bucket, and create it if necessary
@@ -344,6 +481,59 @@ components:
         phase: {type: integer}
         input: {type: string}
         input_version: {type: string}
+    AccessKey:
+      type: object
+      properties:
+        access_key: {type: string}
+        user: {type: string}
+        created_at: {type: string, format: date-time}
+    AccessKeyList:
+      type: object
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/AccessKey"}}
+    Group:
+      type: object
+      properties:
+        name: {type: string}
+        members: {type: array, items: {type: string}}
+    GroupList:
+      type: object
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
+    Grant:
+      type: object
+      description: Names exactly one of user and group.
+      required: [bucket, permission]
+      properties:
+        bucket: {type: string}
+        prefix: {type: string, description: Empty or ending in a slash.}
+        user: {type: string}
+        group: {type: string}
+        permission: {type: string, enum: [read, write], description: Write includes read.}
+    GrantList:
+      type: object
+      properties:
+        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+    Quota:
+      type: object
+      description: An omitted limit is unlimited in a reply and unchanged in a request, where -1 removes it.
+      properties:
+        storage_bytes: {type: integer}
+        task_count: {type: integer}
+    Usage:
+      type: object
+      properties:
+        user: {type: string}
+        quota: {$ref: "#/components/schemas/Quota"}
+        total_bytes: {type: integer, description: Counts against the quota.}
+        object_bytes: {type: integer}
+        retained_bytes: {type: integer, description: Versions that are no longer current.}
+        part_bytes: {type: integer, description: Parts of open uploads.}
+        object_count: {type: integer}
+    UsageList:
+      type: object
+      properties:
+        usages: {type: array, items: {$ref: "#/components/schemas/Usage"}}
     UserBucket:
       type: object
       properties:

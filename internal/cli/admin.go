@@ -13,7 +13,8 @@ func newAdminCommand() *cobra.Command {
 		newCertificateCommand(),
 		newAdminStatusCommand(), newAdminNodeCommand(), newAdminSiteCommand(), newAdminBucketCommand(),
 		newAdminFsckCommand(), newAdminGCCommand(),
-		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand()),
+		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand(), newUserRemoveCommand()),
+		newKeyCommand(), newUserGroupCommand(), newGrantCommand(), newQuotaCommand(),
 	)
 }
 
@@ -38,11 +39,7 @@ func newUserAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return printJSON(in.stdout, credentials)
-		}
-		_, err = fmt.Fprintf(in.stdout, "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", credentials.AccessKey, credentials.SecretKey)
-		return err
+		return printCredentials(in, credentials, *asJSON)
 	})
 	return command
 }

@@ -82,7 +82,9 @@ func newKeyCommand() *cobra.Command {
 	})
 	list := newListingCommand(
 		&cobra.Command{Use: "ls [USER]", Short: "List access keys, by default your own", Example: "  mobula admin key ls alice", Args: cobra.MaximumNArgs(1)},
-		func(in *invocation) ([]api.AccessKey, error) { return in.client.ListAccessKeys(in.ctx, in.getOptionalArgument()) },
+		func(in *invocation) ([]api.AccessKey, error) {
+			return in.client.ListAccessKeys(in.ctx, in.getOptionalArgument())
+		},
 		[]any{"ACCESS KEY", "USER", "CREATED"},
 		func(key api.AccessKey) []any {
 			if key.CreatedAt.IsZero() {

@@ -49,6 +49,8 @@ func addAdvice(err error) error {
 		advice = "'mobula ls' lists your buckets, and 'mobula mb' creates one."
 	case api.CodeNoSuchKey:
 		advice = "'mobula ls' lists a prefix. A key is literal: it has no wildcards or percent-encoding."
+	case "QuotaExceeded":
+		advice = "'mobula usage' shows what counts against your own quota."
 	case "BucketNotEmpty":
 		advice = "Delete its objects first with 'mobula rm -r'."
 	case "":

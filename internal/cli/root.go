@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newListCommand(),
 		newCatCommand(),
 		newStatCommand(),
+		newUsageCommand(),
 		newRemoveCommand(),
 		newRunCommand(),
 		newJobCommand(),

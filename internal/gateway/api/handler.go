@@ -66,7 +66,7 @@ type route struct {
 }
 
 func (h *handler) listRoutes() []route {
-	return []route{
+	return append(h.listAccessRoutes(), []route{
 		{"GET", "stat", accessUser, withReply(h.statObject)},
 		{"PUT", "user-bucket", accessUser, withReply(h.ensureUserBucket)},
 		{"POST", "dry-run", accessUser, withBody(maxSpecBytes, h.dryRunJob)},
@@ -94,7 +94,7 @@ func (h *handler) listRoutes() []route {
 		{"GET", "admin/status", accessAdministrator, withReply(h.getClusterStatus)},
 		{"POST", "admin/users", accessAdministrator, withBody(maxBodyBytes, h.createUser)},
 		{"GET", "admin/users", accessAdministrator, withReply(h.listUsers)},
-	}
+	}...)
 }
 
 // NewHandler returns the handler of every path under /_mobula/.
@@ -126,6 +126,9 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 }
 
 func (h *handler) authorize(c *call, required access) (err error) {
+	if err := h.requireRecentMap(c.Context(), required); err != nil {
+		return err
+	}
 	if c.user, err = h.authenticator.Authenticate(c.Request); err != nil {
 		return err
 	}

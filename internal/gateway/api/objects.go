@@ -23,8 +23,8 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !h.objects.Member.GetMap().IsAllowed(c.user, bucket, key, cluster.PermissionRead) {
-		return nil, rpc.Errorf(rpc.Denied, "user %q has no read permission in bucket %q", c.user.Name, bucketName)
+	if err := h.objects.Authorize(c.Context(), c.user, bucket, key, cluster.PermissionRead); err != nil {
+		return nil, err
 	}
 	record, err := h.objects.GetObject(c.Context(), bucket, key)
 	if err != nil {

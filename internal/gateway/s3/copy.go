@@ -153,7 +153,7 @@ func (e *exchange) copyOnStorageNodes(source copySource, options copyOptions) (*
 			if options.algorithm != nil && (attributes.Checksum.GetAlgorithm() != options.algorithm.name || attributes.Checksum.Composite) {
 				return nil, errChecksumRequiresRead
 			}
-			return attributes, nil
+			return attributes, e.reserveQuota(version.Blob.GetSize())
 		},
 	})
 }
@@ -164,6 +164,9 @@ func (e *exchange) copyThroughGateway(source copySource, options copyOptions) (*
 		return nil, err
 	}
 	defer reader.Close()
+	if err := e.reserveQuota(length); err != nil {
+		return nil, err
+	}
 	writer := e.objects.NewWriter(e.ctx, e.bucket, e.key, object.WriteOptions{SizeHint: length})
 	defer writer.Close()
 	attributes := options.deriveAttributes(version)
