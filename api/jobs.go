@@ -120,6 +120,7 @@ const (
 	InputNotFound       TaskErrorCode = "InputNotFound"
 	InputUnavailable    TaskErrorCode = "InputUnavailable"
 	AccessDenied        TaskErrorCode = "AccessDenied"
+	QuotaExceeded       TaskErrorCode = "QuotaExceeded"
 	OutputKeyTooLong    TaskErrorCode = "OutputKeyTooLong"
 	LineTooLong         TaskErrorCode = "LineTooLong"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"

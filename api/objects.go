@@ -30,6 +30,8 @@ type Provenance struct {
 	Phase        int    `json:"phase"`
 	Input        string `json:"input,omitempty"`
 	InputVersion string `json:"input_version,omitempty"`
+	// Commands holds each phase's command, up to 1 KiB in all. Only the submitter and administrators receive it.
+	Commands []string `json:"commands,omitempty"`
 }
 
 // UserBucket names the user's own bucket, which holds default job outputs and uploaded assets.

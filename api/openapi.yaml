@@ -481,6 +481,7 @@ components:
         phase: {type: integer}
         input: {type: string}
         input_version: {type: string}
+        commands: {type: array, items: {type: string}, description: "Each phase's command, up to 1 KiB in all. For the submitter and administrators."}
     AccessKey:
       type: object
       properties:
@@ -717,7 +718,7 @@ components:
         code:
           type: string
           enum: [NonZeroExit, MemoryLimitExceeded, DiskLimitExceeded, Timeout, InputNotFound,
-            InputUnavailable, AccessDenied, OutputKeyTooLong, LineTooLong, UpstreamFailed, Cancelled, Internal]
+            InputUnavailable, AccessDenied, QuotaExceeded, OutputKeyTooLong, LineTooLong, UpstreamFailed, Cancelled, Internal]
         exit_code: {type: integer}
         message: {type: string}
         stderr: {type: string, description: The last 4 KiB.}

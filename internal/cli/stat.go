@@ -35,6 +35,9 @@ func newStatCommand() *cobra.Command {
 		}
 		if origin := status.Provenance; origin != nil {
 			printRow(table, "job", fmt.Sprintf("%s, phase %d", origin.JobID, origin.Phase))
+			for _, text := range origin.Commands {
+				printRow(table, "command", text)
+			}
 			if origin.Input != "" {
 				printRow(table, "input", origin.Input+", version "+origin.InputVersion)
 			}

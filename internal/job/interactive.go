@@ -127,6 +127,12 @@ func (s *Service) ReadShell(ctx context.Context, user *clusterpb.User, id string
 	if err != nil {
 		return nil, err
 	}
+	if err := CheckOwnerRights(ctx, s.objects, response.Rights); err != nil {
+		if rpc.GetCode(err) == rpc.Denied {
+			_ = s.CloseShell(ctx, user, id) // A shell that nobody reads also ends by itself.
+		}
+		return nil, err
+	}
 	return &api.ShellOutput{
 		Offset: response.Offset, Stdout: response.Stdout, Stderr: response.Stderr, HasEnded: response.HasEnded, Error: formatFailure(response.Failure),
 	}, nil

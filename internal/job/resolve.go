@@ -53,6 +53,7 @@ type resolver struct {
 	user       *clusterpb.User
 	plan       *jobpb.Plan
 	references map[string]*metadatapb.BucketRef
+	scopes     map[scopeKey]*jobpb.ReadScope
 }
 
 func (s *Service) resolveBucket(ctx context.Context, name string) (*clusterpb.Bucket, error) {
@@ -61,17 +62,6 @@ func (s *Service) resolveBucket(ctx context.Context, name string) (*clusterpb.Bu
 		return nil, rpc.Errorf(rpc.Absent, "bucket %s does not exist", name)
 	}
 	return bucket, err
-}
-
-func (s *Service) checkPermission(user *clusterpb.User, bucket *clusterpb.Bucket, prefix string, permission cluster.Permission) error {
-	if s.objects.Member.GetMap().IsAllowed(user, bucket, prefix, permission) {
-		return nil
-	}
-	verb := "read"
-	if permission == cluster.PermissionWrite {
-		verb = "write"
-	}
-	return rpc.Errorf(rpc.Denied, "user %s may not %s %s", user.Name, verb, location{bucket.Name, prefix})
 }
 
 // resolveReadable adds the bucket of source to the plan if the user may read every key that starts with source.key.
@@ -89,7 +79,7 @@ func (r *resolver) resolveReadable(ctx context.Context, source location) (*metad
 		r.references[source.bucket] = reference
 		r.plan.Buckets = append(r.plan.Buckets, bucket)
 	}
-	return reference, r.service.checkPermission(r.user, getBucket(r.plan, reference.Id), source.key, cluster.PermissionRead)
+	return reference, r.authorizeRead(ctx, getBucket(r.plan, reference.Id), source.key)
 }
 
 // resolveSpec validates and authorizes spec. It leaves the plan's output bucket unset for the default.
@@ -118,7 +108,7 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 		if plan.OutputBucket, err = s.resolveBucket(ctx, parsed.output.bucket); err != nil {
 			return nil, err
 		}
-		return resolved, s.checkPermission(user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionWrite)
+		return resolved, s.objects.Authorize(ctx, user, plan.OutputBucket, plan.OutputPrefix, cluster.PermissionWrite)
 	}
 	return resolved, nil
 }

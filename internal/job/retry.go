@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -27,11 +26,8 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	if err != nil {
 		return "", err
 	}
-	plan, err := s.planRetry(user, previous, request)
+	plan, err := s.planRetry(ctx, user, previous, request)
 	if err != nil {
-		return "", err
-	}
-	if err := s.checkPinnedRights(ctx, user, previous); err != nil {
 		return "", err
 	}
 	digest, err := computeRequestDigest(id, request.Limits)
@@ -62,7 +58,7 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	return getSubmissionResult(record, digest)
 }
 
-func (s *Service) planRetry(user *clusterpb.User, previous *jobpb.Record, request *api.RetryRequest) (plan *jobpb.Plan, err error) {
+func (s *Service) planRetry(ctx context.Context, user *clusterpb.User, previous *jobpb.Record, request *api.RetryRequest) (plan *jobpb.Plan, err error) {
 	if previous.State != jobpb.State_STATE_FAILED && previous.State != jobpb.State_STATE_CANCELLED {
 		return nil, rpc.Errorf(rpc.Conflict, "job %s is %s; only a failed or cancelled job can be retried", previous.Plan.Id, stateNames[previous.State])
 	}
@@ -76,38 +72,7 @@ func (s *Service) planRetry(user *clusterpb.User, previous *jobpb.Record, reques
 	if err := s.checkLimits(plan.Limits); err != nil {
 		return nil, err
 	}
-	return plan, s.checkPermission(user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionWrite)
-}
-
-// checkPinnedRights fails unless user may still read every input, sidecar and asset of the job.
-func (s *Service) checkPinnedRights(ctx context.Context, user *clusterpb.User, record *jobpb.Record) error {
-	plan, clusterMap := record.Plan, s.objects.Member.GetMap()
-	checkKey := func(bucketID uint64, key string) error {
-		// The current row has the current owner and grants. A deleted bucket has only the plan's.
-		return s.checkPermission(user, cmp.Or(clusterMap.GetBucketByID(bucketID), getBucket(plan, bucketID)), key, cluster.PermissionRead)
-	}
-	if !slices.ContainsFunc(plan.Buckets, func(bucket *clusterpb.Bucket) bool { return checkKey(bucket.Id, "") != nil }) {
-		return nil
-	}
-	for _, asset := range plan.Assets {
-		if err := checkKey(asset.Bucket.Id, asset.Key); err != nil {
-			return err
-		}
-	}
-	err := ScanInputs(ctx, s.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
-		for _, task := range tasks {
-			for _, pinned := range append(task.Sidecars, task.Input) {
-				if err := checkKey(pinned.BucketId, pinned.Key); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-	if errors.Is(err, metadata.ErrNoSuchSnapshot) {
-		return newPinsExpiredError(plan.Id)
-	}
-	return err
+	return plan, CheckOwnerRights(ctx, s.objects, plan)
 }
 
 func newPinsExpiredError(id string) error {

@@ -285,7 +285,7 @@ func (s *Service) WriteOutputs(ctx context.Context, user *clusterpb.User, id str
 		return rpc.Errorf(rpc.Conflict, "job %s is still running", id)
 	}
 	plan := record.Plan
-	if err := s.checkPermission(user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionRead); err != nil {
+	if err := s.objects.Authorize(ctx, user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionRead); err != nil {
 		return err
 	}
 	stage := uint32(len(plan.Stages) - 1)

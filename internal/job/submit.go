@@ -187,7 +187,7 @@ func (s *Service) notifyScheduler(ctx context.Context, record *jobpb.Record) err
 	member := s.objects.Member
 	scheduler := rpc.NodeID(record.Scheduler)
 	if scheduler == 0 || !member.IsLive(scheduler) {
-		scheduler = ChooseScheduler(member, record.Plan.Id, member.GetTransport().Self().Site)
+		scheduler = ChooseJobScheduler(member, record.Plan, member.GetTransport().Self().Site)
 	}
 	if scheduler == 0 {
 		return rpc.Errorf(rpc.Unreachable, "no scheduler is live")

@@ -117,11 +117,11 @@ func (s *Service) StartUsagePolling() (stop func()) {
 	return func() { cancel(); polling.Wait() }
 }
 
-// EstimateUsedBytes returns an owner's bytes without a call, and whether the estimate is recent.
-func (s *Service) EstimateUsedBytes(ownerID uint64) (usedBytes int64, isRecent bool) {
+// EstimateUsedBytes returns an owner's bytes without a call, and when the counters were last read.
+func (s *Service) EstimateUsedBytes(ownerID uint64) (usedBytes int64, readAt time.Time) {
 	s.usage.mutex.Lock()
 	defer s.usage.mutex.Unlock()
-	return s.usage.getUsedBytes(ownerID), time.Since(s.usage.readAt) <= maxUsageAge
+	return s.usage.getUsedBytes(ownerID), s.usage.readAt
 }
 
 // QuotaReservation is the share of a quota that one write in progress holds. The zero value holds nothing.

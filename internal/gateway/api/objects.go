@@ -40,6 +40,9 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 	}
 	if origin := record.GetAttributes().GetProvenance(); origin != nil {
 		status.Provenance = &api.Provenance{JobID: origin.JobId, Phase: int(origin.Phase), Input: origin.InputUrl, InputVersion: origin.InputVersion}
+		if c.user.Administrator || c.user.Id == origin.SubmitterId {
+			status.Provenance.Commands = origin.Commands
+		}
 	}
 	if !skipCopies {
 		for _, node := range h.objects.ListConfirmedCopies(c.Context(), record) {

@@ -76,7 +76,7 @@ func (a *Agent) produceRow(t *attempt) (*metadatapb.TaskResult, error) {
 		defer writer.Close()
 		output = writer
 	}
-	result, err := a.produceResult(t, output)
+	result, err := a.produceLimitedResult(t, output)
 	if err != nil {
 		return nil, err
 	}
@@ -184,6 +184,7 @@ func newOutputAttributes(plan *jobpb.Plan, task *jobpb.Task) *metadatapb.Attribu
 	}
 	stage := plan.Stages[task.Stage]
 	provenance := &metadatapb.Provenance{JobId: plan.Id, Phase: stage.FirstPhase + uint32(len(stage.Commands)) - 1}
+	provenance.SubmitterId, provenance.Commands = plan.OwnerId, job.ListProvenanceCommands(plan)
 	if input := task.Input; input != nil {
 		provenance.InputUrl, provenance.InputVersion = job.FormatURL(plan, input.BucketId, input.Key), input.Object.FormatVersion()
 	}

@@ -63,7 +63,7 @@ func (s *shellSession) markStarted() *sandbox.Shell {
 
 func (a *Agent) registerShellMethods(transport *rpc.Transport) {
 	job.OpenShellMethod.Handle(transport, a.handleOpenShell)
-	job.ReadShellMethod.Handle(transport, a.withShell((*shellSession).readOutput))
+	job.ReadShellMethod.Handle(transport, a.withShell((*shellSession).readOutputWithRights))
 	job.WriteShellMethod.Handle(transport, a.withShell((*shellSession).writeInput))
 	job.CloseShellMethod.Handle(transport, a.withShell(func(s *shellSession, _ context.Context, _ *jobpb.ShellRequest) (*jobpb.ShellResponse, error) {
 		a.removeShell(s)
@@ -229,6 +229,18 @@ func (s *shellSession) readOutput(ctx context.Context, request *jobpb.ShellReque
 	response.Offset += int64(len(response.Stdout) + len(response.Stderr))
 	s.lastRead = response
 	return response, nil
+}
+
+func (s *shellSession) readOutputWithRights(ctx context.Context, request *jobpb.ShellRequest) (*jobpb.ShellResponse, error) {
+	output, err := s.readOutput(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	plan := s.job.plan
+	return &jobpb.ShellResponse{
+		Offset: output.Offset, Stdout: output.Stdout, Stderr: output.Stderr, HasEnded: output.HasEnded, Failure: output.Failure,
+		Rights: &jobpb.Plan{OwnerId: plan.OwnerId, Buckets: plan.Buckets, ReadScopes: plan.ReadScopes},
+	}, nil
 }
 
 func (s *shellSession) writeInput(_ context.Context, request *jobpb.ShellRequest) (*jobpb.ShellResponse, error) {

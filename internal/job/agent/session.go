@@ -90,6 +90,8 @@ type jobState struct {
 	waiting          string
 	waitingSince     time.Time
 
+	outputQuota outputQuota
+
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
 	assetFiles []sandbox.File
@@ -180,6 +182,7 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 			j.addAttempt(t)
 		}
 	}
+	j.outputQuota.update(request.OutputQuota)
 	for _, id := range request.RevokedAttempts {
 		j.revokeAttempt(id)
 	}

@@ -339,6 +339,121 @@ func (x *SidecarRule) GetNewSuffix() string {
 	return ""
 }
 
+// ReadScope is the longest common prefix of the keys that a job reads under one grant.
+type ReadScope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Prefix        []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadScope) Reset() {
+	*x = ReadScope{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadScope) ProtoMessage() {}
+
+func (x *ReadScope) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadScope.ProtoReflect.Descriptor instead.
+func (*ReadScope) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadScope) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *ReadScope) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+// OutputQuota is the room in the storage quota of the output bucket's owner.
+type OutputQuota struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RemainingBytes int64                  `protobuf:"varint,1,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// Changes with each read of the shards' counters.
+	ReadId        int64  `protobuf:"varint,2,opt,name=read_id,json=readId,proto3" json:"read_id,omitempty"`
+	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputQuota) Reset() {
+	*x = OutputQuota{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputQuota) ProtoMessage() {}
+
+func (x *OutputQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputQuota.ProtoReflect.Descriptor instead.
+func (*OutputQuota) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OutputQuota) GetRemainingBytes() int64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *OutputQuota) GetReadId() int64 {
+	if x != nil {
+		return x.ReadId
+	}
+	return 0
+}
+
+func (x *OutputQuota) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // Plan is the immutable part of a job.
 type Plan struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -358,13 +473,15 @@ type Plan struct {
 	OutputSuffix    string   `protobuf:"bytes,12,opt,name=output_suffix,json=outputSuffix,proto3" json:"output_suffix,omitempty"`
 	SnapshotId      string   `protobuf:"bytes,13,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	SnapshotIndexes []uint64 `protobuf:"varint,14,rep,packed,name=snapshot_indexes,json=snapshotIndexes,proto3" json:"snapshot_indexes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Cover every key that the job reads.
+	ReadScopes    []*ReadScope `protobuf:"bytes,30,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[3]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +493,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[3]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +506,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{3}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Plan) GetId() string {
@@ -490,6 +607,13 @@ func (x *Plan) GetSnapshotIndexes() []uint64 {
 	return nil
 }
 
+func (x *Plan) GetReadScopes() []*ReadScope {
+	if x != nil {
+		return x.ReadScopes
+	}
+	return nil
+}
+
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero until the inputs have been listed.
@@ -507,7 +631,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[4]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +643,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[4]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +656,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{4}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetInputCount() int64 {
@@ -629,7 +753,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[5]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +765,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[5]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +778,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{5}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -809,7 +933,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +945,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +958,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Failure) GetCode() string {
@@ -882,7 +1006,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1018,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1031,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -963,7 +1087,7 @@ type ReusedOutput struct {
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1099,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1112,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -1024,7 +1148,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1160,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1173,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -1116,7 +1240,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1252,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1265,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -1182,13 +1306,15 @@ type ExchangeRequest struct {
 	Plan            *Plan         `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	Assignments     []*Assignment `protobuf:"bytes,5,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	RevokedAttempts []uint64      `protobuf:"varint,6,rep,packed,name=revoked_attempts,json=revokedAttempts,proto3" json:"revoked_attempts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unset if there is no quota.
+	OutputQuota   *OutputQuota `protobuf:"bytes,30,opt,name=output_quota,json=outputQuota,proto3" json:"output_quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1326,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1339,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -1258,6 +1384,13 @@ func (x *ExchangeRequest) GetRevokedAttempts() []uint64 {
 	return nil
 }
 
+func (x *ExchangeRequest) GetOutputQuota() *OutputQuota {
+	if x != nil {
+		return x.OutputQuota
+	}
+	return nil
+}
+
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1272,7 +1405,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1417,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1430,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -1358,7 +1491,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1503,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1516,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -1430,7 +1563,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1575,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1588,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -1475,7 +1608,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1620,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1633,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -1534,7 +1667,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1679,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1692,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -1622,7 +1755,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1767,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1780,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -1706,15 +1839,17 @@ type ShellResponse struct {
 	Stdout []byte `protobuf:"bytes,2,opt,name=stdout,proto3" json:"stdout,omitempty"`
 	Stderr []byte `protobuf:"bytes,3,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	// The shell has ended and no output follows.
-	HasEnded      bool     `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
-	Failure       *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	HasEnded bool     `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	Failure  *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The owner, buckets and read scopes of the shell's plan, which the gateway checks before it passes output on.
+	Rights        *Plan `protobuf:"bytes,30,opt,name=rights,proto3" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1861,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1874,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -1777,6 +1912,13 @@ func (x *ShellResponse) GetFailure() *Failure {
 	return nil
 }
 
+func (x *ShellResponse) GetRights() *Plan {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
 // AssetRequest names the cached bytes of an asset's version.
 type AssetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1788,7 +1930,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1942,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1955,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -1841,7 +1983,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1995,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2008,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -1907,7 +2049,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"old_suffix\x18\x01 \x01(\tR\toldSuffix\x12\x1d\n" +
 	"\n" +
-	"new_suffix\x18\x02 \x01(\tR\tnewSuffix\"\xae\x04\n" +
+	"new_suffix\x18\x02 \x01(\tR\tnewSuffix\"@\n" +
+	"\tReadScope\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"q\n" +
+	"\vOutputQuota\x12'\n" +
+	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
+	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xe6\x04\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -1924,7 +2073,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\routput_suffix\x18\f \x01(\tR\foutputSuffix\x12\x1f\n" +
 	"\vsnapshot_id\x18\r \x01(\tR\n" +
 	"snapshotId\x12)\n" +
-	"\x10snapshot_indexes\x18\x0e \x03(\x04R\x0fsnapshotIndexes\"\x9b\x02\n" +
+	"\x10snapshot_indexes\x18\x0e \x03(\x04R\x0fsnapshotIndexes\x126\n" +
+	"\vread_scopes\x18\x1e \x03(\v2\x15.mobula.job.ReadScopeR\n" +
+	"readScopes\"\x9b\x02\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -1991,14 +2142,15 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
-	"\boverflow\x18\x04 \x01(\bR\boverflow\"\xe3\x01\n" +
+	"\boverflow\x18\x04 \x01(\bR\boverflow\"\x9f\x02\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12$\n" +
 	"\x04plan\x18\x04 \x01(\v2\x10.mobula.job.PlanR\x04plan\x128\n" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
-	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\"\xe2\x01\n" +
+	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12:\n" +
+	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\xe2\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -2034,13 +2186,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"ends_input\x18\x05 \x01(\bR\tendsInput\x12\x1b\n" +
 	"\trow_count\x18\x06 \x01(\rR\browCount\x12!\n" +
-	"\fcolumn_count\x18\a \x01(\rR\vcolumnCount\"\xa3\x01\n" +
+	"\fcolumn_count\x18\a \x01(\rR\vcolumnCount\"\xcd\x01\n" +
 	"\rShellResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06stdout\x18\x02 \x01(\fR\x06stdout\x12\x16\n" +
 	"\x06stderr\x18\x03 \x01(\fR\x06stderr\x12\x1b\n" +
 	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12-\n" +
-	"\afailure\x18\x05 \x01(\v2\x13.mobula.job.FailureR\afailure\"@\n" +
+	"\afailure\x18\x05 \x01(\v2\x13.mobula.job.FailureR\afailure\x12(\n" +
+	"\x06rights\x18\x1e \x01(\v2\x10.mobula.job.PlanR\x06rights\"@\n" +
 	"\fAssetRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\";\n" +
@@ -2076,66 +2229,71 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
 	(*Stage)(nil),                   // 2: mobula.job.Stage
 	(*Limits)(nil),                  // 3: mobula.job.Limits
 	(*SidecarRule)(nil),             // 4: mobula.job.SidecarRule
-	(*Plan)(nil),                    // 5: mobula.job.Plan
-	(*Progress)(nil),                // 6: mobula.job.Progress
-	(*Record)(nil),                  // 7: mobula.job.Record
-	(*Failure)(nil),                 // 8: mobula.job.Failure
-	(*Result)(nil),                  // 9: mobula.job.Result
-	(*ReusedOutput)(nil),            // 10: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 11: mobula.job.Task
-	(*Assignment)(nil),              // 12: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 13: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 14: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 15: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 16: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 17: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 18: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 19: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 20: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 21: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 22: mobula.job.AssetResponse
-	(*metadatapb.NamedKey)(nil),     // 23: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 24: mobula.cluster.Bucket
-	(*blobpb.Blob)(nil),             // 25: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 26: mobula.metadata.PinnedObject
+	(*ReadScope)(nil),               // 5: mobula.job.ReadScope
+	(*OutputQuota)(nil),             // 6: mobula.job.OutputQuota
+	(*Plan)(nil),                    // 7: mobula.job.Plan
+	(*Progress)(nil),                // 8: mobula.job.Progress
+	(*Record)(nil),                  // 9: mobula.job.Record
+	(*Failure)(nil),                 // 10: mobula.job.Failure
+	(*Result)(nil),                  // 11: mobula.job.Result
+	(*ReusedOutput)(nil),            // 12: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 13: mobula.job.Task
+	(*Assignment)(nil),              // 14: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 15: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 16: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 17: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 18: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 19: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 20: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 21: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 22: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 23: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 24: mobula.job.AssetResponse
+	(*metadatapb.NamedKey)(nil),     // 25: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 26: mobula.cluster.Bucket
+	(*blobpb.Blob)(nil),             // 27: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 28: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	23, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	24, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	24, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
-	5,  // 6: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 7: mobula.job.Record.state:type_name -> mobula.job.State
-	6,  // 8: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	8,  // 9: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	25, // 10: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	9,  // 11: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	26, // 12: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	26, // 13: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	10, // 14: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	8,  // 15: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	5,  // 16: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	12, // 17: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	1,  // 18: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	11, // 19: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	14, // 20: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	5,  // 21: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	11, // 22: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	8,  // 23: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	26, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	26, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
+	7,  // 7: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 8: mobula.job.Record.state:type_name -> mobula.job.State
+	8,  // 9: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	10, // 10: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	27, // 11: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	11, // 12: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	28, // 13: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	28, // 14: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	12, // 15: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	10, // 16: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 17: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	14, // 18: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 19: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	1,  // 20: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	13, // 21: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	16, // 22: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 23: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	13, // 24: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	10, // 25: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 26: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -2149,7 +2307,7 @@ func file_internal_job_jobpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,7 @@ type machine struct {
 	lastAttemptID, lastSession uint64
 	commitCount                int
 	cancellation               *jobpb.Failure
+	budget                     attemptBudget
 
 	unfinishedCount int
 	counts          stageCounts
@@ -76,7 +77,7 @@ func newMachine(seed uint64) *machine {
 func (m *machine) getNode(id rpc.NodeID) *node {
 	n := m.nodeByID[id]
 	if n == nil {
-		n = &node{nodeInfo: nodeInfo{id: id}}
+		n = &node{nodeInfo: nodeInfo{id: id}, budget: &m.budget}
 		m.nodes, m.nodeByID[id] = append(m.nodes, n), n
 	}
 	return n
@@ -143,6 +144,7 @@ func (m *machine) finishTask(t *task, outcome *jobpb.Outcome) {
 }
 
 func (m *machine) removeAttempt(a *attempt) {
+	m.budget.count--
 	delete(a.node.attempts, a.id)
 	a.task.attempts = slices.DeleteFunc(a.task.attempts, func(other *attempt) bool { return other == a })
 }
@@ -306,7 +308,7 @@ func (m *machine) cancel(failure *jobpb.Failure) {
 	for _, entry := range m.delayed {
 		cancelTask(entry.task)
 	}
-	m.unplaced, m.delayed = nil, nil
+	m.unplaced, m.delayed, m.budget.count = nil, nil, 0
 }
 
 // tick applies timeouts and starts second attempts.
@@ -340,6 +342,7 @@ func (m *machine) tick() {
 // flush returns the requests to send, and the tasks whose failure rows to commit. Every
 // request and commit must be answered by handleResponse or handleCommit, unless its session times out.
 func (m *machine) flush() (exchanges []exchange, commits []*task) {
+	m.spendBudget()
 	for index := 0; index < len(m.dirty); index++ {
 		m.fillWindow(m.dirty[index])
 		m.takeOverflow(m.dirty[index])

@@ -114,6 +114,7 @@ func (m *machine) placeQueueElsewhere(n *node) {
 }
 
 func (m *machine) assignTask(t *task, n *node) *attempt {
+	m.budget.count++
 	m.lastAttemptID++
 	a := &attempt{id: m.lastAttemptID, task: t, node: n, since: m.now}
 	if n.attempts == nil {

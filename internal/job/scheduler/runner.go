@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -30,6 +31,7 @@ var errSuperseded = errors.New("another scheduler has claimed the job")
 // to the goroutine of runLoop; other goroutines reach them through post and query.
 type runner struct {
 	objects *object.Service
+	quotas  *taskQuotas
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
 	ctx     context.Context
@@ -131,6 +133,7 @@ func (r *runner) runLoop() {
 		r.eventMutex.Lock()
 		events, r.events = r.events, events[:0]
 		r.eventMutex.Unlock()
+		r.acquireBudget()
 		for _, event := range events {
 			event()
 		}
@@ -144,6 +147,7 @@ func (r *runner) runLoop() {
 		if r.isClaimed {
 			r.performActions()
 		}
+		r.releaseBudget()
 		for waiter, count := range r.waiters {
 			if r.machine.unfinishedCount <= count {
 				close(waiter)
@@ -181,10 +185,11 @@ func (r *runner) refreshNodes() <-chan struct{} {
 
 func (r *runner) performActions() {
 	exchanges, commits := r.machine.flush()
+	outputQuota := r.getOutputQuota()
 	for _, exchange := range exchanges {
 		node, request := exchange.node, exchange.request
 		session := request.Session
-		request.JobId, request.Epoch = r.initial.Plan.Id, r.initial.Epoch
+		request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota
 		if exchange.opensSession {
 			request.Plan = r.initial.Plan
 		}
@@ -252,9 +257,11 @@ func (r *runner) observeRecord(record *jobpb.Record) {
 	}
 }
 
-func (r *runner) cancelTasks() {
+func (r *runner) cancelTasks() { r.failTasks(job.NewFailure(api.Cancelled, "the job was cancelled")) }
+
+func (r *runner) failTasks(failure *jobpb.Failure) {
 	if r.machine.cancellation == nil {
-		r.machine.cancel(job.NewFailure(api.Cancelled, "the job was cancelled"))
+		r.machine.cancel(failure)
 		r.endSessions()
 	}
 }
@@ -276,6 +283,7 @@ func (r *runner) getProgress() *jobpb.Progress {
 	}
 	return &jobpb.Progress{
 		InputCount: r.inputCount, SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
-		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, Waiting: r.machine.describeWaiting(),
+		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage,
+		Waiting: cmp.Or(r.machine.describeWaiting(), r.describeQuotaWait()),
 	}
 }

@@ -48,6 +48,7 @@ type Scheduler struct {
 	group   sync.WaitGroup
 	// lastOrphanScan belongs to the goroutine of runScans.
 	lastOrphanScan time.Time
+	quotas         *taskQuotas
 
 	mutex   sync.Mutex
 	runners map[string]*runner
@@ -57,6 +58,7 @@ type Scheduler struct {
 func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	transport := objects.Member.GetTransport()
 	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}}
+	s.quotas = &taskQuotas{self: s.self, claims: map[uint64]map[string]taskClaim{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	job.NotifyMethod.Handle(transport, s.handleNotify)
 	job.StatusMethod.Handle(transport, s.handleStatus)
@@ -96,9 +98,11 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 	claim := proto.CloneOf(record)
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
+	r.quotas = s.quotas
 	s.runners[id] = r
 	s.group.Go(func() {
 		err := r.run()
+		s.quotas.removeJob(claim.Plan)
 		if err == nil {
 			err = job.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
 		}
@@ -217,6 +221,7 @@ func (s *Scheduler) scanJobs() error {
 	if err != nil {
 		return err
 	}
+	s.quotas.recordJobs(records)
 	var cleanups []*jobpb.Record
 	isReferenced := map[string]bool{}
 	for _, record := range records {
@@ -224,7 +229,7 @@ func (s *Scheduler) scanJobs() error {
 		s.mutex.Lock()
 		r := s.runners[record.Plan.Id]
 		s.mutex.Unlock()
-		isChosen := job.ChooseScheduler(s.objects.Member, record.Plan.Id, "") == s.self
+		isChosen := job.ChooseJobScheduler(s.objects.Member, record.Plan, "") == s.self
 		switch {
 		case r != nil:
 			r.observeRecord(record)

@@ -25,6 +25,7 @@ const (
 func (r *runner) run() error {
 	var group sync.WaitGroup
 	group.Go(r.runLoop)
+	group.Go(r.watchRights)
 	group.Go(func() {
 		err := r.claimJob()
 		if err == nil {
@@ -46,6 +47,9 @@ func (r *runner) claimJob() error {
 	}
 	if err == nil {
 		close(r.claimed)
+		err = r.refreshOutputQuota()
+	}
+	if err == nil {
 		r.post(func() { r.isClaimed = true })
 	}
 	return err

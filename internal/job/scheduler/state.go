@@ -61,6 +61,7 @@ type nodeInfo struct {
 
 type node struct {
 	nodeInfo
+	budget   *attemptBudget
 	queue    sizeQueue
 	attempts map[uint64]*attempt
 	// session is 0 if none is open.
@@ -86,8 +87,12 @@ type node struct {
 }
 
 func (n *node) isUsable() bool { return n.isLive && n.slotCount > 0 && !n.isSuspended }
-func (n *node) hasRoom() bool  { return n.isUsable() && len(n.attempts) < n.window }
-func (n *node) isIdle() bool   { return n.isUsable() && len(n.attempts) < n.slotCount }
+func (n *node) hasRoom() bool {
+	return n.isUsable() && len(n.attempts) < n.window && n.budget.hasRoom()
+}
+func (n *node) isIdle() bool {
+	return n.isUsable() && len(n.attempts) < n.slotCount && n.budget.hasRoom()
+}
 
 type delayedTask struct {
 	task    *task

@@ -195,11 +195,14 @@ func (x *ClientChecksum) GetComposite() bool {
 
 // Provenance names the task that wrote an object.
 type Provenance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	InputUrl      string                 `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
-	InputVersion  string                 `protobuf:"bytes,4,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	JobId        string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase        uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	InputUrl     string                 `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
+	InputVersion string                 `protobuf:"bytes,4,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	SubmitterId  uint64                 `protobuf:"varint,5,opt,name=submitter_id,json=submitterId,proto3" json:"submitter_id,omitempty"`
+	// The commands of the job's phases, of bounded size.
+	Commands      []string `protobuf:"bytes,6,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +263,20 @@ func (x *Provenance) GetInputVersion() string {
 		return x.InputVersion
 	}
 	return ""
+}
+
+func (x *Provenance) GetSubmitterId() uint64 {
+	if x != nil {
+		return x.SubmitterId
+	}
+	return 0
+}
+
+func (x *Provenance) GetCommands() []string {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
 }
 
 // Attributes are the properties of an object that its writer chooses.
@@ -1103,13 +1120,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0eClientChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
-	"\tcomposite\x18\x03 \x01(\bR\tcomposite\"{\n" +
+	"\tcomposite\x18\x03 \x01(\bR\tcomposite\"\xba\x01\n" +
 	"\n" +
 	"Provenance\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1b\n" +
 	"\tinput_url\x18\x03 \x01(\tR\binputUrl\x12#\n" +
-	"\rinput_version\x18\x04 \x01(\tR\finputVersion\"\xe2\x01\n" +
+	"\rinput_version\x18\x04 \x01(\tR\finputVersion\x12!\n" +
+	"\fsubmitter_id\x18\x05 \x01(\x04R\vsubmitterId\x12\x1a\n" +
+	"\bcommands\x18\x06 \x03(\tR\bcommands\"\xe2\x01\n" +
 	"\n" +
 	"Attributes\x12/\n" +
 	"\aheaders\x18\x01 \x03(\v2\x15.mobula.metadata.PairR\aheaders\x12)\n" +

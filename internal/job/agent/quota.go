@@ -1,0 +1,86 @@
+package agent
+
+import (
+	"io"
+	"sync"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+// outputQuota is the room for a job's final outputs: the scheduler's last figure, less this node's outputs since.
+type outputQuota struct {
+	mutex sync.Mutex
+	// reported is nil if there is no quota.
+	reported     *jobpb.OutputQuota
+	chargedBytes int64
+}
+
+func (q *outputQuota) update(reported *jobpb.OutputQuota) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if reported.GetReadId() != q.reported.GetReadId() {
+		q.chargedBytes = 0
+	}
+	q.reported = reported
+}
+
+// check returns the failure of an output of size bytes, or nil if it fits. If isComplete, it charges an output that fits.
+func (q *outputQuota) check(size int64, isComplete bool) *jobpb.Failure {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.reported != nil && size > max(0, q.reported.RemainingBytes-q.chargedBytes) {
+		return job.NewFailure(api.QuotaExceeded, "the output of at least %d bytes exceeds the storage quota: %s", size, q.reported.Description)
+	}
+	if isComplete {
+		q.chargedBytes += size
+	}
+	return nil
+}
+
+// quotaWriter ends a task as soon as its output exceeds the quota.
+type quotaWriter struct {
+	output  io.Writer
+	quota   *outputQuota
+	size    int64
+	failure *jobpb.Failure
+}
+
+// limitOutput returns nil unless the attempt's output counts against a quota.
+func (t *attempt) limitOutput(output io.Writer) *quotaWriter {
+	quota := &t.job.outputQuota
+	quota.mutex.Lock()
+	defer quota.mutex.Unlock()
+	if quota.reported == nil || !job.IsFinalStage(t.job.plan, t.task.Stage) {
+		return nil
+	}
+	return &quotaWriter{output: output, quota: quota}
+}
+
+func (w *quotaWriter) Write(data []byte) (int, error) {
+	if w.size += int64(len(data)); w.failure == nil {
+		w.failure = w.quota.check(w.size, false)
+	}
+	if w.failure != nil {
+		return 0, object.ErrQuotaExceeded
+	}
+	return w.output.Write(data)
+}
+
+// produceLimitedResult is produceResult within the storage quota of the output bucket's owner.
+func (a *Agent) produceLimitedResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
+	limited := t.limitOutput(output)
+	if limited == nil {
+		return a.produceResult(t, output)
+	}
+	result, err := a.produceResult(t, limited)
+	if limited.failure == nil && err == nil && result.Failure == nil {
+		limited.failure = limited.quota.check(limited.size, true)
+	}
+	if limited.failure != nil {
+		return &jobpb.Result{NodeName: a.self.Name, Failure: limited.failure}, nil
+	}
+	return result, err
+}

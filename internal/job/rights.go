@@ -1,0 +1,89 @@
+package job
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// scopeKey identifies the grant that a read relied on.
+type scopeKey struct {
+	bucketID uint64
+	root     string
+}
+
+// authorizeRead checks that the user may read every key under prefix, and widens the plan's read scopes to
+// include it. The plan has one scope for each grant that it relies on, however many keys it names.
+func (r *resolver) authorizeRead(ctx context.Context, bucket *clusterpb.Bucket, prefix string) error {
+	objects := r.service.objects
+	root, isAllowed := objects.Member.GetMap().FindAllowedRoot(r.user, bucket, prefix, cluster.PermissionRead)
+	if !isAllowed {
+		if err := objects.Authorize(ctx, r.user, bucket, prefix, cluster.PermissionRead); err != nil {
+			return err
+		}
+		root = prefix
+	}
+	key := scopeKey{bucket.Id, root}
+	scope := r.scopes[key]
+	if scope == nil {
+		if r.scopes == nil {
+			r.scopes = map[scopeKey]*jobpb.ReadScope{}
+		}
+		r.scopes[key] = &jobpb.ReadScope{BucketId: bucket.Id, Prefix: []byte(prefix)}
+		r.plan.ReadScopes = append(r.plan.ReadScopes, r.scopes[key])
+		return nil
+	}
+	length := 0
+	for length < min(len(prefix), len(scope.Prefix)) && prefix[length] == scope.Prefix[length] {
+		length++
+	}
+	scope.Prefix = slices.Clip(scope.Prefix[:length])
+	return nil
+}
+
+// checkOwnerRights fails with Denied unless the plan's owner exists, may read its inputs and may write its outputs.
+func checkOwnerRights(clusterMap *cluster.Map, plan *jobpb.Plan) error {
+	owner := clusterMap.GetUser(plan.OwnerId)
+	if owner == nil {
+		return rpc.Errorf(rpc.Denied, "the user who submitted the job has been deleted")
+	}
+	for _, scope := range plan.ReadScopes {
+		// A grant's prefix ends in a slash, so the rest decides nothing, and may end inside a character.
+		prefix := string(scope.Prefix[:bytes.LastIndexByte(scope.Prefix, '/')+1])
+		if bucket := getBucket(plan, scope.BucketId); !clusterMap.IsAllowedNow(owner, bucket, prefix, cluster.PermissionRead) {
+			return object.NewDenial(clusterMap, owner, bucket, prefix, cluster.PermissionRead)
+		}
+	}
+	// A shell has no output bucket.
+	if plan.OutputBucket != nil && !clusterMap.IsAllowedNow(owner, plan.OutputBucket, plan.OutputPrefix, cluster.PermissionWrite) {
+		return object.NewDenial(clusterMap, owner, plan.OutputBucket, plan.OutputPrefix, cluster.PermissionWrite)
+	}
+	return nil
+}
+
+// CheckOwnerRights fails with Denied if the job's submitter has lost a right that the job needs. It denies only on a fresh map.
+func CheckOwnerRights(ctx context.Context, objects *object.Service, plan *jobpb.Plan) error {
+	if checkOwnerRights(objects.Member.GetMap(), plan) == nil {
+		return nil
+	}
+	current, err := objects.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	return checkOwnerRights(current, plan)
+}
+
+// ChooseJobScheduler is ChooseScheduler, except that all jobs of a user with a task quota meet on one scheduler.
+func ChooseJobScheduler(member *cluster.Member, plan *jobpb.Plan, preferredSite string) rpc.NodeID {
+	if _, isLimited := member.GetMap().GetTaskQuota(plan.OwnerId); isLimited {
+		return ChooseScheduler(member, "user "+strconv.FormatUint(plan.OwnerId, 10), "")
+	}
+	return ChooseScheduler(member, plan.Id, preferredSite)
+}
