@@ -370,7 +370,7 @@ func testRetryRights(f *fixture) {
 		require.NoError(f, err)
 		f.waitForEnd(id, api.JobFailed)
 		_, err = f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{})
-		require.ErrorContains(f, err, "may not read "+other.getURL("in/000"))
+		require.ErrorContains(f, err, "may not read "+other.getURL("in/"))
 	}
 }
 

@@ -55,8 +55,8 @@ func checkOwnerRights(clusterMap *cluster.Map, plan *jobpb.Plan) error {
 		return rpc.Errorf(rpc.Denied, "the user who submitted the job has been deleted")
 	}
 	for _, scope := range plan.ReadScopes {
-		// A grant's prefix ends in a slash, so the rest decides nothing, and may end inside a character.
-		prefix := string(scope.Prefix[:bytes.LastIndexByte(scope.Prefix, '/')+1])
+		// A common prefix may end inside a character.
+		prefix := string(bytes.ToValidUTF8(scope.Prefix, nil))
 		if bucket := getBucket(plan, scope.BucketId); !clusterMap.IsAllowedNow(owner, bucket, prefix, cluster.PermissionRead) {
 			return object.NewDenial(clusterMap, owner, bucket, prefix, cluster.PermissionRead)
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -12,6 +13,11 @@ import (
 
 // recoveryRefreshTimeout bounds an administrator's wait for a recent map.
 const recoveryRefreshTimeout = time.Second
+
+// recoveryPatterns are the routes that inspect and recover a cluster without a majority.
+var recoveryPatterns = []string{
+	"GET " + api.PathPrefix + "admin/status", "GET " + api.PathPrefix + "admin/traffic", "POST " + api.PathPrefix + "admin/sites/{name}/remove",
+}
 
 func (h *handler) listAccessRoutes() []route {
 	return []route{
@@ -33,13 +39,12 @@ func (h *handler) listAccessRoutes() []route {
 	}
 }
 
-// requireRecentMap lets an administrator's request proceed on an old map if no majority answers,
-// because inspecting and recovering such a cluster needs that.
-func (h *handler) requireRecentMap(ctx context.Context, required access) error {
-	if required != accessAdministrator {
-		return h.objects.RequireRecentMap(ctx)
+// requireRecentMap lets only the recovery routes proceed on an old map.
+func (h *handler) requireRecentMap(c *call) error {
+	if !slices.Contains(recoveryPatterns, c.Pattern) {
+		return h.objects.RequireRecentMap(c.Context())
 	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryRefreshTimeout)
+	ctx, cancel := context.WithTimeout(c.Context(), recoveryRefreshTimeout)
 	defer cancel()
 	_ = h.objects.RequireRecentMap(ctx)
 	return nil

@@ -126,7 +126,7 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 }
 
 func (h *handler) authorize(c *call, required access) (err error) {
-	if err := h.requireRecentMap(c.Context(), required); err != nil {
+	if err := h.requireRecentMap(c); err != nil {
 		return err
 	}
 	if c.user, err = h.authenticator.Authenticate(c.Request); err != nil {
