@@ -4,9 +4,11 @@
 //
 // One event loop for each Host owns every replica, its RawNode and its in-memory log. It never
 // blocks and does no disk I/O. Each iteration handles all that has queued, and then emits one
-// request to the log writer and one packet for each peer. The log writer syncs the records of all
+// request to the log writer and one packet for each peer, unless no request waits for that packet: then
+// it grows until the next tick. The log writer syncs the records of all
 // groups together. Each group has an applier, the only goroutine that changes its database.
 // Protocol timeouts count ticks of the loop, so they do not expire while the process is paused.
+// Leases use the boot clock instead, so they do.
 //
 // # Invariants
 //
@@ -14,6 +16,8 @@
 //   - A database holds the state after exactly the entry that its applied state names. It may be
 //     ahead of the log, within it, or behind its first entry; replica.restartNode handles all three.
 //   - The write-ahead log is truncated only after every database is flushed.
+//   - An entry is committed only when every lease holder has it. See lease.go.
+//   - A follower may commit an entry before its leader does. See notice.go.
 //   - Any start may follow a loss of synced data. See recovery.go.
 //
 // # Files

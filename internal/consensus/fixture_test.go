@@ -64,6 +64,11 @@ func (m counterMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) ([]
 	return value[:8], batch.Set([]byte(key), value, nil)
 }
 
+func (counterMachine) AppendWrittenSpans(spans []Span, command []byte) []Span {
+	key, _, _ := strings.Cut(string(command), "=")
+	return append(spans, NewKeySpan([]byte(key)))
+}
+
 func getCounter(reader pebble.Reader, key string) (uint64, error) {
 	value, closer, err := reader.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -102,9 +107,9 @@ func (n *testNode) increment(ctx context.Context, command string, durability Dur
 }
 
 func (n *testNode) readCounter(ctx context.Context, key string) (count uint64, err error) {
-	err = n.group.Load().Read(ctx, func(database *pebble.DB) error {
+	err = n.group.Load().ReadSpans(ctx, func(database *pebble.DB) ([]Span, error) {
 		count, err = getCounter(database, key)
-		return err
+		return []Span{NewKeySpan([]byte(key))}, err
 	})
 	return count, err
 }
@@ -118,6 +123,8 @@ type testCluster struct {
 	dataSites     []string
 	// smallLimits makes checkpoints and snapshots frequent.
 	smallLimits bool
+	// adjustConfig, if set, runs at each start of a node.
+	adjustConfig func(node *testNode, config *Config)
 }
 
 func computeIDs(names []string) (ids []rpc.NodeID) {
@@ -179,6 +186,9 @@ func (c *testCluster) start(names ...string) {
 		config := Config{FS: fs, Directory: "/data/raft", Transport: node.transport, DataSites: func() []string { return c.dataSites }, Logger: newTestLogger(name)}
 		if c.smallLimits {
 			config.CheckpointBytes, config.RetainedLogBytes = 256<<10, 32<<10
+		}
+		if c.adjustConfig != nil {
+			c.adjustConfig(node, &config)
 		}
 		var err error
 		node.host, err = OpenHost(config)

@@ -257,7 +257,10 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 			r.startFetch(id.index)
 		}
 	case raftpb.MsgReadIndex:
-		r.getPeer(cmp.Or(rpc.NodeID(message.Origin), p.id)).readNoticeIndex = r.sentNoticeIndex
+		// This replica's own request comes back if it was elected meanwhile.
+		if origin := cmp.Or(rpc.NodeID(message.Origin), p.id); origin != r.self {
+			r.getPeer(origin).readNoticeIndex = r.sentNoticeIndex
+		}
 		return r.mayRequestReadIndex()
 	}
 	return true

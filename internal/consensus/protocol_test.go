@@ -55,6 +55,9 @@ type scriptedPeers struct {
 func runScript(t *testing.T, script func(peers scriptedPeers)) {
 	c := newTestCluster(t, fiveVoters)
 	c.start(fiveVoters[0])
+	for _, name := range fiveVoters[1:] {
+		c.AddNode(name, (&testNode{name: name}).getSite())
+	}
 	c.nodes[fiveVoters[0]].inspect(func(r *replica) { script(scriptedPeers{r, computeIDs(fiveVoters[1:])}) })
 }
 

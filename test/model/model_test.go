@@ -16,8 +16,8 @@ import (
 
 var bugPattern = regexp.MustCompile(`\bBUG_[A-Z_]+\b`)
 
-// runParallelCommitVerifier searches the model's states for a failed assertion, and returns the report.
-func runParallelCommitVerifier(t *testing.T, source []byte, optimization string, spinOptions ...string) string {
+// runVerifier searches the model's states for a failed assertion, and returns the report.
+func runVerifier(t *testing.T, source []byte, optimization string, spinOptions ...string) string {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.pml"), source, 0o600))
 	var output []byte
@@ -36,14 +36,27 @@ func runParallelCommitVerifier(t *testing.T, source []byte, optimization string,
 	return string(output)
 }
 
-func TestParallelCommit(t *testing.T) {
+func TestModels(t *testing.T) {
 	harness.RequireTool(t, "spin")
 	harness.RequireTool(t, "gcc")
-	source, err := os.ReadFile("parallel_commit.pml")
+	paths, err := filepath.Glob("*.pml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			checkModel(t, path)
+		})
+	}
+}
+
+// checkModel requires that the model holds, and that it fails with each of its BUG_ macros.
+func checkModel(t *testing.T, path string) {
+	source, err := os.ReadFile(path)
 	require.NoError(t, err)
 	t.Run("correct", func(t *testing.T) {
 		t.Parallel()
-		report := runParallelCommitVerifier(t, source, "-O1")
+		report := runVerifier(t, source, "-O1")
 		t.Log(report)
 		require.Contains(t, report, "errors: 0")
 		require.NotRegexp(t, "Search not completed|max search depth too small", report)
@@ -53,7 +66,7 @@ func TestParallelCommit(t *testing.T) {
 	for _, bug := range bugs {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			require.Contains(t, runParallelCommitVerifier(t, source, "-O0", "-D"+bug), "assertion violated")
+			require.Contains(t, runVerifier(t, source, "-O0", "-D"+bug), "assertion violated")
 		})
 	}
 }
