@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -40,6 +41,23 @@ func BenchmarkCommitResult(b *testing.B) {
 	b.StopTimer()
 }
 
+// putRecord commits a record in the way that a gateway does whose copies arrive in time.
+func putRecord(ctx context.Context, client *Client, key string, staged bool) error {
+	ticket, object := openObject(client, key, 1)
+	defer ticket.Close()
+	if !staged {
+		return client.PutObject(ctx, ticket, testBucket, object, nil)
+	}
+	put, err := client.StagePut(ticket, testBucket, object, []uint64{1, 1})
+	if err == nil {
+		err = put.Wait(ctx)
+	}
+	if err == nil {
+		put.Finalize()
+	}
+	return err
+}
+
 // BenchmarkReads runs without delay between sites, so that it shows the work and not the quorum.
 func BenchmarkReads(b *testing.B) {
 	f := newFixture(b, benchmarkShardCount, 0)
@@ -74,8 +92,12 @@ func BenchmarkReads(b *testing.B) {
 
 // BenchmarkWritesBesideSnapshots writes 1,000 objects a second, open loop, into a directory that submits pin.
 func BenchmarkWritesBesideSnapshots(b *testing.B) {
-	for _, submitsPerSecond := range []int{0, 1, 10, 50} {
-		b.Run(fmt.Sprint(submitsPerSecond, "-submits-per-second"), func(b *testing.B) {
+	for _, variant := range []struct {
+		submitsPerSecond int
+		staged           bool
+	}{{0, false}, {0, true}, {10, false}, {10, true}, {50, false}, {50, true}} {
+		submitsPerSecond := variant.submitsPerSecond
+		b.Run(fmt.Sprint(submitsPerSecond, "-submits-per-second-staged-", variant.staged), func(b *testing.B) {
 			f := newFixture(b, benchmarkShardCount, benchmarkRoundTrip)
 			// Leaders move to their preferred nodes after the first election.
 			time.Sleep(2 * time.Second)
@@ -97,8 +119,7 @@ func BenchmarkWritesBesideSnapshots(b *testing.B) {
 				scheduled := start.Add(time.Duration(number) * time.Millisecond)
 				time.Sleep(time.Until(scheduled))
 				startRequest("write", scheduled, func() error {
-					_, err := putObject(f.ctx, f.getClient(number), fmt.Sprint("hot/", number), 1, nil)
-					return err
+					return putRecord(f.ctx, f.getClient(number), fmt.Sprint("hot/", number), variant.staged)
 				})
 				if submitsPerSecond > 0 && number%(1000/submitsPerSecond) == 0 {
 					startRequest("pin", scheduled, func() error {
