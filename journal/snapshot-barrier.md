@@ -61,3 +61,7 @@ quorum. Computing it in apply would save that local call, but a glob without a m
 A superseded version moves to a row keyed by its blob ID, with a count of the pins that match its key and
 predate it. A scan merges current objects, the pin's retained versions and its named keys.
 One shard streamed 239,000 to 312,000 rows/s to a client in four runs (`BenchmarkReads`).
+
+## Staged writes
+
+A small unconditional PUT no longer pays the resend; see [parallel-commit.md](parallel-commit.md).

@@ -64,7 +64,7 @@ type resolver struct {
 	server  *Server
 	shardID uint32
 	local   *replica
-	// requests carries the keys for which a request is blocked.
+	// requests carries the writes for which a request is blocked.
 	requests chan []*shard.Pending
 
 	mutex sync.Mutex
@@ -88,13 +88,13 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 	var requests chan<- []*shard.Pending
 	for {
 		published := r.machine.GetPublished()
-		remaining := slices.DeleteFunc(slices.Clone(published.Pending), func(write *shard.Pending) bool { return !unchanged[write] })
-		if len(remaining) == 0 {
+		position := slices.IndexFunc(published.Pending, func(write *shard.Pending) bool { return unchanged[write] })
+		if position < 0 {
 			return nil
 		}
 		select {
 		case <-r.machine.WatchPublished(published.AppliedIndex):
-		case requests <- remaining:
+		case requests <- blockers:
 			return nil
 		case <-timeout.C:
 			if !resolve || requests != nil { // The resolver stops with its replica.
@@ -103,7 +103,7 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 			requests = r.resolver.requests
 			timeout.Reset(blockedResolutionDelay)
 		case <-ctx.Done():
-			return rpc.Errorf(rpc.NotReady, "an earlier write of key %q is not resolved: %w", remaining[0].Key, ctx.Err())
+			return rpc.Errorf(rpc.NotReady, "an earlier write of key %q is not resolved: %w", published.Pending[position].Key, ctx.Err())
 		}
 	}
 }

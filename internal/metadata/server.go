@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -218,10 +219,12 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 		})
 	}
 	for err == nil && (len(blockers) > 0 || answer.Waiting) {
-		if len(blockers) > 0 {
+		if slices.ContainsFunc(blockers, func(write *shard.Pending) bool { return write.Index != 0 }) {
 			err = local.waitForPending(ctx, blockers, !shard.IsAdvisory(query))
 		} else {
-			err = waitForChange(ctx, published.HoldsChanged, waitCheckInterval) // The replica may stop.
+			// A stalled hold can have thousands of waiters, so other entries do not wake them.
+			// The timeout covers the abort of a held write, and a replica that stops.
+			err = waitForChange(ctx, published.HoldsChanged, waitCheckInterval)
 		}
 		if err == nil {
 			err = local.group.View(ctx, horizon, view)

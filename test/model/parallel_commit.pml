@@ -86,6 +86,8 @@ inline deliver_put(site) {
 
 inline restart_node(site) { is_restarted[site] = true; is_refused[site] = false }
 
+inline lose_site(site) { is_site_lost[site] = true; is_refused[site] = false; stored = stored & ~(7 << COPY(site, NAMED)) }
+
 #ifdef BUG_COLLECT_STAGED_COPIES
 #define IS_REFERENCED(site, kind) (IS_EXECUTED && record[site] == kind)
 #else
@@ -95,9 +97,9 @@ inline restart_node(site) { is_restarted[site] = true; is_refused[site] = false 
 /* The events of one site: a delivery, a fault, or the collection of an orphan. */
 #define SITE_EVENTS(site) \
   :: d_step { acknowledgement[site] == 0 && !is_site_lost[site] -> deliver_put(site) } \
-  :: d_step { !is_restarted[site] -> restart_node(site) } \
-  :: d_step { !is_disk_lost -> restart_node(site); is_disk_lost = true; stored = stored & ~(1 << COPY(site, NAMED)) } \
-  :: d_step { !is_site_lost[0] && !is_site_lost[1] -> is_site_lost[site] = true; stored = stored & ~(7 << COPY(site, 0)) } \
+  :: d_step { !is_restarted[site] && !is_site_lost[site] -> restart_node(site) } \
+  :: d_step { !is_disk_lost && !is_site_lost[site] -> restart_node(site); is_disk_lost = true; stored = stored & ~(1 << COPY(site, NAMED)) } \
+  :: d_step { !is_site_lost[0] && !is_site_lost[1] -> lose_site(site) } \
   :: d_step { is_ticket_closed && !IS_REFERENCED(site, NAMED) -> stored = stored & ~(1 << COPY(site, NAMED)) }
 
 active proctype environment() {
@@ -202,12 +204,25 @@ inline probe_copy(site) {
 
 #define HAS_ANY(value) (presence[0] == value || presence[1] == value)
 
+/* After a site loss, a surviving node that answers and has not restarted suffices for a decision. */
+inline check_availability() {
+  assert(was_finalized || state != STAGED || !is_timely || is_restarted[0] || is_restarted[1] || HAS_ANY(MISSING))
+}
+
+inline clear_view() { probed[0] = 0; probed[1] = 0; presence[0] = 0; presence[1] = 0; missing = 0; was_finalized = false; is_timely = false }
+
+/* A process ID. */
+byte next_resolver = 2;
+
 /* Two replicas resolve concurrently. Each acts on a view that can be stale. */
 active [2] proctype resolver() {
   byte probed[2], missing;
   mtype presence[2];
   bool was_finalized, is_timely = true;
-  d_step { state == STAGED || state == UNVERIFIED -> was_finalized = state == UNVERIFIED; probed[0] = record[0]; probed[1] = record[1] }
+  /* The resolvers are symmetric, so they start in a fixed order. */
+  d_step { (state == STAGED || state == UNVERIFIED) && _pid == next_resolver ->
+    next_resolver++; was_finalized = state == UNVERIFIED; probed[0] = record[0]; probed[1] = record[1]
+  }
   atomic { probe_copy(0) }
   atomic { probe_copy(1) }
   atomic {
@@ -216,7 +231,7 @@ active [2] proctype resolver() {
     :: !was_finalized && HAS_ANY(UNKNOWN) -> apply_abort()
 #endif
 #ifdef BUG_REQUIRE_BOTH_SITES
-    :: HAS_ANY(UNKNOWN) && HAS_ANY(DURABLE) -> goto undecided
+    :: HAS_ANY(UNKNOWN) && HAS_ANY(DURABLE) -> check_availability()
 #endif
     :: !was_finalized && (HAS_ANY(REFUSED) || !HAS_ANY(DURABLE) && !HAS_ANY(UNKNOWN)) ->
        if
@@ -235,9 +250,10 @@ active [2] proctype resolver() {
        apply_finalize(FINALIZED);
 #endif
        skip
-    :: !HAS_ANY(DURABLE) && HAS_ANY(UNKNOWN) && (was_finalized || !HAS_ANY(REFUSED)) -> goto undecided
-    :: else -> missing = presence[0] == DURABLE; goto replace
+    :: !HAS_ANY(DURABLE) && HAS_ANY(UNKNOWN) && (was_finalized || !HAS_ANY(REFUSED)) -> check_availability()
+    :: else -> missing = presence[0] == DURABLE; presence[0] = 0; presence[1] = 0; is_timely = false; goto replace
     fi;
+    clear_view();
     goto done
   }
 replace:
@@ -247,13 +263,9 @@ replace:
 #endif
   :: d_step { !is_site_lost[missing] && IS_STORED(COPY(1 - missing, probed[1 - missing])) -> store_copy(missing, REPLACEMENT) }
      d_step { (state == STAGED || IS_EXECUTED) && record[missing] == probed[missing] -> record[missing] = REPLACEMENT }
-     d_step { apply_finalize(FINALIZED) }
-  :: d_step { !was_finalized -> has_replacement_failed = true; apply_finalize(UNVERIFIED) }
+     d_step { apply_finalize(FINALIZED); clear_view() }
+  :: d_step { !was_finalized -> has_replacement_failed = true; apply_finalize(UNVERIFIED); clear_view() }
   fi;
-  goto done;
-undecided:
-  /* After a site loss, a surviving node that answers and has not restarted suffices for a decision. */
-  assert(was_finalized || state != STAGED || !is_timely || is_restarted[0] || is_restarted[1] || HAS_ANY(MISSING));
 done:
-  atomic { probed[0] = 0; probed[1] = 0; presence[0] = 0; presence[1] = 0; missing = 0; was_finalized = false; is_timely = false }
+  false
 }

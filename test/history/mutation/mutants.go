@@ -92,7 +92,13 @@ var Mutants = []Mutant{
 	{
 		// Each shard pins its own instant, and holds no writes.
 		Name:   "no-snapshot-barrier",
-		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "if m.findYoungestBlocker(mutation) != nil {", "if false {"}},
+		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "isHeld := m.findYoungestBlocker(mutation) != nil", "isHeld := false"}},
 		Checks: []history.Check{history.CheckSnapshot}, Faults: []string{"pause-metadata"},
+	},
+	{
+		// A read ignores the staged writes of its keys.
+		Name:   "no-wait-for-staged",
+		Edits:  []Edit{{"internal/metadata/shard/query_pending.go", "if len(pending) == 0 ||", "if len(pending) >= 0 ||"}},
+		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
 	},
 }

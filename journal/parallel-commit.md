@@ -1,0 +1,89 @@
+# Parallel commit
+
+## Problem
+
+A PUT stored both copies and then committed its record: two round trips between the sites, where the limit is one.
+Raft apply was already the largest item in the servers' profile, so the second step could not simply become a third.
+
+## Where a staged record lives (reasoned)
+
+1. *Write it to the object table at once, and keep an undo record.* Readers need no overlay, but every feature of the
+   shard (pins, counters, the copy index) needs an inverse.
+2. *Give it rows of its own, like an object.* About twice the Pebble writes.
+3. *Keep it in memory, in a queue for its key, and execute the ordinary mutation at finalization.* Chosen. Execution
+   uses the staging index, so pins need one new comparison and no other operation knows about staging.
+
+The stored form is one row for each command. A command that empties one row and fills another reuses the key, so a steady
+writer pays one Set and no Delete. Finalizations travel in the writer's next command. The writer waits up to 15 ms
+for one, and only if it has other staged writes in flight to that shard. So a writer below about 50 PUTs a second
+for each shard sends nearly two commands for each PUT (reasoned). That matters with many lightly loaded gateways.
+
+## A hedge aborts
+
+The first design let a hedged write move the staged record to its new copies. Aborting and committing in two steps under the
+same ticket costs the same round trip and needs no new transition. It also withdraws the record early: when the sites
+are cut, a live gateway aborts after its hedge delay (normally 100 ms), before any reader asks for a resolution at 250 ms.
+A refused copy is still stored and acknowledged, without the incarnation, so a refusal never causes a second upload.
+
+## One copy answers, and the other does not
+
+The plan was "finalize and repair". That exposes a version with one copy, and a plain cut between the data sites
+would do so for every abandoned write. Three things narrow it. Probes also go through the witness, so a cut hides no
+node. If only a node is down, the resolver makes the second copy *before* it finalizes. And the background pass never
+finalizes a single copy; only a blocked request does.
+
+What remains cannot be removed. When a whole site is silent, a confirmed write and one whose second copy never arrived look
+the same, so the survivor either serves both or neither. It serves them and repairs when the site returns. If the
+survivor is then lost first, the key is unreadable (503). Keeping the predecessor's bytes would not change that answer,
+because a reader has seen the newer version, so they are collected as usual.
+
+## What the model found
+
+`test/model/parallel_commit.pml` has one staged write and its successor, two concurrent resolvers, a reader, the orphan
+collector, node restarts, one lost disk and one lost site: 3.0 million states. It has no pins and no holds; the shard's
+simulation covers those. Each of 15 broken variants must fail. Two of them were the real code, which had by then
+passed its tests and two runs of the history checker:
+
+- **A stale abort.** Resolver A replaces a silent node's copy. The ticket is closed, so the collector deletes the
+  replaced copy. Resolver B, with the older record, hears "never had it" from that node and aborts a confirmed write.
+  An abort now lists the copies that it probed, and is void if the record has changed.
+- **Verified without a copy.** An unverified write that had lost its only copy was dropped from repair by the verdict that
+  means "verified", so its paused gateway could then confirm it. Ending a repair is now a verdict of its own.
+
+## Writes under a snapshot's hold
+
+A held write used to be resent after the hold, to learn its outcome and to prove that both sites had the deciding entry.
+A held staged write needs neither: nothing but an abort drops it, and readers wait for it from its arrival. So it is
+confirmed as soon as the hold ends. The wait for the hold itself stays, because it makes the pins one instant. Other
+writes still pay the second commit. The price is that a read of a held key waits for the hold too.
+
+## Measurements
+
+All on a shared 32-core machine with a load average of 260 to 480, so the link was slowed until it dominated.
+
+`mobula bench write --size 4096 --rate 200 --rtt 100ms`, commit notices on, alternating runs, in ms:
+
+| | p50 | p99 |
+| --- | --- | --- |
+| Two steps | 214, 499, 210 | 228, 843, 224 |
+| Parallel commit | 112, 109, 126 | 147, 140, 180 |
+
+`BenchmarkApplyPuts`, one replica, for each PUT, three runs:
+
+| PUTs in a command | | Pebble writes | CPU µs |
+| --- | --- | --- | --- |
+| 1 | two steps | 5.00 | 35, 32, 32 |
+| 1 | staged | 6.00 | 33, 35, 35 |
+| 16 | two steps | 3.13 | 18, 12, 11 |
+| 16 | staged | 3.18 | 16, 14, 22 |
+
+That is a steady writer. Irregular arrivals add a Delete to some commands.
+
+The effect on writes beside snapshots is reasoned; `BenchmarkWritesBesideSnapshots` has both variants.
+
+## Not done
+
+- A read within about one round trip of a PUT of its key waits for the finalization. The writer could tell the replicas
+  outside the log, but then lookups and listings would need to overlay the pending table.
+- The writer's row and the bucket's row are written once for each command. Once for each Pebble batch would save up to two
+  writes a command under load, and needs a hook in package consensus.
