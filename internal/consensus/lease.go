@@ -31,7 +31,7 @@ import (
 
 const (
 	// LeaseDuration bounds how long an isolated replica answers reads, and about how long writes
-	// stall when a holder dies. Renewal needs three heartbeats of it.
+	// stall when a holder dies. Renewal needs up to five heartbeats of it.
 	LeaseDuration = 800 * time.Millisecond
 	// driftMargin tolerates clocks that each run up to 5% fast or slow.
 	driftMargin     = LeaseDuration / 8
@@ -160,7 +160,8 @@ func (r *replica) receiveLeaseOffer(p *peer, offer *consensuspb.LeaseOffer, isCu
 		// The request must be later than the release that accompanies it.
 		reply.RequestClock = int64(r.loop.clock) + 1
 	}
-	p.getEnvelope().LeaseReply = reply
+	// The response to the heartbeat decides when this leaves.
+	r.loop.reserveEnvelope(p, 0, sendAtHeartbeat).LeaseReply = reply
 }
 
 // acceptGrant starts to use a grant once the log has every entry that can have committed without this replica.

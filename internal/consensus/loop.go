@@ -46,9 +46,19 @@ type outbox struct {
 	packet    consensuspb.Packet
 	peers     []*peer
 	byteCount int
-	// isUrgent sends the packet at the end of this iteration. Otherwise it waits for the next tick.
-	isUrgent bool
+	urgency   urgency
 }
+
+// urgency says when a packet leaves at the latest. Its most urgent content decides.
+type urgency uint8
+
+const (
+	// sendAtHeartbeat shares the packet of this host's own heartbeats.
+	sendAtHeartbeat urgency = iota
+	sendAtTick
+	// sendNow is the end of this iteration.
+	sendNow
+)
 
 func newEventLoop(host *Host) *eventLoop {
 	return &eventLoop{
@@ -115,7 +125,7 @@ func (l *eventLoop) run() {
 		l.active = l.active[:0]
 		l.submitWrites()
 		for node, outbox := range l.outboxes {
-			if outbox.isUrgent || ticked {
+			if outbox.urgency == sendNow || ticked && (outbox.urgency == sendAtTick || l.now%heartbeatInterval == 0) {
 				l.sendPacket(node, outbox)
 			}
 		}
@@ -138,7 +148,7 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 }
 
 // reserveEnvelope returns the envelope for p in the next packet, with room for byteCount more bytes.
-func (l *eventLoop) reserveEnvelope(p *peer, byteCount int, isUrgent bool) *consensuspb.Envelope {
+func (l *eventLoop) reserveEnvelope(p *peer, byteCount int, urgency urgency) *consensuspb.Envelope {
 	box := l.outboxes[p.id]
 	if box == nil {
 		box = &outbox{}
@@ -148,7 +158,7 @@ func (l *eventLoop) reserveEnvelope(p *peer, byteCount int, isUrgent bool) *cons
 		l.sendPacket(p.id, box)
 	}
 	box.byteCount += byteCount
-	box.isUrgent = box.isUrgent || isUrgent
+	box.urgency = max(box.urgency, urgency)
 	if p.envelope == nil {
 		p.envelope = &consensuspb.Envelope{}
 		box.packet.Envelopes, box.peers = append(box.packet.Envelopes, p.envelope), append(box.peers, p)
@@ -168,5 +178,5 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)
 	clear(box.packet.Envelopes)
 	clear(box.peers)
-	box.packet.Envelopes, box.peers, box.byteCount, box.isUrgent = box.packet.Envelopes[:0], box.peers[:0], 0, false
+	box.packet.Envelopes, box.peers, box.byteCount, box.urgency = box.packet.Envelopes[:0], box.peers[:0], 0, sendAtHeartbeat
 }

@@ -83,7 +83,9 @@ func (r *replica) getSite(id rpc.NodeID) string {
 func (p *peer) isLive() bool { return p.replica.loop.now < p.liveDeadline }
 
 // getEnvelope makes sure that p is sent an envelope in this iteration.
-func (p *peer) getEnvelope() *consensuspb.Envelope { return p.replica.loop.reserveEnvelope(p, 0, true) }
+func (p *peer) getEnvelope() *consensuspb.Envelope {
+	return p.replica.loop.reserveEnvelope(p, 0, sendNow)
+}
 
 // sealEnvelope adds the replica's current state to the envelope, just before it is sent.
 func (p *peer) sealEnvelope() {
@@ -107,7 +109,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		byteCount += len(entry.Data) + entryOverheadBytes
 	}
 	p, encoded := r.getPeer(rpc.NodeID(message.GetTo())), encodeMessage(message, r.self)
-	envelope := r.loop.reserveEnvelope(p, byteCount, r.isUrgent(p, message))
+	envelope := r.loop.reserveEnvelope(p, byteCount, r.getUrgency(p, message))
 	switch message.GetType() {
 	case raftpb.MsgVoteResp:
 		envelope.Promises = r.listPromises()
@@ -120,16 +122,24 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	}
 }
 
-// isUrgent is false for a message that no request waits for. notifyPeers hastens a commit index that one does.
-func (r *replica) isUrgent(p *peer, message *raftpb.Message) bool {
+// getUrgency delays a message that no request waits for. notifyPeers hastens a commit index that one does.
+func (r *replica) getUrgency(p *peer, message *raftpb.Message) urgency {
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		return len(message.Entries) > 0 && !p.isDeferred
+		if len(message.Entries) == 0 || p.isDeferred {
+			return sendAtTick
+		}
 	case raftpb.MsgAppResp:
-		return message.GetReject() || r.acknowledged.isBehind(entryID{term: message.GetTerm(), index: message.GetIndex()})
-	default:
-		return true
+		if !message.GetReject() && !r.acknowledged.isBehind(entryID{term: message.GetTerm(), index: message.GetIndex()}) {
+			return sendAtTick
+		}
+	case raftpb.MsgHeartbeatResp:
+		isIdle := r.acknowledged == entryID{term: r.status.Term, index: r.log.getLastIndex()} && r.log.commit == r.acknowledged.index
+		if isIdle && len(message.Context) == 0 {
+			return sendAtHeartbeat
+		}
 	}
+	return sendNow
 }
 
 // mergeMessage makes previous stand for next as well, if it can.

@@ -123,7 +123,7 @@ func (r *replica) sendBatch(batch *proposalBatch) {
 		r.appendQueue = append(r.appendQueue, &raftpb.Entry{Term: new(batch.term), Data: batch.data})
 		return
 	}
-	envelope := r.loop.reserveEnvelope(r.getPeer(r.status.Leader), len(batch.data), true)
+	envelope := r.loop.reserveEnvelope(r.getPeer(r.status.Leader), len(batch.data), sendNow)
 	envelope.Proposals = append(envelope.Proposals, &consensuspb.Proposal{Term: batch.term, Data: batch.data})
 }
 

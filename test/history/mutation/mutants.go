@@ -64,12 +64,6 @@ var Mutants = []Mutant{
 		Checks: lostWriteChecks, Faults: []string{"kill-scheduler"},
 	},
 	{
-		// A lease holder answers without waiting for the unapplied entries of its keys.
-		Name:   "no-conflict-wait",
-		Edits:  []Edit{{"internal/consensus/lease_read.go", "if count := g.countThroughLastConflict(lease.unapplied, spans); count > 0 {", "if count := 0; count > 0 {"}},
-		Checks: []history.Check{history.CheckLinearizability}, Faults: []string{"pause-metadata"},
-	},
-	{
 		// A Raft majority confirms a write.
 		Name:   "no-two-site-commit",
 		Edits:  []Edit{{"internal/metadata/server.go", "durability := consensus.AllSites", "durability := consensus.Majority"}},

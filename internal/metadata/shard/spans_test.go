@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// selectCoveredKeys returns the test keys that lie in spans.
+func selectCoveredKeys(spans []consensus.Span) (covered string) {
+	for _, key := range []string{"a", "b/1", "b/2", "b/3", "c"} {
+		row := makeKey(tableObject, testBucketID, key)
+		if slices.ContainsFunc(spans, func(span consensus.Span) bool {
+			return bytes.Compare(span.Start, row) <= 0 && (span.End == nil || bytes.Compare(row, span.End) < 0)
+		}) {
+			covered += key + " "
+		}
+	}
+	return covered
+}
+
+func TestWrittenSpans(t *testing.T) {
+	const everyKey = "a b/1 b/2 b/3 c "
+	object := newObject(1, 1, "a")
+	for _, test := range []struct {
+		mutation *metadatapb.Mutation
+		expected string
+	}{
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object}}}, "a "},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_CompleteUpload{CompleteUpload: &metadatapb.CompleteUpload{Object: object}}}, "a "},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_CommitResult{CommitResult: &metadatapb.CommitResult{Output: object}}}, "a "},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: "c"}}}, "c "},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_SetTags{SetTags: &metadatapb.SetTags{Key: "b"}}}, ""},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_DeletePrefix{DeletePrefix: &metadatapb.DeletePrefix{Prefix: "b/"}}}, "b/1 b/2 b/3 "},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: &metadatapb.CopyList{}}}, ""},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_EndHold{EndHold: &metadatapb.EndHold{}}}, everyKey},
+		{&metadatapb.Mutation{Operation: &metadatapb.Mutation_FenceBucket{FenceBucket: &metadatapb.FenceBucket{}}}, everyKey},
+	} {
+		test.mutation.Bucket = &metadatapb.BucketRef{Id: testBucketID}
+		command := encodeMessage(t, &metadatapb.Command{Mutations: [][]byte{encodeMessage(t, test.mutation)}})
+		assert.Equal(t, test.expected, selectCoveredKeys(NewMachine(testShard).AppendWrittenSpans(nil, command)), "%T", test.mutation.Operation)
+	}
+}
+
+func TestListingSpanEndsAtCursor(t *testing.T) {
+	query := &metadatapb.Query{Operation: &metadatapb.Query_ListObjects{ListObjects: &metadatapb.ListObjects{
+		Bucket: &metadatapb.BucketRef{Id: testBucketID}, Prefix: "b/", StartAfter: "b/1",
+	}}}
+	assert.Equal(t, "b/2 b/3 ", selectCoveredKeys(ListReadSpans(query, &metadatapb.Answer{})))
+	assert.Equal(t, "b/2 ", selectCoveredKeys(ListReadSpans(query, &metadatapb.Answer{Cursor: makeKey(tableObject, testBucketID, "b/3")})))
+}
