@@ -50,6 +50,8 @@ type Config struct {
 	GroupCount      int
 	RecoveryTimeout time.Duration
 	Log             io.Writer
+	// NodeArguments are appended to each "mobula node" command.
+	NodeArguments []string
 }
 
 type run struct {
@@ -115,7 +117,7 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 func (r *run) growCluster() (*devcluster.Status, error) {
 	r.storageNodeCount = min(max(r.storageNodeCount+1, devcluster.DefaultStorageNodes), maxStorageNodeCount)
 	cluster, err := devcluster.Up(r.ctx, devcluster.Options{
-		Directory: r.Directory, Binary: r.Binary, StorageNodes: r.storageNodeCount, NodeArguments: nodeArguments, Attached: true,
+		Directory: r.Directory, Binary: r.Binary, StorageNodes: r.storageNodeCount, NodeArguments: slices.Concat(nodeArguments, r.NodeArguments), Attached: true,
 	})
 	if err != nil {
 		return nil, err

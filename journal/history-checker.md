@@ -1,0 +1,51 @@
+# The history checker
+
+A model that wrote none of the system listed the promises (`docs/guarantees.md`) and built the checker against the public client.
+
+## Ledger of bugs found
+
+None so far. Every run below passed, with `--timing`, on a 32-core machine whose load average was 20 to 470.
+Each run had its own seed, and 2 or 3 groups of clients.
+
+| System under test | Faults drawn from | Runs | Faults | Operations |
+| --- | --- | --- | --- | --- |
+| Two-step writes, ReadIndex; unsynced writes survive a kill | nodes, links, sites, disks | 4 | 52 | 124,311 |
+| The same; a kill loses unsynced writes, here and below | disks, overlaps, links | 6 | 60 | 249,359 |
+| With repair after 2 s | storage nodes | 4 | 56 | 246,696 |
+| The same | one disk damaged during overlaps | 4 | 24 | 205,028 |
+| With the topology controller | drains, lost nodes, site removal | 3 | 21 | 100,116 |
+| The same | metadata nodes, links, site removal | 4 | 48 | 234,846 |
+| With parallel commit | gateways, storage nodes, sites | 6 | 76 | 362,450 |
+LEASEROW
+
+One `record` run with 40 groups and a killed site made 192,959 operations in 40 s. Loading and checking 202,906 operations took 2.4 s of CPU and 352 MB.
+
+## Keeping the search small
+
+Linearizability is exponential in the concurrent operations, and a write of unknown outcome is concurrent with all that follows it.
+A cut leaves hundreds of them on a hot key. This was reasoned, and the plain search was never run at that size.
+
+- Values are unique, so an unknown put that was read has a known end. The others, and unknown deletes, become two counters in the model's state.
+- Of a value's reads, only the first to return and the last to be called matter.
+- Clients work in groups of ten on a few keys, and move on after 200 writes. More load means more groups, not longer histories.
+
+The counters ignore the order between a spare write's call and other operations. Against the full search on 20,000 random short histories, in which a quarter
+of the writes were unknown, the reduced one accepted all 13,364 legal ones and rejected 6,613 of the 6,636 illegal ones.
+
+A job's snapshot spans keys, so it cannot be checked key by key, and one search over all keys would not end. Each key's history instead bounds when it can have held its
+pinned value, and the bounds must intersect. That is necessary and not sufficient, and it caught the mutant without a barrier.
+
+## Losing unsynced data
+
+SIGKILL leaves the page cache, so a removed sync is invisible to it. An in-process cluster on the crashable file system has no pauses and no real processes.
+A mutant that acknowledges before it writes would test the checker and not the product. So an overlay wraps the file system in one that keeps unsynced log and
+segment writes in the process's memory. The soak uses it for the unmodified code too, which makes every kill a power loss for those files.
+
+## Mutants
+
+Eight of the first ten were caught in their first run of three faults. `no-result-condition` and `no-snapshot-barrier` needed the second run, of six.
+The former was caught through the job's own count of its result rows, which failed the job.
+
+The three lease mutants at first survived several runs. The guess was that gateways hedge around a paused holder, which led to `cut-metadata`.
+They survived that too. The cause was that leases and commit notices were off by default, so eight passing runs that were meant to test them had not.
+Only the mutants revealed that. LEASEMUTANTS
