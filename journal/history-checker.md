@@ -4,7 +4,11 @@ A model that wrote none of the system listed the promises (`docs/guarantees.md`)
 
 ## Ledger of bugs found
 
-None so far. Every run below passed, with `--timing`, on a 32-core machine whose load average was 20 to 470.
+| Symptom | Cause | Fix and test |
+| --- | --- | --- |
+| After `resume-alone` with leases on, one shard committed nothing for the remaining 100 s. Its leader was healthy, and the other site had applied four more entries than it had. | A former leader forwarded a read request to its origin, which had just been elected. The leader became its own peer, granted itself a lease, and waited for its own acknowledgement. | 8623c9d, `TestOwnReadRequestForwardedBackAddsNoPeer`. The leases' author found it with this soak as well. The cause of this run's stall was traced in the code and logs, not reproduced. |
+
+No run returned a wrong answer or lost a write. Every other run below passed, with `--timing`, on a 32-core machine whose load average was 20 to 470.
 Each run had its own seed, and 2 or 3 groups of clients.
 
 | System under test | Faults drawn from | Runs | Faults | Operations |
@@ -16,7 +20,7 @@ Each run had its own seed, and 2 or 3 groups of clients.
 | With the topology controller | drains, lost nodes, site removal | 3 | 21 | 100,116 |
 | The same | metadata nodes, links, site removal | 4 | 48 | 234,846 |
 | With parallel commit | gateways, storage nodes, sites | 6 | 76 | 362,450 |
-LEASEROW
+| With leases and commit notices, before that fix | metadata nodes, links | 3 | 18 | 121,982 |
 
 One `record` run with 40 groups and a killed site made 192,959 operations in 40 s. Loading and checking 202,906 operations took 2.4 s of CPU and 352 MB.
 
@@ -47,5 +51,5 @@ Eight of the first ten were caught in their first run of three faults. `no-resul
 The former was caught through the job's own count of its result rows, which failed the job.
 
 The three lease mutants at first survived several runs. The guess was that gateways hedge around a paused holder, which led to `cut-metadata`.
-They survived that too. The cause was that leases and commit notices were off by default, so eight passing runs that were meant to test them had not.
-Only the mutants revealed that. LEASEMUTANTS
+They survived that too. The cause was that leases and commit notices were then off by default, so eight passing runs that were meant to test them had not.
+Only the mutants revealed that. With leases on, each of the three was caught in its first run, and the first three runs of the real code showed the stall above.

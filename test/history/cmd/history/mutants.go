@@ -65,7 +65,6 @@ func detectMutant(ctx context.Context, mutant mutation.Mutant) error {
 	}
 	defer os.RemoveAll(directory)
 	config := soak.Config{Binary: filepath.Join(directory, "mobula"), Faults: mutant.Faults, GroupCount: 4, RecoveryTimeout: mutantRecoveryTimeout, Log: io.Discard}
-	config.NodeArguments = []string{"--no-read-leases=false"} // Some mutants change only the leases' code.
 	if err := mutation.BuildBinary(config.Binary, mutant.Edits...); err != nil {
 		return err
 	}
