@@ -145,11 +145,19 @@ func (c *Client) statObject(ctx context.Context, bucket, key string, skipCopies 
 
 // CopyObject copies an object inside the cluster.
 func (c *Client) CopyObject(ctx context.Context, sourceBucket, sourceKey, bucket, key string) error {
+	return c.CopyVersion(ctx, sourceBucket, sourceKey, "", bucket, key)
+}
+
+// CopyVersion is CopyObject for one version of the source. A copy onto the same key restores that version.
+func (c *Client) CopyVersion(ctx context.Context, sourceBucket, sourceKey, versionID, bucket, key string) error {
 	r, err := newObjectRequest(http.MethodPut, bucket, key)
 	if err != nil {
 		return err
 	}
 	r.header["X-Amz-Copy-Source"] = httpbinding.EscapePath(sourceBucket+"/"+sourceKey, false)
+	if versionID != "" {
+		r.header["X-Amz-Copy-Source"] += "?versionId=" + url.QueryEscape(versionID)
+	}
 	r.holdTime = longHoldTime
 	var reply struct {
 		XMLName xml.Name `xml:"CopyObjectResult"`

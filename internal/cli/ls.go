@@ -19,6 +19,9 @@ type listEntry struct {
 	Size       *int64    `json:"size,omitempty"`
 	ETag       string    `json:"etag,omitempty"`
 	ModifiedAt time.Time `json:"modified_at,omitzero"`
+	// These are set with --versions only. State is "current", "noncurrent" or "delete-marker".
+	VersionID string `json:"version_id,omitempty"`
+	State     string `json:"state,omitempty"`
 }
 
 func newListCommand() *cobra.Command {
@@ -30,6 +33,7 @@ func newListCommand() *cobra.Command {
 		ValidArgsFunction: completeURL,
 	}
 	recursive := command.Flags().BoolP("recursive", "r", false, `list every key instead of grouping keys at "/"`)
+	versions := command.Flags().Bool("versions", false, "list every version and delete marker, newest first")
 	asJSON := addJSONFlag(command)
 	command.RunE = runWithClient(func(in *invocation) error {
 		output := bufio.NewWriter(in.stdout)
@@ -40,9 +44,14 @@ func newListCommand() *cobra.Command {
 			return printListEntry(output, entry)
 		}
 		var err error
-		if len(in.arguments) == 0 {
+		switch {
+		case len(in.arguments) == 0 && *versions:
+			err = usageErrorf("--versions requires s3://BUCKET/PREFIX")
+		case len(in.arguments) == 0:
 			err = listBuckets(in, printEntry)
-		} else {
+		case *versions:
+			err = listVersions(in, in.getNames()[0], *recursive, printEntry)
+		default:
 			err = listObjects(in, in.getNames()[0], *recursive, printEntry)
 		}
 		return cmp.Or(err, output.Flush())
@@ -58,12 +67,15 @@ func listBuckets(in *invocation, visit func(listEntry) error) error {
 	return err
 }
 
-func listObjects(in *invocation, prefix objectName, recursive bool, visit func(listEntry) error) error {
-	options := client.ListOptions{Prefix: prefix.key}
-	if !recursive {
-		options.Delimiter = "/"
+func newListOptions(prefix objectName, recursive bool) client.ListOptions {
+	if recursive {
+		return client.ListOptions{Prefix: prefix.key}
 	}
-	for object, err := range in.client.ListObjects(in.ctx, prefix.bucket, options) {
+	return client.ListOptions{Prefix: prefix.key, Delimiter: "/"}
+}
+
+func listObjects(in *invocation, prefix objectName, recursive bool, visit func(listEntry) error) error {
+	for object, err := range in.client.ListObjects(in.ctx, prefix.bucket, newListOptions(prefix, recursive)) {
 		if err != nil {
 			return fmt.Errorf("%s: %w", prefix, err)
 		}
@@ -83,7 +95,11 @@ func printListEntry(output io.Writer, entry listEntry) error {
 	if entry.Size != nil {
 		size = fmt.Sprint(*entry.Size)
 	}
-	_, err := fmt.Fprintf(output, "%-19s %13s  %s\n", formatTime(entry.ModifiedAt), size, escapeText(entry.URL))
+	var version string
+	if entry.VersionID != "" {
+		version = fmt.Sprintf("%-32s %-13s  ", escapeText(entry.VersionID), entry.State)
+	}
+	_, err := fmt.Fprintf(output, "%-19s %13s  %s%s\n", formatTime(entry.ModifiedAt), size, version, escapeText(entry.URL))
 	return err
 }
 

@@ -40,6 +40,8 @@ func newRootCommand() *cobra.Command {
 		newStatCommand(),
 		newUsageCommand(),
 		newRemoveCommand(),
+		newVersioningCommand(),
+		newRestoreCommand(),
 		newRunCommand(),
 		newJobCommand(),
 		newShellCommand(),

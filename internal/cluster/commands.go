@@ -48,6 +48,10 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return cancelBucketDeletion(m, operation.CancelBucketDeletion)
 	case *clusterpb.Command_SetCopiesPerSite:
 		return setCopiesPerSite(m, operation.SetCopiesPerSite.Id, operation.SetCopiesPerSite.CopiesPerSite)
+	case *clusterpb.Command_SetVersioning:
+		return setVersioning(m, operation.SetVersioning)
+	case *clusterpb.Command_SetLifecycle:
+		return setLifecycle(m, operation.SetLifecycle)
 	case *clusterpb.Command_CreateUser:
 		return createUser(m, newID, operation.CreateUser)
 	case *clusterpb.Command_DeleteUser:

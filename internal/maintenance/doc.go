@@ -2,7 +2,7 @@
 //
 // A storage node restores the copies that it lacks, deletes its orphans, scrubs its disk and gives
 // copies to emptier nodes. The leader of a shard drains its deletion queue, expires its dead writers
-// and abandoned uploads, and moves its blobs off lost and draining nodes.
+// and abandoned uploads, applies lifecycle rules, and moves its blobs off lost and draining nodes.
 //
 // # Invariants
 //

@@ -84,10 +84,10 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 	return deletedCount, err
 }
 
-// abortAbandonedUploads aborts the uploads that are older than lifetime. One that a completion
+// abortAbandonedUploads aborts the uploads that were created before cutoff. One that a completion
 // races with is either completed whole or aborted, because the shard orders the two.
-func abortAbandonedUploads(ctx context.Context, objects *object.Service, shardID uint32, lifetime time.Duration) error {
-	uploads, err := objects.Metadata.ListOldUploads(ctx, shardID, time.Now().Add(-lifetime))
+func abortAbandonedUploads(ctx context.Context, objects *object.Service, shardID uint32, cutoff time.Time) error {
+	uploads, err := objects.Metadata.ListOldUploads(ctx, shardID, cutoff)
 	if err != nil {
 		return err
 	}

@@ -91,6 +91,7 @@ func Start(config Config, objects *object.Service, isShardLeader func(shardID ui
 	flushWriterMethod.Handle(transport, func(ctx context.Context, _ rpc.NodeID, _ *rpc.Empty) (*rpc.Empty, error) {
 		return &rpc.Empty{}, objects.Metadata.ReportProgress(ctx)
 	})
+	serveClock(transport)
 	objects.Blobs.SetDamageHandler(func(_ *blobpb.Blob, damaged *blobpb.Copy) { reportDamage(objects, damaged) })
 	if store != nil {
 		s.startStorageWorker(store)

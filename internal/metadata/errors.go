@@ -14,6 +14,7 @@ var (
 	// ErrStalePlacement leaves the ticket usable for a retry with copies that the current map allows.
 	ErrStalePlacement     = errors.New("copies were placed under a fenced topology")
 	ErrNoSuchKey          = errors.New("key does not exist")
+	ErrNoSuchVersion      = errors.New("version does not exist")
 	ErrPreconditionFailed = errors.New("precondition failed")
 	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
 	ErrPartChanged        = errors.New("part was replaced during completion")
@@ -46,6 +47,8 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_STAGING_ABORTED:     errStagingAborted,
 	metadatapb.Code_CODE_UNVERIFIED:          errUnverified,
 	metadatapb.Code_CODE_NO_SUCH_KEY:         ErrNoSuchKey,
+	metadatapb.Code_CODE_DELETE_MARKER:       ErrNoSuchKey,
+	metadatapb.Code_CODE_NO_SUCH_VERSION:     ErrNoSuchVersion,
 	metadatapb.Code_CODE_PRECONDITION_FAILED: ErrPreconditionFailed,
 	metadatapb.Code_CODE_NO_SUCH_UPLOAD:      ErrNoSuchUpload,
 	metadatapb.Code_CODE_PART_CHANGED:        ErrPartChanged,

@@ -54,8 +54,8 @@ func (c *Client) GetCopyRecord(ctx context.Context, stored *blobpb.Copy) (*metad
 	return records[0], nil
 }
 
-// ScanRecords streams every blob that a shard references: current objects, parts and retained versions.
-// A version that a pin takes over during the scan can appear twice.
+// ScanRecords streams every blob that a shard references: versions, parts and retained versions.
+// A version that is superseded during the scan can appear twice.
 func (c *Client) ScanRecords(ctx context.Context, shardID uint32, visit func(page []*metadatapb.BlobRecord) error) error {
 	return scanShard(ctx, c, shardID, newTableQuery(metadatapb.Table_TABLE_BLOBS), (*metadatapb.Answer).GetBlobs, visit)
 }
@@ -240,6 +240,8 @@ type Usage struct {
 	RetainedCount, RetainedBytes int64
 	// Parts of open uploads.
 	PartCount, PartBytes int64
+	// Noncurrent versions of versioned buckets.
+	NoncurrentCount, NoncurrentBytes int64
 }
 
 func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
@@ -247,6 +249,7 @@ func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
 		u.ObjectCount + bucket.ObjectCount, u.ObjectBytes + bucket.ObjectBytes,
 		u.RetainedCount + bucket.RetainedCount, u.RetainedBytes + bucket.RetainedBytes,
 		u.PartCount + bucket.PartCount, u.PartBytes + bucket.PartBytes,
+		u.NoncurrentCount + bucket.NoncurrentCount, u.NoncurrentBytes + bucket.NoncurrentBytes,
 	}
 }
 
@@ -255,11 +258,14 @@ func (u Usage) Add(other Usage) Usage {
 	u.ObjectCount, u.ObjectBytes = u.ObjectCount+other.ObjectCount, u.ObjectBytes+other.ObjectBytes
 	u.RetainedCount, u.RetainedBytes = u.RetainedCount+other.RetainedCount, u.RetainedBytes+other.RetainedBytes
 	u.PartCount, u.PartBytes = u.PartCount+other.PartCount, u.PartBytes+other.PartBytes
+	u.NoncurrentCount, u.NoncurrentBytes = u.NoncurrentCount+other.NoncurrentCount, u.NoncurrentBytes+other.NoncurrentBytes
 	return u
 }
 
 // GetTotalBytes returns the bytes that count against a storage quota. It must include every byte counter.
-func (u Usage) GetTotalBytes() int64 { return u.ObjectBytes + u.RetainedBytes + u.PartBytes }
+func (u Usage) GetTotalBytes() int64 {
+	return u.ObjectBytes + u.NoncurrentBytes + u.RetainedBytes + u.PartBytes
+}
 
 // GetUsage returns the counters by bucket ID and by shard, without a scan. Deleted buckets stay listed.
 func (c *Client) GetUsage(ctx context.Context) (byBucket map[uint64]Usage, byShard []Usage, err error) {

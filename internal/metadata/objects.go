@@ -25,16 +25,14 @@ func (c *Client) PutObject(ctx context.Context, ticket *Ticket, bucket *metadata
 
 // DeleteObject succeeds for an absent key unless condition names an ETag.
 func (c *Client) DeleteObject(ctx context.Context, bucket *metadatapb.BucketRef, key string, condition *metadatapb.Condition) error {
-	return c.applyWithoutBlob(ctx, key, &metadatapb.Mutation{
-		Bucket: bucket, Operation: &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: key, Condition: condition}},
-	})
+	_, err := c.DeleteVersion(ctx, bucket, &metadatapb.DeleteObject{Key: key, Condition: condition})
+	return err
 }
 
 // SetObjectTags replaces the tags of the key's current version, or fails with ErrNoSuchKey.
 func (c *Client) SetObjectTags(ctx context.Context, bucket *metadatapb.BucketRef, key string, tags []*metadatapb.Pair) error {
-	return c.applyWithoutBlob(ctx, key, &metadatapb.Mutation{
-		Bucket: bucket, Operation: &metadatapb.Mutation_SetTags{SetTags: &metadatapb.SetTags{Key: key, Tags: tags}},
-	})
+	_, err := c.SetVersionTags(ctx, bucket, &metadatapb.SetTags{Key: key, Tags: tags})
+	return err
 }
 
 func (c *Client) applyWithoutBlob(ctx context.Context, key string, mutation *metadatapb.Mutation) error {
@@ -44,7 +42,13 @@ func (c *Client) applyWithoutBlob(ctx context.Context, key string, mutation *met
 
 // GetObject returns the key's current version or ErrNoSuchKey.
 func (c *Client) GetObject(ctx context.Context, bucket *metadatapb.BucketRef, key string) (*metadatapb.Object, error) {
-	shardID, named := c.ComputeShard(bucket.Id, key), &metadatapb.NamedKey{Bucket: bucket, Key: key}
+	return c.GetVersion(ctx, bucket, key, "")
+}
+
+// GetVersion returns the version with an S3 version ID, or the current one if versionID is empty.
+// The error for a delete marker is a *DeleteMarkerError.
+func (c *Client) GetVersion(ctx context.Context, bucket *metadatapb.BucketRef, key, versionID string) (*metadatapb.Object, error) {
+	shardID, named := c.ComputeShard(bucket.Id, key), &metadatapb.NamedKey{Bucket: bucket, Key: key, VersionId: versionID}
 	answer, position, err := c.shards[shardID].lookups.submitItem(ctx, named, len(key))
 	if err == nil && answer.Lookups[position].Code == metadatapb.Code_CODE_DEFERRED {
 		// The key has a pending write. It waits in a call of its own, so that it delays no batch.
@@ -58,6 +62,9 @@ func (c *Client) GetObject(ctx context.Context, bucket *metadatapb.BucketRef, ke
 		return nil, err
 	}
 	lookup := answer.Lookups[position]
+	if lookup.Code == metadatapb.Code_CODE_DELETE_MARKER {
+		return nil, &DeleteMarkerError{lookup.Object}
+	}
 	return lookup.Object, convertCode(lookup.Code, "")
 }
 
@@ -87,15 +94,19 @@ func (c *Client) ListObjects(ctx context.Context, bucket *metadatapb.BucketRef, 
 	if err != nil {
 		return nil, err
 	}
+	return newListing(entries, truncated), nil
+}
+
+func newListing(entries []*metadatapb.Object, truncated bool) *Listing {
 	listing := &Listing{Truncated: truncated}
 	for _, entry := range entries {
-		if listing.NextStartAfter = entry.Key; entry.Blob == nil {
+		if listing.NextStartAfter = entry.Key; entry.Blob == nil && !entry.DeleteMarker {
 			listing.CommonPrefixes = append(listing.CommonPrefixes, entry.Key)
 		} else {
 			listing.Objects = append(listing.Objects, entry)
 		}
 	}
-	return listing, nil
+	return listing
 }
 
 // readTruncatedPage reads one row beyond limit. As in S3, a page of limit 0 is not truncated.
@@ -107,7 +118,7 @@ func readTruncatedPage[Row any](ctx context.Context, m *merger[Row], limit int) 
 	return rows, false, err
 }
 
-// FenceBucket makes every shard reject bucket.Generation and older ones, and reports whether all shards hold no object of it.
+// FenceBucket makes every shard reject bucket.Generation and older ones, and reports whether all shards hold no version of it.
 func (c *Client) FenceBucket(ctx context.Context, bucket *metadatapb.BucketRef) (empty bool, err error) {
 	fence := &metadatapb.Mutation{Operation: &metadatapb.Mutation_FenceBucket{FenceBucket: &metadatapb.FenceBucket{Bucket: bucket}}}
 	outcomes, err := c.applyToAllShards(ctx, fence, batched)

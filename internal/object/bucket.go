@@ -42,7 +42,7 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket *clusterpb.Bucket) er
 	defer cancel()
 	for {
 		// The listing spares the users of a non-empty bucket the fence.
-		listing, err := s.ListObjects(ctx, bucket, metadata.ListOptions{Limit: 1})
+		listing, err := s.ListVersions(ctx, bucket, metadata.ListOptions{Limit: 1}, 0)
 		if err != nil {
 			return err
 		}
@@ -107,6 +107,9 @@ func (s *Service) retryStaleBucket(ctx context.Context, bucket *clusterpb.Bucket
 
 // getNextGeneration returns the successor of a fenced generation, and completes its deletion if that is pending.
 func (s *Service) getNextGeneration(ctx context.Context, fenced *clusterpb.Bucket) (*clusterpb.Bucket, error) {
+	if cached := s.Member.GetMap().GetBucketByID(fenced.Id); cached.GetGeneration() > fenced.Generation {
+		return cached, nil
+	}
 	for {
 		clusterMap, err := s.Member.RefreshMap(ctx)
 		if err != nil {

@@ -66,13 +66,17 @@ func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *meta
 		w.staged = &stagedWrite{writer: w, attributes: attributes}
 		defer w.staged.abort()
 	}
+	committedRef := &metadatapb.BucketRef{Versioning: w.copies.bucket.Versioning}
 	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) error {
+		committedRef = ref
 		return w.copies.service.Metadata.PutObject(ctx, w.copies.ticket, ref, w.newObject(w.stored, attributes), condition)
 	})
 	if w.staged = nil; err != nil {
 		return nil, err
 	}
-	return w.newObject(w.stored, attributes), nil
+	object = w.newObject(w.stored, attributes)
+	object.VersionId = committedRef.DeriveVersionID(w.stored.Id)
+	return object, nil
 }
 
 // CommitPart is CommitObject for a Writer from NewPartWriter.

@@ -16,6 +16,8 @@ const maxComposeAttempts = 5
 type CopyRequest struct {
 	SourceBucket, Bucket *clusterpb.Bucket
 	SourceKey, Key       string
+	// SourceVersionID is empty for the current version.
+	SourceVersionID string
 	// Prepare checks the source version and returns the attributes of the new object.
 	Prepare   func(source *metadatapb.Object) (*metadatapb.Attributes, error)
 	Condition *metadatapb.Condition
@@ -24,7 +26,7 @@ type CopyRequest struct {
 // CopyObject makes a new blob on the source's nodes. The new object keeps the source's ETag.
 func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (*metadatapb.Object, error) {
 	for attempt := 1; ; attempt++ {
-		source, err := s.GetObject(ctx, request.SourceBucket, request.SourceKey)
+		source, err := s.GetVersion(ctx, request.SourceBucket, request.SourceKey, request.SourceVersionID)
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +56,7 @@ func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *
 		ModifiedUnixMs: time.Now().UnixMilli(), Attributes: attributes,
 	}
 	return commitComposed(ctx, &copies, stored, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+		object.VersionId = ref.DeriveVersionID(stored.Id)
 		return object, s.Metadata.PutObject(ctx, copies.ticket, ref, object, request.Condition)
 	})
 }

@@ -20,6 +20,11 @@ const confirmationTimeout = 2 * time.Second
 // OpenObject looks key up, calls selectRange and opens that range. It repeats these steps if the version is
 // collected in between. An error of selectRange is returned unchanged. The reader implements io.WriterTo.
 func (s *Service) OpenObject(ctx context.Context, bucket *clusterpb.Bucket, key string, selectRange func(*metadatapb.Object) (offset, length int64, err error)) (*metadatapb.Object, io.ReadCloser, error) {
+	return s.OpenVersion(ctx, bucket, key, "", selectRange)
+}
+
+// OpenVersion is OpenObject for an S3 version ID, which is empty for the current version.
+func (s *Service) OpenVersion(ctx context.Context, bucket *clusterpb.Bucket, key, versionID string, selectRange func(*metadatapb.Object) (offset, length int64, err error)) (*metadatapb.Object, io.ReadCloser, error) {
 	// The timeout covers the opening only: the body takes as long as the client needs.
 	ctx, cancel := context.WithCancel(ctx)
 	timeout := time.AfterFunc(requestTimeout, cancel)
@@ -30,7 +35,7 @@ func (s *Service) OpenObject(ctx context.Context, bucket *clusterpb.Bucket, key 
 		var object *metadatapb.Object
 		var offset, length int64
 		err := s.retryStaleBucket(ctx, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (err error) {
-			object, err = s.Metadata.GetObject(ctx, ref, key)
+			object, err = s.Metadata.GetVersion(ctx, ref, key, versionID)
 			return err
 		})
 		if err == nil && previous != nil && hasSameCopies(previous.Blob, object.Blob) {

@@ -10,23 +10,13 @@ import (
 
 // GetObject returns the key's current version.
 func (s *Service) GetObject(ctx context.Context, bucket *clusterpb.Bucket, key string) (*metadatapb.Object, error) {
-	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
-		return s.Metadata.GetObject(ctx, ref, key)
-	})
+	return s.GetVersion(ctx, bucket, key, "")
 }
 
-// DeleteObject deletes the key's current version, if any.
+// DeleteObject deletes the key's current version, if any. A versioned bucket gets a delete marker instead.
 func (s *Service) DeleteObject(ctx context.Context, bucket *clusterpb.Bucket, key string, condition *metadatapb.Condition) error {
-	return s.WithBucket(ctx, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) error {
-		return s.Metadata.DeleteObject(ctx, ref, key, condition)
-	})
-}
-
-// SetObjectTags replaces the tags of the key's current version.
-func (s *Service) SetObjectTags(ctx context.Context, bucket *clusterpb.Bucket, key string, tags []*metadatapb.Pair) error {
-	return s.WithBucket(ctx, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) error {
-		return s.Metadata.SetObjectTags(ctx, ref, key, tags)
-	})
+	_, err := s.DeleteVersion(ctx, bucket, &metadatapb.DeleteObject{Key: key, Condition: condition})
+	return err
 }
 
 // ListObjects returns one page of the bucket's keys.

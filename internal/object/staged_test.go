@@ -167,7 +167,8 @@ func TestEveryOperationSeesAConfirmedWriteWhoseGatewayDied(t *testing.T) {
 	require.ErrorIs(t, f.putObject(ctx, "conditional", "other", &metadatapb.Condition{MustNotExist: true}), metadata.ErrPreconditionFailed)
 
 	abandon("tagged")
-	require.NoError(t, f.west.SetObjectTags(ctx, f.bucket, "tagged", []*metadatapb.Pair{{Name: "name"}}))
+	_, tagErr := f.west.SetVersionTags(ctx, f.bucket, &metadatapb.SetTags{Key: "tagged", Tags: []*metadatapb.Pair{{Name: "name"}}})
+	require.NoError(t, tagErr)
 	require.Len(t, f.requireContent(f.west, "tagged", "new").Attributes.Tags, 1)
 
 	abandon("overwritten")

@@ -665,6 +665,8 @@ type Command struct {
 	//	*Command_RevokeAccessKey
 	//	*Command_ChangeAccess
 	//	*Command_ChangeTopology
+	//	*Command_SetVersioning
+	//	*Command_SetLifecycle
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -863,6 +865,24 @@ func (x *Command) GetChangeTopology() *TopologyChange {
 	return nil
 }
 
+func (x *Command) GetSetVersioning() *Bucket {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetVersioning); ok {
+			return x.SetVersioning
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetLifecycle() *Bucket {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetLifecycle); ok {
+			return x.SetLifecycle
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -932,6 +952,16 @@ type Command_ChangeTopology struct {
 	ChangeTopology *TopologyChange `protobuf:"bytes,40,opt,name=change_topology,json=changeTopology,proto3,oneof"`
 }
 
+type Command_SetVersioning struct {
+	// id and versioning.
+	SetVersioning *Bucket `protobuf:"bytes,50,opt,name=set_versioning,json=setVersioning,proto3,oneof"`
+}
+
+type Command_SetLifecycle struct {
+	// id and lifecycle_rules.
+	SetLifecycle *Bucket `protobuf:"bytes,51,opt,name=set_lifecycle,json=setLifecycle,proto3,oneof"`
+}
+
 func (*Command_RegisterNode) isCommand_Operation() {}
 
 func (*Command_SetNodeState) isCommand_Operation() {}
@@ -961,6 +991,10 @@ func (*Command_RevokeAccessKey) isCommand_Operation() {}
 func (*Command_ChangeAccess) isCommand_Operation() {}
 
 func (*Command_ChangeTopology) isCommand_Operation() {}
+
+func (*Command_SetVersioning) isCommand_Operation() {}
+
+func (*Command_SetLifecycle) isCommand_Operation() {}
 
 // Outcome is the result of a command's first application.
 type Outcome struct {
@@ -1625,7 +1659,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xcf\b\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xcf\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -1647,7 +1681,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0eadd_access_key\x18\x0f \x01(\v2\x19.mobula.cluster.AccessKeyH\x00R\faddAccessKey\x12,\n" +
 	"\x11revoke_access_key\x18\x10 \x01(\tH\x00R\x0frevokeAccessKey\x12C\n" +
 	"\rchange_access\x18\x1e \x01(\v2\x1c.mobula.cluster.AccessChangeH\x00R\fchangeAccess\x12I\n" +
-	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopologyB\v\n" +
+	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopology\x12?\n" +
+	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
+	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycleB\v\n" +
 	"\toperation\"^\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -1757,24 +1793,26 @@ var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	21, // 23: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
 	26, // 24: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
 	6,  // 25: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	2,  // 26: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	7,  // 27: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	9,  // 28: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	8,  // 29: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 30: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	27, // 31: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	27, // 32: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	14, // 33: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	15, // 34: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	9,  // 35: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	14, // 36: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 37: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	16, // 38: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	22, // 26: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	22, // 27: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	2,  // 28: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	7,  // 29: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	9,  // 30: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	8,  // 31: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 32: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	27, // 33: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	27, // 34: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	14, // 35: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	15, // 36: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	9,  // 37: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	14, // 38: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 39: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	16, // 40: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -1811,6 +1849,8 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_RevokeAccessKey)(nil),
 		(*Command_ChangeAccess)(nil),
 		(*Command_ChangeTopology)(nil),
+		(*Command_SetVersioning)(nil),
+		(*Command_SetLifecycle)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

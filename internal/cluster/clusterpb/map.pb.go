@@ -128,6 +128,55 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{1}
 }
 
+type Versioning int32
+
+const (
+	Versioning_VERSIONING_NEVER_ENABLED Versioning = 0
+	Versioning_VERSIONING_ENABLED       Versioning = 1
+	Versioning_VERSIONING_SUSPENDED     Versioning = 2
+)
+
+// Enum value maps for Versioning.
+var (
+	Versioning_name = map[int32]string{
+		0: "VERSIONING_NEVER_ENABLED",
+		1: "VERSIONING_ENABLED",
+		2: "VERSIONING_SUSPENDED",
+	}
+	Versioning_value = map[string]int32{
+		"VERSIONING_NEVER_ENABLED": 0,
+		"VERSIONING_ENABLED":       1,
+		"VERSIONING_SUSPENDED":     2,
+	}
+)
+
+func (x Versioning) Enum() *Versioning {
+	p := new(Versioning)
+	*p = x
+	return p
+}
+
+func (x Versioning) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Versioning) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_map_proto_enumTypes[2].Descriptor()
+}
+
+func (Versioning) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_map_proto_enumTypes[2]
+}
+
+func (x Versioning) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Versioning.Descriptor instead.
+func (Versioning) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{2}
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// rpc.ComputeNodeID(name).
@@ -504,8 +553,11 @@ type Bucket struct {
 	Deleting bool `protobuf:"varint,6,opt,name=deleting,proto3" json:"deleting,omitempty"`
 	// 1 or 2.
 	CopiesPerSite uint32 `protobuf:"varint,7,opt,name=copies_per_site,json=copiesPerSite,proto3" json:"copies_per_site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A change of either field increments the generation.
+	Versioning     Versioning       `protobuf:"varint,30,opt,name=versioning,proto3,enum=mobula.cluster.Versioning" json:"versioning,omitempty"`
+	LifecycleRules []*LifecycleRule `protobuf:"bytes,31,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -587,6 +639,123 @@ func (x *Bucket) GetCopiesPerSite() uint32 {
 	return 0
 }
 
+func (x *Bucket) GetVersioning() Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Versioning_VERSIONING_NEVER_ENABLED
+}
+
+func (x *Bucket) GetLifecycleRules() []*LifecycleRule {
+	if x != nil {
+		return x.LifecycleRules
+	}
+	return nil
+}
+
+// LifecycleRule is the supported part of an S3 lifecycle rule. Zero days mean no such action.
+type LifecycleRule struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Prefix         string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Enabled        bool                   `protobuf:"varint,3,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	NoncurrentDays uint32                 `protobuf:"varint,4,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
+	// This many noncurrent versions of each key never expire.
+	NewerNoncurrentCount uint32 `protobuf:"varint,5,opt,name=newer_noncurrent_count,json=newerNoncurrentCount,proto3" json:"newer_noncurrent_count,omitempty"`
+	ExpireDeleteMarkers  bool   `protobuf:"varint,6,opt,name=expire_delete_markers,json=expireDeleteMarkers,proto3" json:"expire_delete_markers,omitempty"`
+	AbortUploadDays      uint32 `protobuf:"varint,7,opt,name=abort_upload_days,json=abortUploadDays,proto3" json:"abort_upload_days,omitempty"`
+	// The client gave the prefix as Rule.Prefix instead of in Rule.Filter.
+	LegacyPrefix  bool `protobuf:"varint,8,opt,name=legacy_prefix,json=legacyPrefix,proto3" json:"legacy_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LifecycleRule) Reset() {
+	*x = LifecycleRule{}
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifecycleRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifecycleRule) ProtoMessage() {}
+
+func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
+func (*LifecycleRule) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LifecycleRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetNoncurrentDays() uint32 {
+	if x != nil {
+		return x.NoncurrentDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetNewerNoncurrentCount() uint32 {
+	if x != nil {
+		return x.NewerNoncurrentCount
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetExpireDeleteMarkers() bool {
+	if x != nil {
+		return x.ExpireDeleteMarkers
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetAbortUploadDays() uint32 {
+	if x != nil {
+		return x.AbortUploadDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetLegacyPrefix() bool {
+	if x != nil {
+		return x.LegacyPrefix
+	}
+	return false
+}
+
 var File_internal_cluster_clusterpb_map_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
@@ -624,7 +793,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\x04R\x06userId\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\xd3\x01\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\xd7\x02\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -634,7 +803,20 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bdeleting\x18\x06 \x01(\bR\bdeleting\x12&\n" +
-	"\x0fcopies_per_site\x18\a \x01(\rR\rcopiesPerSite*g\n" +
+	"\x0fcopies_per_site\x18\a \x01(\rR\rcopiesPerSite\x12:\n" +
+	"\n" +
+	"versioning\x18\x1e \x01(\x0e2\x1a.mobula.cluster.VersioningR\n" +
+	"versioning\x12F\n" +
+	"\x0flifecycle_rules\x18\x1f \x03(\v2\x1d.mobula.cluster.LifecycleRuleR\x0elifecycleRules\"\xb5\x02\n" +
+	"\rLifecycleRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
+	"\aenabled\x18\x03 \x01(\bR\aenabled\x12'\n" +
+	"\x0fnoncurrent_days\x18\x04 \x01(\rR\x0enoncurrentDays\x124\n" +
+	"\x16newer_noncurrent_count\x18\x05 \x01(\rR\x14newerNoncurrentCount\x122\n" +
+	"\x15expire_delete_markers\x18\x06 \x01(\bR\x13expireDeleteMarkers\x12*\n" +
+	"\x11abort_upload_days\x18\a \x01(\rR\x0fabortUploadDays\x12#\n" +
+	"\rlegacy_prefix\x18\b \x01(\bR\flegacyPrefix*g\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x01\x12\x11\n" +
@@ -644,7 +826,12 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x02B;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
+	"\x12NODE_STATE_REMOVED\x10\x02*\\\n" +
+	"\n" +
+	"Versioning\x12\x1c\n" +
+	"\x18VERSIONING_NEVER_ENABLED\x10\x00\x12\x16\n" +
+	"\x12VERSIONING_ENABLED\x10\x01\x12\x18\n" +
+	"\x14VERSIONING_SUSPENDED\x10\x02B;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_map_proto_rawDescOnce sync.Once
@@ -658,25 +845,29 @@ func file_internal_cluster_clusterpb_map_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_map_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_map_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_clusterpb_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_clusterpb_map_proto_goTypes = []any{
-	(Role)(0),          // 0: mobula.cluster.Role
-	(NodeState)(0),     // 1: mobula.cluster.NodeState
-	(*Node)(nil),       // 2: mobula.cluster.Node
-	(*NodeStatus)(nil), // 3: mobula.cluster.NodeStatus
-	(*User)(nil),       // 4: mobula.cluster.User
-	(*AccessKey)(nil),  // 5: mobula.cluster.AccessKey
-	(*Bucket)(nil),     // 6: mobula.cluster.Bucket
+	(Role)(0),             // 0: mobula.cluster.Role
+	(NodeState)(0),        // 1: mobula.cluster.NodeState
+	(Versioning)(0),       // 2: mobula.cluster.Versioning
+	(*Node)(nil),          // 3: mobula.cluster.Node
+	(*NodeStatus)(nil),    // 4: mobula.cluster.NodeStatus
+	(*User)(nil),          // 5: mobula.cluster.User
+	(*AccessKey)(nil),     // 6: mobula.cluster.AccessKey
+	(*Bucket)(nil),        // 7: mobula.cluster.Bucket
+	(*LifecycleRule)(nil), // 8: mobula.cluster.LifecycleRule
 }
 var file_internal_cluster_clusterpb_map_proto_depIdxs = []int32{
 	0, // 0: mobula.cluster.Node.roles:type_name -> mobula.cluster.Role
 	1, // 1: mobula.cluster.Node.state:type_name -> mobula.cluster.NodeState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: mobula.cluster.Bucket.versioning:type_name -> mobula.cluster.Versioning
+	8, // 3: mobula.cluster.Bucket.lifecycle_rules:type_name -> mobula.cluster.LifecycleRule
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_map_proto_init() }
@@ -689,8 +880,8 @@ func file_internal_cluster_clusterpb_map_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_map_proto_rawDesc), len(file_internal_cluster_clusterpb_map_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   5,
+			NumEnums:      3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

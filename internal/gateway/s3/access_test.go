@@ -128,14 +128,14 @@ func testVirtualHosts(t *testing.T, f *fixture) {
 func testUnimplementedFeatures(_ *testing.T, f *fixture) {
 	f.putObject("key", []byte("original"))
 	for _, method := range []string{"GET", "PUT", "POST", "DELETE"} {
-		for _, path := range []string{"/key?acl", "/key?retention", "/key?legal-hold", "/key?unknown", "/key?=x", "/key?versionId=7", "/key?tagging&acl",
-			"?acl", "?policy", "?lifecycle", "?cors", "?tagging", "?unknown"} {
+		for _, path := range []string{"/key?acl", "/key?retention", "/key?legal-hold", "/key?unknown", "/key?=x", "/key?tagging&acl",
+			"?acl", "?policy", "?cors", "?tagging", "?unknown"} {
 			f.requireStatus(501, method, path, "<Document/>")
 		}
 	}
 	f.requireStatus(501, "PUT", "/key?partNumber=1", "part")
 	f.requireStatus(501, "PUT", "/key?uploads", "part")
-	f.requireStatus(501, "PUT", "?versioning", "<VersioningConfiguration/>")
+	f.requireStatus(501, "PUT", "?website", "<WebsiteConfiguration/>")
 	f.requireStatus(501, "PATCH", "/key", "patch")
 	f.requireStatus(501, "DELETE", "/key", "", "X-Amz-If-Match-Size", "1")
 	f.requireStatus(501, "DELETE", "/key", "", "If-None-Match", "*")

@@ -66,12 +66,11 @@ func (e *exchange) deleteBucket() error {
 }
 
 // confirmBucket authorizes an operation that reaches no shard, where no fence would expose a stale map.
-func (e *exchange) confirmBucket() error {
-	bucket, err := e.openFreshBucket(e.bucketName, "", accessAnyGrant)
-	if err != nil {
+func (e *exchange) confirmBucket() (err error) {
+	if e.bucket, err = e.openFreshBucket(e.bucketName, "", accessAnyGrant); err != nil {
 		return err
 	}
-	return checkExpectedOwner(bucket, e.getHeader("X-Amz-Expected-Bucket-Owner"))
+	return checkExpectedOwner(e.bucket, e.getHeader("X-Amz-Expected-Bucket-Owner"))
 }
 
 func (e *exchange) headBucket() error {
@@ -80,18 +79,11 @@ func (e *exchange) headBucket() error {
 }
 
 // getBucketLocation answers with the empty constraint, which means defaultRegion.
-func (e *exchange) getBucketLocation() error { return e.answerEmptyConfiguration("LocationConstraint") }
-
-// getBucketVersioning answers that versioning has never been enabled.
-func (e *exchange) getBucketVersioning() error {
-	return e.answerEmptyConfiguration("VersioningConfiguration")
-}
-
-func (e *exchange) answerEmptyConfiguration(root string) error {
+func (e *exchange) getBucketLocation() error {
 	if err := e.confirmBucket(); err != nil {
 		return err
 	}
-	e.writeDocument(http.StatusOK, newDocument(root))
+	e.writeDocument(http.StatusOK, newDocument("LocationConstraint"))
 	return nil
 }
 

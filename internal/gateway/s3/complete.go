@@ -78,6 +78,7 @@ func (e *exchange) completeMultipartUpload() error {
 	if !bytes.Equal(version.Md5, expectedMD5) || int(version.PartCount) != len(request.Parts) {
 		return fmt.Errorf("%w: it was completed with a different list of parts", metadata.ErrNoSuchUpload)
 	}
+	e.setNewVersionHeader(version)
 	result := e.newUploadDocument("CompleteMultipartUploadResult")
 	result.addText("Location", e.formatLocation())
 	result.addETag(version.Md5, version.PartCount)

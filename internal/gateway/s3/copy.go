@@ -17,31 +17,34 @@ import (
 // errChecksumRequiresRead ends a copy on the storage nodes in favor of one through the gateway.
 var errChecksumRequiresRead = errors.New("the source has no checksum of the requested algorithm")
 
-// parseCopySource parses [/]BUCKET/KEY[?versionId=null], percent-encoded. As in S3, "+" stands for itself.
-func parseCopySource(text string) (bucketName, key string, err error) {
-	encoded, version, hasVersion := strings.Cut(text, "?versionId=")
+// parseCopySource parses [/]BUCKET/KEY[?versionId=ID], percent-encoded. As in S3, "+" stands for itself.
+func parseCopySource(text string) (bucketName, key, versionID string, err error) {
+	encoded, versionID, hasVersion := strings.Cut(text, "?versionId=")
 	if hasVersion {
-		if err := checkVersionID(version); err != nil {
-			return "", "", err
+		if err := checkVersionID(versionID); err != nil {
+			return "", "", "", err
 		}
 	}
 	path, err := url.PathUnescape(encoded)
 	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucketName == "" || key == "" {
-		return "", "", newBadRequest("InvalidArgument", "x-amz-copy-source is %q; expected BUCKET/KEY, percent-encoded", text)
+		return "", "", "", newBadRequest("InvalidArgument", "x-amz-copy-source is %q; expected BUCKET/KEY, percent-encoded", text)
 	}
-	return bucketName, key, validateKey(key)
+	return bucketName, key, versionID, validateKey(key)
 }
 
 // copySource is an object that the user may read.
 type copySource struct {
-	bucket *clusterpb.Bucket
-	key    string
+	bucket         *clusterpb.Bucket
+	key, versionID string
+	// version is set once it has been read.
+	version *metadatapb.Object
 }
 
-func (e *exchange) authorizeCopySource() (source copySource, err error) {
+func (e *exchange) authorizeCopySource() (source *copySource, err error) {
+	source = new(copySource)
 	var bucketName string
-	if bucketName, source.key, err = parseCopySource(e.getHeader("X-Amz-Copy-Source")); err != nil {
+	if bucketName, source.key, source.versionID, err = parseCopySource(e.getHeader("X-Amz-Copy-Source")); err != nil {
 		return source, err
 	}
 	if source.bucket, err = e.openBucket(bucketName, source.key, accessRead); err != nil {
@@ -50,7 +53,8 @@ func (e *exchange) authorizeCopySource() (source copySource, err error) {
 	return source, checkExpectedOwner(source.bucket, e.getHeader("X-Amz-Source-Expected-Bucket-Owner"))
 }
 
-func (e *exchange) checkSourceConditions(version *metadatapb.Object) error {
+func (e *exchange) checkSourceConditions(source *copySource, version *metadatapb.Object) error {
+	source.version = version
 	err := sourceConditionHeaders.evaluateConditions(e.request.Header, version)
 	if errors.Is(err, errNotModified) {
 		return fmt.Errorf("the copy source is not modified: %w", metadata.ErrPreconditionFailed)
@@ -121,7 +125,7 @@ func (e *exchange) copyObject() error {
 		return err
 	}
 	changesAttributes := options.replaceHeaders || options.replaceTags || options.algorithm != nil || e.getHeader("X-Amz-Storage-Class") != ""
-	if source.bucket.Id == e.bucket.Id && source.key == e.key && !changesAttributes {
+	if source.bucket.Id == e.bucket.Id && source.key == e.key && source.versionID == "" && !changesAttributes {
 		return newBadRequest("InvalidRequest", "copying an object to itself requires x-amz-metadata-directive: REPLACE")
 	}
 	var version *metadatapb.Object
@@ -132,8 +136,10 @@ func (e *exchange) copyObject() error {
 		return err
 	})
 	if err != nil {
-		return err
+		return source.convertError(err)
 	}
+	e.setNewVersionHeader(version)
+	e.setVersionHeader(sourceVersionIDHeader, source.bucket, source.version)
 	result := newDocument("CopyObjectResult")
 	result.addTime("LastModified", version.ModifiedUnixMs)
 	result.addETag(version.Md5, version.PartCount)
@@ -142,11 +148,11 @@ func (e *exchange) copyObject() error {
 	return nil
 }
 
-func (e *exchange) copyOnStorageNodes(source copySource, options copyOptions) (*metadatapb.Object, error) {
+func (e *exchange) copyOnStorageNodes(source *copySource, options copyOptions) (*metadatapb.Object, error) {
 	return e.objects.CopyObject(e.ctx, object.CopyRequest{
-		SourceBucket: source.bucket, SourceKey: source.key, Bucket: e.bucket, Key: e.key, Condition: options.condition,
+		SourceBucket: source.bucket, SourceKey: source.key, SourceVersionID: source.versionID, Bucket: e.bucket, Key: e.key, Condition: options.condition,
 		Prepare: func(version *metadatapb.Object) (*metadatapb.Attributes, error) {
-			if err := e.checkSourceConditions(version); err != nil {
+			if err := e.checkSourceConditions(source, version); err != nil {
 				return nil, err
 			}
 			attributes := options.deriveAttributes(version)
@@ -158,7 +164,7 @@ func (e *exchange) copyOnStorageNodes(source copySource, options copyOptions) (*
 	})
 }
 
-func (e *exchange) copyThroughGateway(source copySource, options copyOptions) (*metadatapb.Object, error) {
+func (e *exchange) copyThroughGateway(source *copySource, options copyOptions) (*metadatapb.Object, error) {
 	version, reader, length, err := e.openCopySource(source, "")
 	if err != nil {
 		return nil, err
@@ -177,9 +183,9 @@ func (e *exchange) copyThroughGateway(source copySource, options copyOptions) (*
 }
 
 // openCopySource checks the source's conditions, and opens rangeText, or the whole object if it is empty.
-func (e *exchange) openCopySource(source copySource, rangeText string) (version *metadatapb.Object, reader io.ReadCloser, length int64, err error) {
-	version, reader, err = e.objects.OpenObject(e.ctx, source.bucket, source.key, func(version *metadatapb.Object) (int64, int64, error) {
-		if err := e.checkSourceConditions(version); err != nil {
+func (e *exchange) openCopySource(source *copySource, rangeText string) (version *metadatapb.Object, reader io.ReadCloser, length int64, err error) {
+	version, reader, err = e.objects.OpenVersion(e.ctx, source.bucket, source.key, source.versionID, func(version *metadatapb.Object) (int64, int64, error) {
+		if err := e.checkSourceConditions(source, version); err != nil {
 			return 0, 0, err
 		}
 		selected, err := parseCopyRange(rangeText, version.Blob.GetSize())
@@ -261,8 +267,9 @@ func (e *exchange) uploadPartCopy() error {
 		return err
 	})
 	if err != nil {
-		return err
+		return source.convertError(err)
 	}
+	e.setVersionHeader(sourceVersionIDHeader, source.bucket, source.version)
 	result := newDocument("CopyPartResult")
 	result.addTime("LastModified", part.ModifiedUnixMs)
 	result.addETag(part.Md5, 0)

@@ -20,7 +20,19 @@ func (e *exchange) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	return e.answerNoContent(e.objects.DeleteObject(e.ctx, e.bucket, e.key, condition))
+	request := &metadatapb.DeleteObject{Key: e.key, Condition: condition, VersionId: e.query.Get("versionId")}
+	version, err := e.deleteVersion(request)
+	if err != nil {
+		return err
+	}
+	if version.GetDeleteMarker() {
+		e.setHeader(deleteMarkerHeader, "true")
+		request.VersionId = version.FormatVersionID()
+	}
+	if request.VersionId != "" {
+		e.setHeader(versionIDHeader, request.VersionId)
+	}
+	return e.answerNoContent(nil)
 }
 
 // answerNoContent answers 204 if err is nil.
@@ -81,6 +93,7 @@ func (e *exchange) deleteObjects() error {
 	if err != nil {
 		return err
 	}
+	versions := make([]*metadatapb.Object, len(request.Objects))
 	var deletions sync.WaitGroup
 	for index := range request.Objects {
 		if outcomes[index] != nil {
@@ -89,7 +102,9 @@ func (e *exchange) deleteObjects() error {
 		entry := &request.Objects[index]
 		var condition *metadatapb.Condition
 		if condition, outcomes[index] = entry.parseCondition(); outcomes[index] == nil {
-			deletions.Go(func() { outcomes[index] = e.objects.DeleteObject(e.ctx, e.bucket, entry.Key, condition) })
+			deletions.Go(func() {
+				versions[index], outcomes[index] = e.deleteVersion(&metadatapb.DeleteObject{Key: entry.Key, Condition: condition, VersionId: entry.VersionID})
+			})
 		}
 	}
 	deletions.Wait()
@@ -116,6 +131,10 @@ func (e *exchange) deleteObjects() error {
 		result.openElement(element)
 		result.addText("Key", request.Objects[index].Key)
 		result.addOptionalText("VersionId", request.Objects[index].VersionID)
+		if versions[index].GetDeleteMarker() {
+			result.addBoolean("DeleteMarker", true)
+			result.addText("DeleteMarkerVersionId", versions[index].FormatVersionID())
+		}
 		if err != nil {
 			failure := classifyError(err)
 			result.addText("Code", failure.Code)

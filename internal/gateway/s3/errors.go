@@ -26,6 +26,7 @@ var knownErrors = []struct {
 	code   string
 }{
 	{metadata.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
+	{metadata.ErrNoSuchVersion, http.StatusNotFound, "NoSuchVersion"},
 	{metadata.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
 	{metadata.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{metadata.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},
@@ -79,7 +80,7 @@ func isUnknownOutcome(failure *auth.Error) bool {
 }
 
 func (e *exchange) writeError(err error) {
-	failure := classifyError(err)
+	failure := classifyError(e.describeDeleteMarker(err))
 	if failure.Status == http.StatusServiceUnavailable {
 		e.setHeader("Retry-After", retryAfterSeconds)
 	}

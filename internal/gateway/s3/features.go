@@ -45,14 +45,15 @@ var supportedHeaders = map[string][]string{
 	"X-Amz-Storage-Class":              {"", storageClass},
 
 	// These have no effect without the feature that they qualify.
-	"X-Amz-Api-Version":                 nil,
-	"X-Amz-Bypass-Governance-Retention": nil,
-	"X-Amz-Object-Annotation-Directive": nil,
-	"X-Amz-Optional-Object-Attributes":  nil,
-	"X-Amz-Request-Payer":               nil,
-	"X-Amz-Security-Token":              nil,
-	"X-Amz-Te":                          nil,
-	"X-Amz-User-Agent":                  nil,
+	"X-Amz-Api-Version":                            nil,
+	"X-Amz-Bypass-Governance-Retention":            nil,
+	"X-Amz-Object-Annotation-Directive":            nil,
+	"X-Amz-Optional-Object-Attributes":             nil,
+	"X-Amz-Request-Payer":                          nil,
+	"X-Amz-Security-Token":                         nil,
+	"X-Amz-Te":                                     nil,
+	"X-Amz-Transition-Default-Minimum-Object-Size": nil,
+	"X-Amz-User-Agent":                             nil,
 }
 
 // checkHeaders rejects a header whose meaning the operation would ignore.

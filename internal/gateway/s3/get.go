@@ -24,7 +24,7 @@ type download struct {
 }
 
 func (e *exchange) headObject() error {
-	version, err := e.objects.GetObject(e.ctx, e.bucket, e.key)
+	version, err := e.getRequestedVersion()
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (e *exchange) headObject() error {
 
 func (e *exchange) getObject() error {
 	d := &download{exchange: e}
-	_, reader, err := e.objects.OpenObject(e.ctx, e.bucket, e.key, func(version *metadatapb.Object) (int64, int64, error) {
+	_, reader, err := e.objects.OpenVersion(e.ctx, e.bucket, e.key, e.query.Get("versionId"), func(version *metadatapb.Object) (int64, int64, error) {
 		if err := d.selectRange(version); err != nil {
 			return 0, 0, err
 		}
@@ -127,6 +127,7 @@ func (d *download) answerSelectionError(err error) error {
 func (d *download) setValidators() {
 	d.setETag(d.version.Md5, d.version.PartCount)
 	d.setLastModified(d.version)
+	d.setVersionHeader(versionIDHeader, d.bucket, d.version)
 }
 
 func (e *exchange) setLastModified(version *metadatapb.Object) {
@@ -179,7 +180,7 @@ func (e *exchange) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	version, err := e.objects.GetObject(e.ctx, e.bucket, e.key)
+	version, err := e.getRequestedVersion()
 	if err != nil {
 		return err
 	}
@@ -205,6 +206,7 @@ func (e *exchange) getObjectAttributes() error {
 		result.addInteger("ObjectSize", version.Blob.GetSize())
 	}
 	e.setLastModified(version)
+	e.setVersionHeader(versionIDHeader, e.bucket, version)
 	e.writeDocument(http.StatusOK, result)
 	return nil
 }

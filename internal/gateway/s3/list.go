@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"encoding/base64"
 	"net/http"
 	"strings"
@@ -70,7 +71,7 @@ func newListDocument(root string, request listRequest) *document {
 }
 
 // listPage fetches one page, and starts its document with the elements that all object listings have.
-func (e *exchange) listPage(root, startAfter string) (*metadata.Listing, *document, error) {
+func (e *exchange) listPage(root, startAfter string, list func(context.Context, *clusterpb.Bucket, metadata.ListOptions) (*metadata.Listing, error)) (*metadata.Listing, *document, error) {
 	request, err := e.parseListRequest("max-keys", startAfter)
 	if err != nil {
 		return nil, nil, err
@@ -78,7 +79,7 @@ func (e *exchange) listPage(root, startAfter string) (*metadata.Listing, *docume
 	// An empty page still asks the shards, which confirm that the bucket exists.
 	options := request.ListOptions
 	options.Limit = max(options.Limit, 1)
-	listing, err := e.objects.ListObjects(e.ctx, e.bucket, options)
+	listing, err := list(e.ctx, e.bucket, options)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -94,7 +95,7 @@ func (e *exchange) listPage(root, startAfter string) (*metadata.Listing, *docume
 
 func (e *exchange) listObjectsV1() error {
 	marker := e.query.Get("marker")
-	listing, result, err := e.listPage("ListBucketResult", marker)
+	listing, result, err := e.listPage("ListBucketResult", marker, e.objects.ListObjects)
 	if err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func (e *exchange) listObjectsV2() error {
 			return newBadRequest("InvalidArgument", "continuation-token %.80q did not come from a listing", token)
 		}
 	}
-	listing, result, err := e.listPage("ListBucketResult", startAfter)
+	listing, result, err := e.listPage("ListBucketResult", startAfter, e.objects.ListObjects)
 	if err != nil {
 		return err
 	}
@@ -138,37 +139,6 @@ func (e *exchange) listObjectsV2() error {
 		owner = e.getBucketOwner()
 	}
 	result.addListing(listing, owner)
-	e.writeDocument(http.StatusOK, result)
-	return nil
-}
-
-// listObjectVersions lists each key's one version, for tools that empty a bucket in this way.
-func (e *exchange) listObjectVersions() error {
-	marker, versionMarker := e.query.Get("key-marker"), e.query.Get("version-id-marker")
-	if versionMarker != "" {
-		if err := checkVersionID(versionMarker); err != nil {
-			return err
-		}
-	}
-	listing, result, err := e.listPage("ListVersionsResult", marker)
-	if err != nil {
-		return err
-	}
-	result.addKey("KeyMarker", marker)
-	result.addText("VersionIdMarker", versionMarker)
-	if listing.Truncated {
-		result.addKey("NextKeyMarker", listing.NextStartAfter)
-		result.addText("NextVersionIdMarker", nullVersionID)
-	}
-	owner := e.getBucketOwner()
-	for _, version := range listing.Objects {
-		result.openElement("Version")
-		result.addListedObject(version, owner)
-		result.addText("VersionId", nullVersionID)
-		result.addBoolean("IsLatest", true)
-		result.closeElement("Version")
-	}
-	result.addCommonPrefixes(listing.CommonPrefixes)
 	e.writeDocument(http.StatusOK, result)
 	return nil
 }

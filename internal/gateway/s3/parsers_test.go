@@ -70,11 +70,11 @@ func FuzzParseRange(f *testing.F) {
 func FuzzParseCopySource(f *testing.F) {
 	f.Add("a+b c/../%2F?versionId=7")
 	f.Fuzz(func(t *testing.T, key string) {
-		_, _, _ = parseCopySource(key)
+		_, _, _, _ = parseCopySource(key)
 		if key == "" || validateKey(key) != nil {
 			return
 		}
-		bucketName, actual, err := parseCopySource("/runs/" + url.PathEscape(key) + "?versionId=null")
+		bucketName, actual, _, err := parseCopySource("/runs/" + url.PathEscape(key) + "?versionId=null")
 		require.NoError(t, err)
 		require.Equal(t, []string{"runs", key}, []string{bucketName, actual})
 	})

@@ -31,6 +31,7 @@ func (e *exchange) putObject() error {
 		return err
 	}
 	e.setETag(version.Md5, 0)
+	e.setNewVersionHeader(version)
 	if attributes.Checksum != nil {
 		e.setChecksumHeader(attributes.Checksum, 0)
 		e.setHeader("x-amz-checksum-type", checksumTypeFullObject)

@@ -48,6 +48,10 @@ var bucketOperations = []operation{
 		parameters: []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}},
 	{name: "GetBucketLocation", method: http.MethodGet, subresource: "location", run: (*exchange).getBucketLocation},
 	{name: "GetBucketVersioning", method: http.MethodGet, subresource: "versioning", run: (*exchange).getBucketVersioning},
+	{name: "PutBucketVersioning", method: http.MethodPut, subresource: "versioning", access: accessOwner, run: (*exchange).putBucketVersioning},
+	{name: "GetBucketLifecycleConfiguration", method: http.MethodGet, subresource: "lifecycle", run: (*exchange).getBucketLifecycle},
+	{name: "PutBucketLifecycleConfiguration", method: http.MethodPut, subresource: "lifecycle", access: accessOwner, run: (*exchange).putBucketLifecycle},
+	{name: "DeleteBucketLifecycle", method: http.MethodDelete, subresource: "lifecycle", access: accessOwner, run: (*exchange).deleteBucketLifecycle},
 	{name: "DeleteObjects", method: http.MethodPost, subresource: "delete", access: accessAnyGrant, run: (*exchange).deleteObjects},
 	{name: "ListObjects", method: http.MethodGet, access: accessRead, run: (*exchange).listObjectsV1,
 		parameters: []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}},
@@ -122,14 +126,4 @@ func (o *operation) findUnknownParameter(query auth.Query) string {
 func hasAmzPrefix(name string) bool {
 	const prefix = "x-amz-"
 	return len(name) > len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
-}
-
-// nullVersionID names the one version that a key has in an unversioned bucket.
-const nullVersionID = "null"
-
-func checkVersionID(version string) error {
-	if version != nullVersionID {
-		return newNotImplemented("versioning (version ID %q)", version)
-	}
-	return nil
 }

@@ -51,10 +51,11 @@ func normalizeTags(tags []*metadatapb.Pair) error {
 }
 
 func (e *exchange) getObjectTagging() error {
-	version, err := e.objects.GetObject(e.ctx, e.bucket, e.key)
+	version, err := e.getRequestedVersion()
 	if err != nil {
 		return err
 	}
+	e.setVersionHeader(versionIDHeader, e.bucket, version)
 	result := newDocument("Tagging")
 	result.openElement("TagSet")
 	for _, tag := range version.Attributes.GetTags() {
@@ -83,9 +84,17 @@ func (e *exchange) putObjectTagging() error {
 	if err := normalizeTags(tags); err != nil {
 		return err
 	}
-	return e.objects.SetObjectTags(e.ctx, e.bucket, e.key, tags)
+	return e.setTags(tags)
 }
 
 func (e *exchange) deleteObjectTagging() error {
-	return e.answerNoContent(e.objects.SetObjectTags(e.ctx, e.bucket, e.key, nil))
+	return e.answerNoContent(e.setTags(nil))
+}
+
+func (e *exchange) setTags(tags []*metadatapb.Pair) error {
+	version, err := e.objects.SetVersionTags(e.ctx, e.bucket, &metadatapb.SetTags{Key: e.key, Tags: tags, VersionId: e.query.Get("versionId")})
+	if err == nil {
+		e.setVersionHeader(versionIDHeader, e.bucket, version)
+	}
+	return err
 }

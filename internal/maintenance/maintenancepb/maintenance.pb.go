@@ -112,6 +112,50 @@ func (x *SweepResponse) GetOrphanCount() int64 {
 	return 0
 }
 
+type Clock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clock) Reset() {
+	*x = Clock{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clock) ProtoMessage() {}
+
+func (x *Clock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clock.ProtoReflect.Descriptor instead.
+func (*Clock) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Clock) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 var File_internal_maintenance_maintenancepb_maintenance_proto protoreflect.FileDescriptor
 
 const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
@@ -121,7 +165,9 @@ const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
 	"WriterList\x12\x18\n" +
 	"\awriters\x18\x01 \x03(\x06R\awriters\"2\n" +
 	"\rSweepResponse\x12!\n" +
-	"\forphan_count\x18\x01 \x01(\x03R\vorphanCountBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
+	"\forphan_count\x18\x01 \x01(\x03R\vorphanCount\" \n" +
+	"\x05Clock\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMsBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
 
 var (
 	file_internal_maintenance_maintenancepb_maintenance_proto_rawDescOnce sync.Once
@@ -135,10 +181,11 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP() []b
 	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescData
 }
 
-var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
 	(*WriterList)(nil),    // 0: mobula.maintenance.WriterList
 	(*SweepResponse)(nil), // 1: mobula.maintenance.SweepResponse
+	(*Clock)(nil),         // 2: mobula.maintenance.Clock
 }
 var file_internal_maintenance_maintenancepb_maintenance_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -159,7 +206,7 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc), len(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,6 +110,9 @@ const (
 	Code_CODE_JOB_CLOSED          Code = 15
 	Code_CODE_RESULT_EXISTS       Code = 16
 	Code_CODE_BLOB_CHANGED        Code = 17
+	Code_CODE_NO_SUCH_VERSION     Code = 50
+	// The version is a delete marker, which accompanies the code.
+	Code_CODE_DELETE_MARKER Code = 51
 )
 
 // Enum value maps for Code.
@@ -136,6 +139,8 @@ var (
 		15: "CODE_JOB_CLOSED",
 		16: "CODE_RESULT_EXISTS",
 		17: "CODE_BLOB_CHANGED",
+		50: "CODE_NO_SUCH_VERSION",
+		51: "CODE_DELETE_MARKER",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -159,6 +164,8 @@ var (
 		"CODE_JOB_CLOSED":          15,
 		"CODE_RESULT_EXISTS":       16,
 		"CODE_BLOB_CHANGED":        17,
+		"CODE_NO_SUCH_VERSION":     50,
+		"CODE_DELETE_MARKER":       51,
 	}
 )
 
@@ -452,6 +459,7 @@ type Mutation struct {
 	//	*Mutation_AcknowledgeGarbage
 	//	*Mutation_ExpireWriter
 	//	*Mutation_FencePlacement
+	//	*Mutation_SetClock
 	Operation isMutation_Operation `protobuf_oneof:"operation"`
 	// The placement epoch of a cluster map that allows the mutation's new copies, or zero.
 	PlacementEpoch uint64 `protobuf:"varint,41,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
@@ -724,6 +732,15 @@ func (x *Mutation) GetFencePlacement() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetSetClock() int64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetClock); ok {
+			return x.SetClock
+		}
+	}
+	return 0
+}
+
 func (x *Mutation) GetPlacementEpoch() uint64 {
 	if x != nil {
 		return x.PlacementEpoch
@@ -830,6 +847,11 @@ type Mutation_FencePlacement struct {
 	FencePlacement uint64 `protobuf:"varint,40,opt,name=fence_placement,json=fencePlacement,proto3,oneof"`
 }
 
+type Mutation_SetClock struct {
+	// Unix milliseconds that a correct clock has reached.
+	SetClock int64 `protobuf:"varint,50,opt,name=set_clock,json=setClock,proto3,oneof"`
+}
+
 func (*Mutation_PutObject) isMutation_Operation() {}
 
 func (*Mutation_DeleteObject) isMutation_Operation() {}
@@ -875,6 +897,8 @@ func (*Mutation_AcknowledgeGarbage) isMutation_Operation() {}
 func (*Mutation_ExpireWriter) isMutation_Operation() {}
 
 func (*Mutation_FencePlacement) isMutation_Operation() {}
+
+func (*Mutation_SetClock) isMutation_Operation() {}
 
 type PutObject struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -939,9 +963,12 @@ func (x *PutObject) GetIncarnations() []uint64 {
 }
 
 type DeleteObject struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Condition     *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Condition *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	// If set, this version is deleted permanently, and condition applies to it.
+	VersionId     string  `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Expiry        *Expiry `protobuf:"bytes,21,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +1017,83 @@ func (x *DeleteObject) GetCondition() *Condition {
 	return nil
 }
 
+func (x *DeleteObject) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *DeleteObject) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+// Expiry makes a lifecycle rule's deletion conditional on the version as the rule saw it.
+type Expiry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ordinal uint64                 `protobuf:"varint,1,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// Zero for a current delete marker, which must be the key's only version.
+	NoncurrentUnixMs int64 `protobuf:"varint,2,opt,name=noncurrent_unix_ms,json=noncurrentUnixMs,proto3" json:"noncurrent_unix_ms,omitempty"`
+	// The key must have at least this many newer noncurrent versions.
+	NewerNoncurrentCount uint32 `protobuf:"varint,3,opt,name=newer_noncurrent_count,json=newerNoncurrentCount,proto3" json:"newer_noncurrent_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Expiry) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *Expiry) GetNoncurrentUnixMs() int64 {
+	if x != nil {
+		return x.NoncurrentUnixMs
+	}
+	return 0
+}
+
+func (x *Expiry) GetNewerNoncurrentCount() uint32 {
+	if x != nil {
+		return x.NewerNoncurrentCount
+	}
+	return 0
+}
+
 type CommitResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Result        *TaskResult            `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -1000,7 +1104,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1116,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1129,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitResult) GetResult() *TaskResult {
@@ -1043,16 +1147,18 @@ func (x *CommitResult) GetOutput() *Object {
 }
 
 type SetTags struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Tags          []*Pair                `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Tags  []*Pair                `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	// Empty for the current version.
+	VersionId     string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1170,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1183,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetTags) GetKey() string {
@@ -1094,6 +1200,13 @@ func (x *SetTags) GetTags() []*Pair {
 	return nil
 }
 
+func (x *SetTags) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
 type FenceBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -1103,7 +1216,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1228,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1241,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -1149,7 +1262,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1274,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1287,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -1201,7 +1314,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1326,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1339,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadName) GetKey() string {
@@ -1253,7 +1366,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1378,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1391,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -1305,7 +1418,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1430,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1443,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -1359,7 +1472,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1484,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1497,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -1426,7 +1539,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1551,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1564,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -1487,7 +1600,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1612,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1625,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -1576,7 +1689,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1701,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1714,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -1639,7 +1752,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1764,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1777,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -1697,7 +1810,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1822,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1835,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -1743,7 +1856,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1868,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1881,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -1797,6 +1910,7 @@ type Outcome struct {
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=mobula.metadata.Code" json:"code,omitempty"`
 	// Explains CODE_INVALID.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// DeleteObject and SetTags in a versioned bucket: the affected version, without its blob.
 	// CompleteUpload: the committed object. BeginHold: the pin's index, or zero while the hold is
 	// queued. CODE_DEFERRED: an index at which the mutation was waiting.
 	Object *Object `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
@@ -1816,7 +1930,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1942,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1955,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -1920,7 +2034,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2046,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2059,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -1981,7 +2095,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2107,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2120,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -2042,7 +2156,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2168,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2181,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -2106,7 +2220,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12%\n" +
-	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\"\xa5\v\n" +
+	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\"\xc4\v\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -2140,22 +2254,32 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"changeCopy\x12L\n" +
 	"\x13acknowledge_garbage\x18\x18 \x01(\v2\x19.mobula.metadata.CopyListH\x00R\x12acknowledgeGarbage\x12%\n" +
 	"\rexpire_writer\x18\x19 \x01(\x06H\x00R\fexpireWriter\x12)\n" +
-	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12'\n" +
+	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12\x1d\n" +
+	"\tset_clock\x182 \x01(\x03H\x00R\bsetClock\x12'\n" +
 	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpochB\v\n" +
 	"\toperation\"\x9a\x01\n" +
 	"\tPutObject\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12\"\n" +
-	"\fincarnations\x18\x14 \x03(\x06R\fincarnations\"Z\n" +
+	"\fincarnations\x18\x14 \x03(\x06R\fincarnations\"\xaa\x01\n" +
 	"\fDeleteObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
-	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\"t\n" +
+	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x14 \x01(\tR\tversionId\x12/\n" +
+	"\x06expiry\x18\x15 \x01(\v2\x17.mobula.metadata.ExpiryR\x06expiry\"\x86\x01\n" +
+	"\x06Expiry\x12\x18\n" +
+	"\aordinal\x18\x01 \x01(\x04R\aordinal\x12,\n" +
+	"\x12noncurrent_unix_ms\x18\x02 \x01(\x03R\x10noncurrentUnixMs\x124\n" +
+	"\x16newer_noncurrent_count\x18\x03 \x01(\rR\x14newerNoncurrentCount\"t\n" +
 	"\fCommitResult\x123\n" +
 	"\x06result\x18\x01 \x01(\v2\x1b.mobula.metadata.TaskResultR\x06result\x12/\n" +
-	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"F\n" +
+	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"e\n" +
 	"\aSetTags\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x04tags\x18\x02 \x03(\v2\x15.mobula.metadata.PairR\x04tags\"A\n" +
+	"\x04tags\x18\x02 \x03(\v2\x15.mobula.metadata.PairR\x04tags\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x14 \x01(\tR\tversionId\"A\n" +
 	"\vFenceBucket\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\">\n" +
 	"\fDeletePrefix\x12\x16\n" +
@@ -2233,7 +2357,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\xe6\x03\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\x98\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -2256,7 +2380,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x11CODE_JOB_REVISION\x10\x0e\x12\x13\n" +
 	"\x0fCODE_JOB_CLOSED\x10\x0f\x12\x16\n" +
 	"\x12CODE_RESULT_EXISTS\x10\x10\x12\x15\n" +
-	"\x11CODE_BLOB_CHANGED\x10\x11B=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
+	"\x11CODE_BLOB_CHANGED\x10\x11\x12\x18\n" +
+	"\x14CODE_NO_SUCH_VERSION\x102\x12\x16\n" +
+	"\x12CODE_DELETE_MARKER\x103B=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_command_proto_rawDescOnce sync.Once
@@ -2271,7 +2397,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),            // 0: mobula.metadata.Verdict
 	(Code)(0),               // 1: mobula.metadata.Code
@@ -2281,90 +2407,92 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*Mutation)(nil),        // 5: mobula.metadata.Mutation
 	(*PutObject)(nil),       // 6: mobula.metadata.PutObject
 	(*DeleteObject)(nil),    // 7: mobula.metadata.DeleteObject
-	(*CommitResult)(nil),    // 8: mobula.metadata.CommitResult
-	(*SetTags)(nil),         // 9: mobula.metadata.SetTags
-	(*FenceBucket)(nil),     // 10: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),    // 11: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),      // 12: mobula.metadata.UploadName
-	(*PutPart)(nil),         // 13: mobula.metadata.PutPart
-	(*PartVersion)(nil),     // 14: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),  // 15: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),      // 16: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),       // 17: mobula.metadata.BeginHold
-	(*EndHold)(nil),         // 18: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),      // 19: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),        // 20: mobula.metadata.CopyList
-	(*PhaseCount)(nil),      // 21: mobula.metadata.PhaseCount
-	(*Outcome)(nil),         // 22: mobula.metadata.Outcome
-	(*Reply)(nil),           // 23: mobula.metadata.Reply
-	(*ProposeRequest)(nil),  // 24: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil), // 25: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),     // 26: mobula.blob.Copy
-	(*BucketRef)(nil),       // 27: mobula.metadata.BucketRef
-	(*Upload)(nil),          // 28: mobula.metadata.Upload
-	(*Job)(nil),             // 29: mobula.metadata.Job
-	(*Object)(nil),          // 30: mobula.metadata.Object
-	(*Condition)(nil),       // 31: mobula.metadata.Condition
-	(*TaskResult)(nil),      // 32: mobula.metadata.TaskResult
-	(*Pair)(nil),            // 33: mobula.metadata.Pair
-	(*Part)(nil),            // 34: mobula.metadata.Part
-	(*blobpb.WriteID)(nil),  // 35: mobula.blob.WriteID
-	(*NamedKey)(nil),        // 36: mobula.metadata.NamedKey
-	(*Selector)(nil),        // 37: mobula.metadata.Selector
-	(*blobpb.Blob)(nil),     // 38: mobula.blob.Blob
+	(*Expiry)(nil),          // 8: mobula.metadata.Expiry
+	(*CommitResult)(nil),    // 9: mobula.metadata.CommitResult
+	(*SetTags)(nil),         // 10: mobula.metadata.SetTags
+	(*FenceBucket)(nil),     // 11: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),    // 12: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),      // 13: mobula.metadata.UploadName
+	(*PutPart)(nil),         // 14: mobula.metadata.PutPart
+	(*PartVersion)(nil),     // 15: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),  // 16: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),      // 17: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),       // 18: mobula.metadata.BeginHold
+	(*EndHold)(nil),         // 19: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),      // 20: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),        // 21: mobula.metadata.CopyList
+	(*PhaseCount)(nil),      // 22: mobula.metadata.PhaseCount
+	(*Outcome)(nil),         // 23: mobula.metadata.Outcome
+	(*Reply)(nil),           // 24: mobula.metadata.Reply
+	(*ProposeRequest)(nil),  // 25: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil), // 26: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),     // 27: mobula.blob.Copy
+	(*BucketRef)(nil),       // 28: mobula.metadata.BucketRef
+	(*Upload)(nil),          // 29: mobula.metadata.Upload
+	(*Job)(nil),             // 30: mobula.metadata.Job
+	(*Object)(nil),          // 31: mobula.metadata.Object
+	(*Condition)(nil),       // 32: mobula.metadata.Condition
+	(*TaskResult)(nil),      // 33: mobula.metadata.TaskResult
+	(*Pair)(nil),            // 34: mobula.metadata.Pair
+	(*Part)(nil),            // 35: mobula.metadata.Part
+	(*blobpb.WriteID)(nil),  // 36: mobula.blob.WriteID
+	(*NamedKey)(nil),        // 37: mobula.metadata.NamedKey
+	(*Selector)(nil),        // 38: mobula.metadata.Selector
+	(*blobpb.Blob)(nil),     // 39: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	4,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
 	3,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
 	0,  // 2: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	26, // 3: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	27, // 4: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	27, // 3: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	28, // 4: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	6,  // 5: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
 	7,  // 6: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
-	8,  // 7: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	9,  // 8: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	10, // 9: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	11, // 10: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	28, // 11: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	13, // 12: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	15, // 13: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	12, // 14: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	16, // 15: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	17, // 16: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	18, // 17: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	29, // 18: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	19, // 19: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	20, // 20: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	30, // 21: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	31, // 22: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	31, // 23: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	32, // 24: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	30, // 25: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	33, // 26: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	27, // 27: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	12, // 28: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	34, // 29: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	35, // 30: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	14, // 31: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	30, // 32: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	31, // 33: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	36, // 34: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	37, // 35: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	36, // 36: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	38, // 37: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	26, // 38: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	26, // 39: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 40: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	30, // 41: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	32, // 42: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
-	21, // 43: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	22, // 44: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 45: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	9,  // 7: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
+	10, // 8: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	11, // 9: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	12, // 10: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	29, // 11: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	14, // 12: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	16, // 13: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	13, // 14: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	17, // 15: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	18, // 16: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	19, // 17: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	30, // 18: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	20, // 19: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	21, // 20: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	31, // 21: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	32, // 22: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	32, // 23: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	8,  // 24: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	33, // 25: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	31, // 26: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	34, // 27: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	28, // 28: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	13, // 29: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	35, // 30: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	36, // 31: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	15, // 32: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	31, // 33: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	32, // 34: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	37, // 35: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	38, // 36: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	37, // 37: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	39, // 38: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	27, // 39: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	27, // 40: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 41: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	31, // 42: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	33, // 43: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
+	22, // 44: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	23, // 45: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 46: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -2397,6 +2525,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_AcknowledgeGarbage)(nil),
 		(*Mutation_ExpireWriter)(nil),
 		(*Mutation_FencePlacement)(nil),
+		(*Mutation_SetClock)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2404,7 +2533,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

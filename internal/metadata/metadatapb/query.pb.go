@@ -85,10 +85,11 @@ func (Table) EnumDescriptor() ([]byte, []int) {
 type OwnerKind int32
 
 const (
-	OwnerKind_OWNER_KIND_UNSPECIFIED      OwnerKind = 0
-	OwnerKind_OWNER_KIND_OBJECT           OwnerKind = 1
-	OwnerKind_OWNER_KIND_RETAINED_VERSION OwnerKind = 2
-	OwnerKind_OWNER_KIND_PART             OwnerKind = 3
+	OwnerKind_OWNER_KIND_UNSPECIFIED        OwnerKind = 0
+	OwnerKind_OWNER_KIND_OBJECT             OwnerKind = 1
+	OwnerKind_OWNER_KIND_RETAINED_VERSION   OwnerKind = 2
+	OwnerKind_OWNER_KIND_PART               OwnerKind = 3
+	OwnerKind_OWNER_KIND_NONCURRENT_VERSION OwnerKind = 4
 )
 
 // Enum value maps for OwnerKind.
@@ -98,12 +99,14 @@ var (
 		1: "OWNER_KIND_OBJECT",
 		2: "OWNER_KIND_RETAINED_VERSION",
 		3: "OWNER_KIND_PART",
+		4: "OWNER_KIND_NONCURRENT_VERSION",
 	}
 	OwnerKind_value = map[string]int32{
-		"OWNER_KIND_UNSPECIFIED":      0,
-		"OWNER_KIND_OBJECT":           1,
-		"OWNER_KIND_RETAINED_VERSION": 2,
-		"OWNER_KIND_PART":             3,
+		"OWNER_KIND_UNSPECIFIED":        0,
+		"OWNER_KIND_OBJECT":             1,
+		"OWNER_KIND_RETAINED_VERSION":   2,
+		"OWNER_KIND_PART":               3,
+		"OWNER_KIND_NONCURRENT_VERSION": 4,
 	}
 )
 
@@ -212,6 +215,7 @@ type Query struct {
 	//	*Query_ScanTable
 	//	*Query_WaitForHold
 	//	*Query_WaitForMutation
+	//	*Query_ListVersions
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -435,6 +439,15 @@ func (x *Query) GetWaitForMutation() *blobpb.WriteID {
 	return nil
 }
 
+func (x *Query) GetListVersions() *ListVersions {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_ListVersions); ok {
+			return x.ListVersions
+		}
+	}
+	return nil
+}
+
 type isQuery_Operation interface {
 	isQuery_Operation()
 }
@@ -510,6 +523,10 @@ type Query_WaitForMutation struct {
 	WaitForMutation *blobpb.WriteID `protobuf:"bytes,21,opt,name=wait_for_mutation,json=waitForMutation,proto3,oneof"`
 }
 
+type Query_ListVersions struct {
+	ListVersions *ListVersions `protobuf:"bytes,50,opt,name=list_versions,json=listVersions,proto3,oneof"`
+}
+
 func (*Query_GetObjects) isQuery_Operation() {}
 
 func (*Query_ListObjects) isQuery_Operation() {}
@@ -543,6 +560,8 @@ func (*Query_ScanTable) isQuery_Operation() {}
 func (*Query_WaitForHold) isQuery_Operation() {}
 
 func (*Query_WaitForMutation) isQuery_Operation() {}
+
+func (*Query_ListVersions) isQuery_Operation() {}
 
 type NodeList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -701,6 +720,68 @@ func (x *ListObjects) GetStartAfter() string {
 	return ""
 }
 
+type ListVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  *ListObjects           `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// If positive, the listing starts with the versions of keys.start_after that have a smaller ordinal.
+	AfterOrdinal uint64 `protobuf:"varint,2,opt,name=after_ordinal,json=afterOrdinal,proto3" json:"after_ordinal,omitempty"`
+	// Leaves out the current versions that are not delete markers.
+	HistoryOnly   bool `protobuf:"varint,3,opt,name=history_only,json=historyOnly,proto3" json:"history_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVersions) Reset() {
+	*x = ListVersions{}
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVersions) ProtoMessage() {}
+
+func (x *ListVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
+func (*ListVersions) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListVersions) GetKeys() *ListObjects {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListVersions) GetAfterOrdinal() uint64 {
+	if x != nil {
+		return x.AfterOrdinal
+	}
+	return 0
+}
+
+func (x *ListVersions) GetHistoryOnly() bool {
+	if x != nil {
+		return x.HistoryOnly
+	}
+	return false
+}
+
 type GetUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -712,7 +793,7 @@ type GetUpload struct {
 
 func (x *GetUpload) Reset() {
 	*x = GetUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +805,7 @@ func (x *GetUpload) String() string {
 func (*GetUpload) ProtoMessage() {}
 
 func (x *GetUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +818,7 @@ func (x *GetUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpload.ProtoReflect.Descriptor instead.
 func (*GetUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetUpload) GetBucket() *BucketRef {
@@ -772,7 +853,7 @@ type ListUploads struct {
 
 func (x *ListUploads) Reset() {
 	*x = ListUploads{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +865,7 @@ func (x *ListUploads) String() string {
 func (*ListUploads) ProtoMessage() {}
 
 func (x *ListUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +878,7 @@ func (x *ListUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploads.ProtoReflect.Descriptor instead.
 func (*ListUploads) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListUploads) GetBucket() *BucketRef {
@@ -833,7 +914,7 @@ type PinQuery struct {
 
 func (x *PinQuery) Reset() {
 	*x = PinQuery{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +926,7 @@ func (x *PinQuery) String() string {
 func (*PinQuery) ProtoMessage() {}
 
 func (x *PinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +939,7 @@ func (x *PinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinQuery.ProtoReflect.Descriptor instead.
 func (*PinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinQuery) GetSnapshotId() string {
@@ -885,7 +966,7 @@ type ListJobs struct {
 
 func (x *ListJobs) Reset() {
 	*x = ListJobs{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +978,7 @@ func (x *ListJobs) String() string {
 func (*ListJobs) ProtoMessage() {}
 
 func (x *ListJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +991,7 @@ func (x *ListJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobs.ProtoReflect.Descriptor instead.
 func (*ListJobs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListJobs) GetOwnerId() uint64 {
@@ -938,7 +1019,7 @@ type ScanResults struct {
 
 func (x *ScanResults) Reset() {
 	*x = ScanResults{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1031,7 @@ func (x *ScanResults) String() string {
 func (*ScanResults) ProtoMessage() {}
 
 func (x *ScanResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1044,7 @@ func (x *ScanResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResults.ProtoReflect.Descriptor instead.
 func (*ScanResults) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanResults) GetJobId() string {
@@ -998,7 +1079,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1091,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1104,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lookup) GetCode() Code {
@@ -1058,7 +1139,7 @@ type BlobRecord struct {
 
 func (x *BlobRecord) Reset() {
 	*x = BlobRecord{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1151,7 @@ func (x *BlobRecord) String() string {
 func (*BlobRecord) ProtoMessage() {}
 
 func (x *BlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1164,7 @@ func (x *BlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRecord.ProtoReflect.Descriptor instead.
 func (*BlobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlobRecord) GetKind() OwnerKind {
@@ -1145,7 +1226,7 @@ type BucketUpload struct {
 
 func (x *BucketUpload) Reset() {
 	*x = BucketUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1238,7 @@ func (x *BucketUpload) String() string {
 func (*BucketUpload) ProtoMessage() {}
 
 func (x *BucketUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1251,7 @@ func (x *BucketUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUpload.ProtoReflect.Descriptor instead.
 func (*BucketUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketUpload) GetBucketId() uint64 {
@@ -1199,7 +1280,7 @@ type Answer struct {
 	// The awaited hold or mutation is still waiting. It never leaves the server.
 	Waiting bool      `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Lookups []*Lookup `protobuf:"bytes,6,rep,name=lookups,proto3" json:"lookups,omitempty"`
-	// In a listing, an Object without a blob is a common prefix.
+	// In a listing, an Object that has no blob and is no delete marker is a common prefix.
 	Objects      []*Object       `protobuf:"bytes,7,rep,name=objects,proto3" json:"objects,omitempty"`
 	Uploads      []*BucketUpload `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Parts        []*Part         `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
@@ -1224,7 +1305,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1317,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1330,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetCode() Code {
@@ -1410,7 +1491,7 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xc2\b\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\x88\t\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rminimum_index\x18\x02 \x01(\x04R\fminimumIndex\x12\x16\n" +
@@ -1438,7 +1519,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
 	"scan_table\x18\x13 \x01(\x0e2\x16.mobula.metadata.TableH\x00R\tscanTable\x12$\n" +
 	"\rwait_for_hold\x18\x14 \x01(\tH\x00R\vwaitForHold\x12B\n" +
-	"\x11wait_for_mutation\x18\x15 \x01(\v2\x14.mobula.blob.WriteIDH\x00R\x0fwaitForMutationB\v\n" +
+	"\x11wait_for_mutation\x18\x15 \x01(\v2\x14.mobula.blob.WriteIDH\x00R\x0fwaitForMutation\x12D\n" +
+	"\rlist_versions\x182 \x01(\v2\x1d.mobula.metadata.ListVersionsH\x00R\flistVersionsB\v\n" +
 	"\toperation\" \n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\aR\x05nodes\"8\n" +
@@ -1449,7 +1531,11 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\tR\tdelimiter\x12\x1f\n" +
 	"\vstart_after\x18\x04 \x01(\tR\n" +
-	"startAfter\"\x93\x01\n" +
+	"startAfter\"\x88\x01\n" +
+	"\fListVersions\x120\n" +
+	"\x04keys\x18\x01 \x01(\v2\x1c.mobula.metadata.ListObjectsR\x04keys\x12#\n" +
+	"\rafter_ordinal\x18\x02 \x01(\x04R\fafterOrdinal\x12!\n" +
+	"\fhistory_only\x18\x03 \x01(\bR\vhistoryOnly\"\x93\x01\n" +
 	"\tGetUpload\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x123\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1b.mobula.metadata.UploadNameR\x06upload\x12\x1d\n" +
@@ -1518,12 +1604,13 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
 	"TABLE_PINS\x10\x04\x12\x11\n" +
 	"\rTABLE_UPLOADS\x10\x05\x12\x11\n" +
-	"\rTABLE_BUCKETS\x10\x06*t\n" +
+	"\rTABLE_BUCKETS\x10\x06*\x97\x01\n" +
 	"\tOwnerKind\x12\x1a\n" +
 	"\x16OWNER_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OWNER_KIND_OBJECT\x10\x01\x12\x1f\n" +
 	"\x1bOWNER_KIND_RETAINED_VERSION\x10\x02\x12\x13\n" +
-	"\x0fOWNER_KIND_PART\x10\x03*d\n" +
+	"\x0fOWNER_KIND_PART\x10\x03\x12!\n" +
+	"\x1dOWNER_KIND_NONCURRENT_VERSION\x10\x04*d\n" +
 	"\n" +
 	"CopyStatus\x12\x19\n" +
 	"\x15COPY_STATUS_UNDECIDED\x10\x00\x12\x1a\n" +
@@ -1543,7 +1630,7 @@ func file_internal_metadata_metadatapb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(Table)(0),             // 0: mobula.metadata.Table
 	(OwnerKind)(0),         // 1: mobula.metadata.OwnerKind
@@ -1552,81 +1639,84 @@ var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(*NodeList)(nil),       // 4: mobula.metadata.NodeList
 	(*KeyList)(nil),        // 5: mobula.metadata.KeyList
 	(*ListObjects)(nil),    // 6: mobula.metadata.ListObjects
-	(*GetUpload)(nil),      // 7: mobula.metadata.GetUpload
-	(*ListUploads)(nil),    // 8: mobula.metadata.ListUploads
-	(*PinQuery)(nil),       // 9: mobula.metadata.PinQuery
-	(*ListJobs)(nil),       // 10: mobula.metadata.ListJobs
-	(*ScanResults)(nil),    // 11: mobula.metadata.ScanResults
-	(*Lookup)(nil),         // 12: mobula.metadata.Lookup
-	(*BlobRecord)(nil),     // 13: mobula.metadata.BlobRecord
-	(*BucketUpload)(nil),   // 14: mobula.metadata.BucketUpload
-	(*Answer)(nil),         // 15: mobula.metadata.Answer
-	(*CopyList)(nil),       // 16: mobula.metadata.CopyList
-	(*blobpb.WriteID)(nil), // 17: mobula.blob.WriteID
-	(*NamedKey)(nil),       // 18: mobula.metadata.NamedKey
-	(*BucketRef)(nil),      // 19: mobula.metadata.BucketRef
-	(*UploadName)(nil),     // 20: mobula.metadata.UploadName
-	(Code)(0),              // 21: mobula.metadata.Code
-	(*Object)(nil),         // 22: mobula.metadata.Object
-	(*blobpb.Blob)(nil),    // 23: mobula.blob.Blob
-	(*blobpb.Copy)(nil),    // 24: mobula.blob.Copy
-	(*Upload)(nil),         // 25: mobula.metadata.Upload
-	(*Part)(nil),           // 26: mobula.metadata.Part
-	(*PinnedObject)(nil),   // 27: mobula.metadata.PinnedObject
-	(*Job)(nil),            // 28: mobula.metadata.Job
-	(*PhaseCount)(nil),     // 29: mobula.metadata.PhaseCount
-	(*TaskResult)(nil),     // 30: mobula.metadata.TaskResult
-	(*Writer)(nil),         // 31: mobula.metadata.Writer
-	(*Pin)(nil),            // 32: mobula.metadata.Pin
-	(*BucketState)(nil),    // 33: mobula.metadata.BucketState
+	(*ListVersions)(nil),   // 7: mobula.metadata.ListVersions
+	(*GetUpload)(nil),      // 8: mobula.metadata.GetUpload
+	(*ListUploads)(nil),    // 9: mobula.metadata.ListUploads
+	(*PinQuery)(nil),       // 10: mobula.metadata.PinQuery
+	(*ListJobs)(nil),       // 11: mobula.metadata.ListJobs
+	(*ScanResults)(nil),    // 12: mobula.metadata.ScanResults
+	(*Lookup)(nil),         // 13: mobula.metadata.Lookup
+	(*BlobRecord)(nil),     // 14: mobula.metadata.BlobRecord
+	(*BucketUpload)(nil),   // 15: mobula.metadata.BucketUpload
+	(*Answer)(nil),         // 16: mobula.metadata.Answer
+	(*CopyList)(nil),       // 17: mobula.metadata.CopyList
+	(*blobpb.WriteID)(nil), // 18: mobula.blob.WriteID
+	(*NamedKey)(nil),       // 19: mobula.metadata.NamedKey
+	(*BucketRef)(nil),      // 20: mobula.metadata.BucketRef
+	(*UploadName)(nil),     // 21: mobula.metadata.UploadName
+	(Code)(0),              // 22: mobula.metadata.Code
+	(*Object)(nil),         // 23: mobula.metadata.Object
+	(*blobpb.Blob)(nil),    // 24: mobula.blob.Blob
+	(*blobpb.Copy)(nil),    // 25: mobula.blob.Copy
+	(*Upload)(nil),         // 26: mobula.metadata.Upload
+	(*Part)(nil),           // 27: mobula.metadata.Part
+	(*PinnedObject)(nil),   // 28: mobula.metadata.PinnedObject
+	(*Job)(nil),            // 29: mobula.metadata.Job
+	(*PhaseCount)(nil),     // 30: mobula.metadata.PhaseCount
+	(*TaskResult)(nil),     // 31: mobula.metadata.TaskResult
+	(*Writer)(nil),         // 32: mobula.metadata.Writer
+	(*Pin)(nil),            // 33: mobula.metadata.Pin
+	(*BucketState)(nil),    // 34: mobula.metadata.BucketState
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	5,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
 	6,  // 1: mobula.metadata.Query.list_objects:type_name -> mobula.metadata.ListObjects
-	7,  // 2: mobula.metadata.Query.get_upload:type_name -> mobula.metadata.GetUpload
-	8,  // 3: mobula.metadata.Query.list_uploads:type_name -> mobula.metadata.ListUploads
-	9,  // 4: mobula.metadata.Query.scan_pin:type_name -> mobula.metadata.PinQuery
-	9,  // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
-	9,  // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
-	10, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
-	11, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
+	8,  // 2: mobula.metadata.Query.get_upload:type_name -> mobula.metadata.GetUpload
+	9,  // 3: mobula.metadata.Query.list_uploads:type_name -> mobula.metadata.ListUploads
+	10, // 4: mobula.metadata.Query.scan_pin:type_name -> mobula.metadata.PinQuery
+	10, // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
+	10, // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
+	11, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
+	12, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
 	4,  // 9: mobula.metadata.Query.scan_garbage:type_name -> mobula.metadata.NodeList
-	16, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
+	17, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
 	0,  // 11: mobula.metadata.Query.scan_table:type_name -> mobula.metadata.Table
-	17, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
-	18, // 13: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
-	19, // 14: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
-	19, // 15: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
-	20, // 16: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
-	19, // 17: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
-	20, // 18: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
-	18, // 19: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
-	21, // 20: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
-	22, // 21: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
-	1,  // 22: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
-	23, // 23: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
-	24, // 24: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
-	25, // 25: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
-	21, // 26: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
-	12, // 27: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
-	22, // 28: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
-	14, // 29: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
-	26, // 30: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
-	27, // 31: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
-	28, // 32: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
-	29, // 33: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
-	30, // 34: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
-	13, // 35: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
-	24, // 36: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
-	2,  // 37: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
-	31, // 38: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
-	32, // 39: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
-	33, // 40: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	18, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
+	7,  // 13: mobula.metadata.Query.list_versions:type_name -> mobula.metadata.ListVersions
+	19, // 14: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
+	20, // 15: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
+	6,  // 16: mobula.metadata.ListVersions.keys:type_name -> mobula.metadata.ListObjects
+	20, // 17: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
+	21, // 18: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
+	20, // 19: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
+	21, // 20: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
+	19, // 21: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
+	22, // 22: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
+	23, // 23: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
+	1,  // 24: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
+	24, // 25: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
+	25, // 26: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
+	26, // 27: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
+	22, // 28: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
+	13, // 29: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
+	23, // 30: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
+	15, // 31: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
+	27, // 32: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
+	28, // 33: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
+	29, // 34: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
+	30, // 35: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
+	31, // 36: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
+	14, // 37: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
+	25, // 38: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
+	2,  // 39: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
+	32, // 40: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
+	33, // 41: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
+	34, // 42: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }
@@ -1655,6 +1745,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_ScanTable)(nil),
 		(*Query_WaitForHold)(nil),
 		(*Query_WaitForMutation)(nil),
+		(*Query_ListVersions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1662,7 +1753,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_query_proto_rawDesc), len(file_internal_metadata_metadatapb_query_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

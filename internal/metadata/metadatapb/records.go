@@ -3,7 +3,6 @@ package metadatapb
 
 import (
 	"encoding/hex"
-	"fmt"
 	"strconv"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -11,7 +10,7 @@ import (
 
 // NewBucketRef returns the reference to bucket's current generation.
 func NewBucketRef(bucket *clusterpb.Bucket) *BucketRef {
-	return &BucketRef{Id: bucket.Id, Generation: bucket.Generation}
+	return &BucketRef{Id: bucket.Id, Generation: bucket.Generation, Versioning: bucket.Versioning}
 }
 
 // FormatETag returns the object's S3 ETag without quotes.
@@ -23,7 +22,4 @@ func (o *Object) FormatETag() string {
 }
 
 // FormatVersion returns a string that no other version of any key has.
-func (o *Object) FormatVersion() string {
-	id := o.Blob.GetId()
-	return fmt.Sprintf("%016x%04x%012x", id.GetWriter(), id.GetShard(), id.GetSequence())
-}
+func (o *Object) FormatVersion() string { return formatWriteID(o.Blob.GetId()) }

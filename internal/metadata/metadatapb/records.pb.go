@@ -10,6 +10,7 @@ package metadatapb
 
 import (
 	blobpb "github.com/mobula-store/mobula/internal/blob/blobpb"
+	clusterpb "github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -27,9 +28,11 @@ const (
 // BucketRef names a bucket as the caller's cached map knows it. A shard that
 // has fenced this generation rejects the request as stale.
 type BucketRef struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The state of this generation.
+	Versioning    clusterpb.Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=mobula.cluster.Versioning" json:"versioning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +79,13 @@ func (x *BucketRef) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *BucketRef) GetVersioning() clusterpb.Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return clusterpb.Versioning(0)
 }
 
 type Pair struct {
@@ -359,12 +369,20 @@ type Object struct {
 	PartCount      uint32      `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	ModifiedUnixMs int64       `protobuf:"varint,5,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
 	Attributes     *Attributes `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	// Set by the shard: the log index of the entry that wrote this version.
+	// Set by the shard: the log index of the entry that last made this version current.
 	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	// The part sizes of a multipart object, run-length encoded.
-	PartRuns      []*PartRun `protobuf:"bytes,8,rep,name=part_runs,json=partRuns,proto3" json:"part_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartRuns []*PartRun `protobuf:"bytes,8,rep,name=part_runs,json=partRuns,proto3" json:"part_runs,omitempty"`
+	// The shard sets the remaining fields, in versioned buckets only. version_id is empty for the null version.
+	VersionId string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// Orders a key's versions, and is never reused. Zero for a version that predates versioning and is still the only one.
+	Ordinal uint64 `protobuf:"varint,21,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// A delete marker has no blob.
+	DeleteMarker bool `protobuf:"varint,22,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
+	// When the version last stopped being current. Zero while it is current.
+	NoncurrentUnixMs int64 `protobuf:"varint,23,opt,name=noncurrent_unix_ms,json=noncurrentUnixMs,proto3" json:"noncurrent_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -451,6 +469,34 @@ func (x *Object) GetPartRuns() []*PartRun {
 		return x.PartRuns
 	}
 	return nil
+}
+
+func (x *Object) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *Object) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *Object) GetDeleteMarker() bool {
+	if x != nil {
+		return x.DeleteMarker
+	}
+	return false
+}
+
+func (x *Object) GetNoncurrentUnixMs() int64 {
+	if x != nil {
+		return x.NoncurrentUnixMs
+	}
+	return 0
 }
 
 type PartRun struct {
@@ -792,7 +838,9 @@ type NamedKey struct {
 	Bucket *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// As in Selector.
-	LookupOnly    bool `protobuf:"varint,3,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
+	LookupOnly bool `protobuf:"varint,3,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
+	// get_objects only: an S3 version ID, or empty for the current version.
+	VersionId     string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +894,13 @@ func (x *NamedKey) GetLookupOnly() bool {
 		return x.LookupOnly
 	}
 	return false
+}
+
+func (x *NamedKey) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
 }
 
 // PinnedObject is one key as it stood in a snapshot.
@@ -1108,12 +1163,15 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\";\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\"w\n" +
 	"\tBucketRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"0\n" +
+	"generation\x12:\n" +
+	"\n" +
+	"versioning\x18\x03 \x01(\x0e2\x1a.mobula.cluster.VersioningR\n" +
+	"versioning\"0\n" +
 	"\x04Pair\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"d\n" +
@@ -1136,7 +1194,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x12;\n" +
 	"\n" +
 	"provenance\x18\x04 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\xa6\x02\n" +
+	"provenance\"\xb2\x03\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
@@ -1148,7 +1206,12 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"attributes\x18\x06 \x01(\v2\x1b.mobula.metadata.AttributesR\n" +
 	"attributes\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x125\n" +
-	"\tpart_runs\x18\b \x03(\v2\x18.mobula.metadata.PartRunR\bpartRuns\"3\n" +
+	"\tpart_runs\x18\b \x03(\v2\x18.mobula.metadata.PartRunR\bpartRuns\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x14 \x01(\tR\tversionId\x12\x18\n" +
+	"\aordinal\x18\x15 \x01(\x04R\aordinal\x12#\n" +
+	"\rdelete_marker\x18\x16 \x01(\bR\fdeleteMarker\x12,\n" +
+	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"E\n" +
@@ -1174,12 +1237,14 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04glob\x18\x03 \x01(\tR\x04glob\x12\x1f\n" +
 	"\vlookup_only\x18\x04 \x01(\bR\n" +
-	"lookupOnly\"q\n" +
+	"lookupOnly\"\x90\x01\n" +
 	"\bNamedKey\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
 	"\vlookup_only\x18\x03 \x01(\bR\n" +
-	"lookupOnly\"n\n" +
+	"lookupOnly\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x14 \x01(\tR\tversionId\"n\n" +
 	"\fPinnedObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12/\n" +
@@ -1217,45 +1282,47 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 
 var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
-	(*BucketRef)(nil),      // 0: mobula.metadata.BucketRef
-	(*Pair)(nil),           // 1: mobula.metadata.Pair
-	(*ClientChecksum)(nil), // 2: mobula.metadata.ClientChecksum
-	(*Provenance)(nil),     // 3: mobula.metadata.Provenance
-	(*Attributes)(nil),     // 4: mobula.metadata.Attributes
-	(*Object)(nil),         // 5: mobula.metadata.Object
-	(*PartRun)(nil),        // 6: mobula.metadata.PartRun
-	(*Condition)(nil),      // 7: mobula.metadata.Condition
-	(*Upload)(nil),         // 8: mobula.metadata.Upload
-	(*Part)(nil),           // 9: mobula.metadata.Part
-	(*Selector)(nil),       // 10: mobula.metadata.Selector
-	(*NamedKey)(nil),       // 11: mobula.metadata.NamedKey
-	(*PinnedObject)(nil),   // 12: mobula.metadata.PinnedObject
-	(*Job)(nil),            // 13: mobula.metadata.Job
-	(*TaskResult)(nil),     // 14: mobula.metadata.TaskResult
-	(*blobpb.Blob)(nil),    // 15: mobula.blob.Blob
-	(*blobpb.WriteID)(nil), // 16: mobula.blob.WriteID
+	(*BucketRef)(nil),         // 0: mobula.metadata.BucketRef
+	(*Pair)(nil),              // 1: mobula.metadata.Pair
+	(*ClientChecksum)(nil),    // 2: mobula.metadata.ClientChecksum
+	(*Provenance)(nil),        // 3: mobula.metadata.Provenance
+	(*Attributes)(nil),        // 4: mobula.metadata.Attributes
+	(*Object)(nil),            // 5: mobula.metadata.Object
+	(*PartRun)(nil),           // 6: mobula.metadata.PartRun
+	(*Condition)(nil),         // 7: mobula.metadata.Condition
+	(*Upload)(nil),            // 8: mobula.metadata.Upload
+	(*Part)(nil),              // 9: mobula.metadata.Part
+	(*Selector)(nil),          // 10: mobula.metadata.Selector
+	(*NamedKey)(nil),          // 11: mobula.metadata.NamedKey
+	(*PinnedObject)(nil),      // 12: mobula.metadata.PinnedObject
+	(*Job)(nil),               // 13: mobula.metadata.Job
+	(*TaskResult)(nil),        // 14: mobula.metadata.TaskResult
+	(clusterpb.Versioning)(0), // 15: mobula.cluster.Versioning
+	(*blobpb.Blob)(nil),       // 16: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),    // 17: mobula.blob.WriteID
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	1,  // 0: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
-	1,  // 1: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
-	2,  // 2: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
-	3,  // 3: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	15, // 4: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
-	4,  // 5: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
-	6,  // 6: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
-	4,  // 7: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	15, // 8: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
-	2,  // 9: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
-	0,  // 10: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	0,  // 11: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	5,  // 12: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	16, // 13: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 14: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	1,  // 1: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
+	1,  // 2: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
+	2,  // 3: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
+	3,  // 4: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
+	16, // 5: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	4,  // 6: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
+	6,  // 7: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
+	4,  // 8: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
+	16, // 9: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	2,  // 10: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
+	0,  // 11: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
+	0,  // 12: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	5,  // 13: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	17, // 14: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 15: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }

@@ -93,8 +93,10 @@ type Header struct {
 	LastNumber uint64 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
 	// New copies that were placed under an earlier epoch are rejected.
 	PlacementEpoch uint64 `protobuf:"varint,10,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last set_clock: a lower bound for the times that lifecycle rules count from.
+	ClockUnixMs   int64 `protobuf:"varint,20,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -144,6 +146,13 @@ func (x *Header) GetLastNumber() uint64 {
 func (x *Header) GetPlacementEpoch() uint64 {
 	if x != nil {
 		return x.PlacementEpoch
+	}
+	return 0
+}
+
+func (x *Header) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
 	}
 	return 0
 }
@@ -239,8 +248,14 @@ type BucketState struct {
 	RetainedCount int64 `protobuf:"varint,5,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	RetainedBytes int64 `protobuf:"varint,6,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	// Parts of open uploads.
-	PartCount     int64 `protobuf:"varint,7,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	PartBytes     int64 `protobuf:"varint,8,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	PartCount int64 `protobuf:"varint,7,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartBytes int64 `protobuf:"varint,8,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	// Noncurrent versions, not counting delete markers.
+	NoncurrentCount   int64 `protobuf:"varint,20,opt,name=noncurrent_count,json=noncurrentCount,proto3" json:"noncurrent_count,omitempty"`
+	NoncurrentBytes   int64 `protobuf:"varint,21,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
+	DeleteMarkerCount int64 `protobuf:"varint,22,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"`
+	// The last Object.ordinal. Positive once the shard has applied a versioned write.
+	LastOrdinal   uint64 `protobuf:"varint,23,opt,name=last_ordinal,json=lastOrdinal,proto3" json:"last_ordinal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +342,34 @@ func (x *BucketState) GetPartCount() int64 {
 func (x *BucketState) GetPartBytes() int64 {
 	if x != nil {
 		return x.PartBytes
+	}
+	return 0
+}
+
+func (x *BucketState) GetNoncurrentCount() int64 {
+	if x != nil {
+		return x.NoncurrentCount
+	}
+	return 0
+}
+
+func (x *BucketState) GetNoncurrentBytes() int64 {
+	if x != nil {
+		return x.NoncurrentBytes
+	}
+	return 0
+}
+
+func (x *BucketState) GetDeleteMarkerCount() int64 {
+	if x != nil {
+		return x.DeleteMarkerCount
+	}
+	return 0
+}
+
+func (x *BucketState) GetLastOrdinal() uint64 {
+	if x != nil {
+		return x.LastOrdinal
 	}
 	return 0
 }
@@ -582,13 +625,14 @@ func (x *Pin) GetJobId() string {
 
 // RetainedVersion is a superseded version that pins can still read.
 type RetainedVersion struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	BucketId        uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Object          *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	SupersededIndex uint64                 `protobuf:"varint,3,opt,name=superseded_index,json=supersededIndex,proto3" json:"superseded_index,omitempty"`
-	PinCount        uint32                 `protobuf:"varint,4,opt,name=pin_count,json=pinCount,proto3" json:"pin_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Object   *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	PinCount uint32                 `protobuf:"varint,4,opt,name=pin_count,json=pinCount,proto3" json:"pin_count,omitempty"`
+	// The key still has the version, whose row there owns the copies. object only names it.
+	Kept          bool `protobuf:"varint,20,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetainedVersion) Reset() {
@@ -635,13 +679,6 @@ func (x *RetainedVersion) GetObject() *Object {
 	return nil
 }
 
-func (x *RetainedVersion) GetSupersededIndex() uint64 {
-	if x != nil {
-		return x.SupersededIndex
-	}
-	return 0
-}
-
 func (x *RetainedVersion) GetPinCount() uint32 {
 	if x != nil {
 		return x.PinCount
@@ -649,10 +686,19 @@ func (x *RetainedVersion) GetPinCount() uint32 {
 	return 0
 }
 
+func (x *RetainedVersion) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
 // RetainedList names the versions of one key that one pin retains: at most one for each attempt.
 type RetainedList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BlobIds       []*blobpb.WriteID      `protobuf:"bytes,1,rep,name=blob_ids,json=blobIds,proto3" json:"blob_ids,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	BlobIds []*blobpb.WriteID      `protobuf:"bytes,1,rep,name=blob_ids,json=blobIds,proto3" json:"blob_ids,omitempty"`
+	// The pin's index in the attempt that sees the last of them.
+	PinIndex      uint64 `protobuf:"varint,2,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +738,13 @@ func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
 		return x.BlobIds
 	}
 	return nil
+}
+
+func (x *RetainedList) GetPinIndex() uint64 {
+	if x != nil {
+		return x.PinIndex
+	}
+	return 0
 }
 
 // PendingWrite is a staged write, or a mutation that waits behind one for the same key.
@@ -840,19 +893,20 @@ var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"y\n" +
+	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\x9d\x01\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12'\n" +
 	"\x0fplacement_epoch\x18\n" +
-	" \x01(\x04R\x0eplacementEpoch\"\xaa\x01\n" +
+	" \x01(\x04R\x0eplacementEpoch\x12\"\n" +
+	"\rclock_unix_ms\x18\x14 \x01(\x03R\vclockUnixMs\"\xaa\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x12-\n" +
 	"\x13last_active_unix_ms\x18\x03 \x01(\x03R\x10lastActiveUnixMs\x125\n" +
 	"\bprogress\x18\x04 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x16\n" +
-	"\x06states\x18\x05 \x01(\fR\x06states\"\x9c\x02\n" +
+	"\x06states\x18\x05 \x01(\fR\x06states\"\xc5\x03\n" +
 	"\vBucketState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11fenced_generation\x18\x02 \x01(\x04R\x10fencedGeneration\x12!\n" +
@@ -863,7 +917,11 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\a \x01(\x03R\tpartCount\x12\x1d\n" +
 	"\n" +
-	"part_bytes\x18\b \x01(\x03R\tpartBytes\"k\n" +
+	"part_bytes\x18\b \x01(\x03R\tpartBytes\x12)\n" +
+	"\x10noncurrent_count\x18\x14 \x01(\x03R\x0fnoncurrentCount\x12)\n" +
+	"\x10noncurrent_bytes\x18\x15 \x01(\x03R\x0fnoncurrentBytes\x12.\n" +
+	"\x13delete_marker_count\x18\x16 \x01(\x03R\x11deleteMarkerCount\x12!\n" +
+	"\flast_ordinal\x18\x17 \x01(\x04R\vlastOrdinal\"k\n" +
 	"\bJobState\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +
@@ -887,14 +945,15 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"key_ranges\x18\t \x03(\v2\x19.mobula.metadata.KeyRangeR\tkeyRanges\x12&\n" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12\x15\n" +
-	"\x06job_id\x18\v \x01(\tR\x05jobId\"\xa7\x01\n" +
+	"\x06job_id\x18\v \x01(\tR\x05jobId\"\x90\x01\n" +
 	"\x0fRetainedVersion\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12)\n" +
-	"\x10superseded_index\x18\x03 \x01(\x04R\x0fsupersededIndex\x12\x1b\n" +
-	"\tpin_count\x18\x04 \x01(\rR\bpinCount\"?\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x1b\n" +
+	"\tpin_count\x18\x04 \x01(\rR\bpinCount\x12\x12\n" +
+	"\x04kept\x18\x14 \x01(\bR\x04kept\"\\\n" +
 	"\fRetainedList\x12/\n" +
-	"\bblob_ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\ablobIds\"\xf0\x01\n" +
+	"\bblob_ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\ablobIds\x12\x1b\n" +
+	"\tpin_index\x18\x02 \x01(\x04R\bpinIndex\"\xf0\x01\n" +
 	"\fPendingWrite\x125\n" +
 	"\bmutation\x18\x01 \x01(\v2\x19.mobula.metadata.MutationR\bmutation\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12#\n" +

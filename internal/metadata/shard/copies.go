@@ -53,6 +53,10 @@ func (r *rowReader) decodeOwner(key, value []byte) (*metadatapb.BlobRecord, row)
 		object := decodeRow[metadatapb.Object](r, key, value)
 		record.Kind, record.Key, record.Blob = metadatapb.OwnerKind_OWNER_KIND_OBJECT, object.Key, object.Blob
 		return record, object
+	case tableHistory:
+		object := decodeRow[metadatapb.Object](r, key, value)
+		record.Kind, record.Key, record.Blob = metadatapb.OwnerKind_OWNER_KIND_NONCURRENT_VERSION, object.Key, object.Blob
+		return record, object
 	case tablePart:
 		part := decodeRow[metadatapb.Part](r, key, value)
 		record.Kind, record.PartNumber, record.Blob = metadatapb.OwnerKind_OWNER_KIND_PART, part.Number, part.Blob

@@ -49,7 +49,7 @@ func (m *Machine) deleteResults(id string) {
 	}
 }
 
-func (m *Machine) commitResult(bucketID uint64, request *metadatapb.CommitResult) *metadatapb.Outcome {
+func (m *Machine) commitResult(bucket *metadatapb.BucketRef, request *metadatapb.CommitResult) *metadatapb.Outcome {
 	result := request.Result
 	key := makeResultKey(result.JobId, result.Phase, result.Task)
 	if winner := getRow[metadatapb.TaskResult](&m.rowReader, key); winner != nil {
@@ -60,7 +60,7 @@ func (m *Machine) commitResult(bucketID uint64, request *metadatapb.CommitResult
 	}
 	result.Output, result.OutputBlobId = nil, request.Output.GetBlob().GetId()
 	if request.Output != nil {
-		m.putObject(bucketID, request.Output, nil)
+		m.putObject(bucket, request.Output, nil)
 	}
 	m.putRow(key, result)
 

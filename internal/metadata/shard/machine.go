@@ -27,11 +27,13 @@
 //	b bucket                       BucketState
 //	o bucket key                   Object, the current version
 //	p bucket <key> <upload> number Part
-//	q writer sequence              RetainedVersion, by blob ID
+//	n bucket <key> ^ordinal        Object: a noncurrent version or a delete marker, newest first
+//	q bucket <key> <version ID>    the ordinal of a version in o or n; the empty ID names a current delete marker
+//	z writer sequence              RetainedVersion, by blob ID
 //	u bucket <key> <upload>        Upload
 //	e bucket <key> <upload>        Object, as a completion committed it
 //	f time (key in e)              empty: the order in which completions expire
-//	c node writer sequence         the key in o, p or q that owns this copy
+//	c node writer sequence         the key in o, n, p or z that owns this copy
 //	g node writer sequence         empty: the copy awaits deletion
 //	s snapshot                     Pin
 //	k pin bucket key               a named key: 1 if it is for lookup only, else 0
@@ -42,8 +44,6 @@
 //	a job                          empty: the job is active
 //	t job                          JobState
 //	r <job> phase task             TaskResult
-//
-// Noncurrent versions can get a table of their own with the suffix of o.
 package shard
 
 import (

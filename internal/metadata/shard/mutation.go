@@ -82,11 +82,11 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	bucketID := mutation.Bucket.GetId()
 	switch operation := mutation.Operation.(type) {
 	case *metadatapb.Mutation_PutObject:
-		return m.putObject(bucketID, operation.PutObject.Object, operation.PutObject.Condition)
+		return m.putObject(mutation.Bucket, operation.PutObject.Object, operation.PutObject.Condition)
 	case *metadatapb.Mutation_DeleteObject:
-		return m.deleteObject(bucketID, operation.DeleteObject)
+		return m.deleteObject(mutation, operation.DeleteObject)
 	case *metadatapb.Mutation_CommitResult:
-		return m.commitResult(bucketID, operation.CommitResult)
+		return m.commitResult(mutation.Bucket, operation.CommitResult)
 	case *metadatapb.Mutation_SetTags:
 		return m.setTags(bucketID, operation.SetTags)
 	case *metadatapb.Mutation_FenceBucket:
@@ -98,7 +98,7 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	case *metadatapb.Mutation_PutPart:
 		return m.putPart(bucketID, operation.PutPart)
 	case *metadatapb.Mutation_CompleteUpload:
-		return m.completeUpload(bucketID, operation.CompleteUpload)
+		return m.completeUpload(mutation.Bucket, operation.CompleteUpload)
 	case *metadatapb.Mutation_AbortUpload:
 		return m.abortUpload(bucketID, operation.AbortUpload)
 	case *metadatapb.Mutation_AddPinKeys:
@@ -129,6 +129,8 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		m.expireWriter(operation.ExpireWriter)
 	case *metadatapb.Mutation_FencePlacement:
 		m.fencePlacement(operation.FencePlacement)
+	case *metadatapb.Mutation_SetClock:
+		m.setClock(operation.SetClock)
 	}
 	return nil
 }

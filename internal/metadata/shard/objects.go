@@ -20,7 +20,7 @@ func (m *Machine) isFenced(bucket *metadatapb.BucketRef) bool {
 func (m *Machine) fenceBucket(reference *metadatapb.BucketRef) *metadatapb.Outcome {
 	bucket := m.getBucket(reference.GetId(), true)
 	bucket.FencedGeneration = max(bucket.FencedGeneration, reference.GetGeneration())
-	return &metadatapb.Outcome{More: bucket.ObjectCount > 0 || m.findFirstPendingKey(bucket.Id, "", nil) != nil}
+	return &metadatapb.Outcome{More: bucket.ObjectCount+bucket.NoncurrentCount+bucket.DeleteMarkerCount > 0 || m.findFirstPendingKey(bucket.Id, "", nil) != nil}
 }
 
 // checkCondition evaluates condition against current, which is nil for an absent key.
@@ -36,60 +36,75 @@ func checkCondition(condition *metadatapb.Condition, current *metadatapb.Object)
 	return nil
 }
 
-func (m *Machine) putObject(bucketID uint64, object *metadatapb.Object, condition *metadatapb.Condition) *metadatapb.Outcome {
-	key := makeKey(tableObject, bucketID, object.Key)
+func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.Object, condition *metadatapb.Condition) *metadatapb.Outcome {
+	key := makeKey(tableObject, reference.Id, object.Key)
 	current := getRow[metadatapb.Object](&m.rowReader, key)
 	if rejection := checkCondition(condition, current); rejection != nil {
 		return rejection
 	}
+	bucket := m.getBucket(reference.Id, true)
+	if isVersioned(reference, bucket) {
+		object.VersionId = reference.DeriveVersionID(object.Blob.Id)
+		m.pushVersion(bucket, current, object)
+		return nil
+	}
 	if current != nil {
-		m.supersedeVersion(bucketID, current)
+		m.supersedeVersion(bucket, current)
 	}
 	object.Index = m.index
 	m.putRow(key, object)
 	m.linkCopies(object.Blob.Copies, key)
-	bucket := m.getBucket(bucketID, true)
 	bucket.ObjectCount++
 	bucket.ObjectBytes += object.Blob.Size
 	return nil
 }
 
-func (m *Machine) deleteObject(bucketID uint64, request *metadatapb.DeleteObject) *metadatapb.Outcome {
-	key := makeKey(tableObject, bucketID, request.Key)
+func (m *Machine) deleteObject(mutation *metadatapb.Mutation, request *metadatapb.DeleteObject) *metadatapb.Outcome {
+	bucket := m.getBucket(mutation.Bucket.GetId(), true)
+	if request.VersionId != "" {
+		return m.deleteVersion(bucket, request)
+	}
+	key := makeKey(tableObject, bucket.Id, request.Key)
 	current := getRow[metadatapb.Object](&m.rowReader, key)
 	rejection := checkCondition(request.Condition, current)
+	if rejection == nil && isVersioned(mutation.Bucket, bucket) {
+		return m.pushDeleteMarker(bucket, current, mutation)
+	}
 	if rejection == nil && current != nil {
-		m.supersedeVersion(bucketID, current)
+		m.supersedeVersion(bucket, current)
 		m.deleteRow(key)
 	}
 	return rejection
 }
 
 // supersedeVersion unlinks a version that stops being current, or transfers it to the pins that can read it.
-func (m *Machine) supersedeVersion(bucketID uint64, object *metadatapb.Object) {
-	bucket := m.getBucket(bucketID, true)
+func (m *Machine) supersedeVersion(bucket *metadatapb.BucketState, object *metadatapb.Object) {
 	bucket.ObjectCount--
 	bucket.ObjectBytes -= object.Blob.GetSize()
-	if !m.retainVersion(bucketID, object) {
+	if pinCount := m.addToPins(bucket.Id, object); pinCount > 0 {
+		m.retainVersion(bucket, object, pinCount)
+	} else {
 		m.unlinkCopies(object.Blob.GetCopies())
 	}
 }
 
 func (m *Machine) setTags(bucketID uint64, request *metadatapb.SetTags) *metadatapb.Outcome {
-	key := makeKey(tableObject, bucketID, request.Key)
-	object := getRow[metadatapb.Object](&m.rowReader, key)
-	if object == nil {
-		return newOutcome(metadatapb.Code_CODE_NO_SUCH_KEY)
+	object := m.findVersion(bucketID, request.Key, request.VersionId)
+	if code := classifyLookup(object, request.VersionId); code != metadatapb.Code_CODE_OK {
+		return &metadatapb.Outcome{Code: code, Object: object}
 	}
 	if object.Attributes == nil {
 		object.Attributes = &metadatapb.Attributes{}
 	}
 	object.Attributes.Tags = request.Tags
-	m.putRow(key, object)
-	return nil
+	m.putRow(makeVersionKey(bucketID, object), object)
+	if object.Ordinal == 0 {
+		return nil
+	}
+	return newVersionOutcome(object)
 }
 
-// deletePrefix runs one bounded step. Objects sort before uploads, so one cursor serves both tables.
+// deletePrefix runs one bounded step, in a bucket without versions. Objects sort before uploads, so one cursor serves both tables.
 // The step ends before a key with a pending write, which a later step deletes.
 func (m *Machine) deletePrefix(bucketID uint64, request *metadatapb.DeletePrefix) *metadatapb.Outcome {
 	unlinkCount := 0
@@ -99,7 +114,7 @@ func (m *Machine) deletePrefix(bucketID uint64, request *metadatapb.DeletePrefix
 		}
 		unlinkCount++
 		if key[0] == tableObject {
-			m.supersedeVersion(bucketID, decodeRow[metadatapb.Object](&m.rowReader, key, value))
+			m.supersedeVersion(m.getBucket(bucketID, true), decodeRow[metadatapb.Object](&m.rowReader, key, value))
 			m.deleteRow(key)
 		} else {
 			objectKey, uploadID := parseUploadKey(key)

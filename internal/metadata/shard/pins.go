@@ -103,28 +103,27 @@ func (m *Machine) putPinKeys(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 	}
 }
 
-// retainVersion keeps a superseded version for the pins that can read it, and reports whether there is one.
-func (m *Machine) retainVersion(bucketID uint64, object *metadatapb.Object) bool {
-	var pinCount uint32
+// addToPins lists a version that stops being current in the pins that can read it, and counts them.
+func (m *Machine) addToPins(bucketID uint64, object *metadatapb.Object) (pinCount uint32) {
 	for _, pin := range m.pinsByBucket[bucketID] {
 		if object.Index > pin.Index || m.index <= pin.Index || !m.isPinned(pin, bucketID, object.Key) {
 			continue
 		}
 		key := makePinRowKey(tablePinRetained, pin.Number, bucketID, object.Key)
 		blobIDs := getRow[metadatapb.RetainedList](&m.rowReader, key).GetBlobIds()
-		m.putRow(key, &metadatapb.RetainedList{BlobIds: append(blobIDs, object.Blob.GetId())})
+		m.putRow(key, &metadatapb.RetainedList{BlobIds: append(blobIDs, object.Blob.GetId()), PinIndex: pin.Index})
 		pinCount++
 	}
-	if pinCount == 0 {
-		return false
-	}
+	return pinCount
+}
+
+// retainVersion transfers a version that its key no longer has to the pins that list it.
+func (m *Machine) retainVersion(bucket *metadatapb.BucketState, object *metadatapb.Object, pinCount uint32) {
 	key := makeRetainedKey(object.Blob.GetId())
-	m.putRow(key, &metadatapb.RetainedVersion{BucketId: bucketID, Object: object, SupersededIndex: m.index, PinCount: pinCount})
+	m.putRow(key, &metadatapb.RetainedVersion{BucketId: bucket.Id, Object: object, PinCount: pinCount})
 	m.linkCopies(object.Blob.GetCopies(), key)
-	bucket := m.getBucket(bucketID, true)
 	bucket.RetainedCount++
 	bucket.RetainedBytes += object.Blob.GetSize()
-	return true
 }
 
 // releasePin runs one bounded step. The pin is unreadable from the first step on.
@@ -162,7 +161,9 @@ func (m *Machine) releaseVersion(key []byte) {
 		m.putRow(key, version)
 		return
 	}
-	m.deleteRow(key)
+	if m.deleteRow(key); version.Kept {
+		return
+	}
 	m.unlinkCopies(version.Object.GetBlob().GetCopies())
 	bucket := m.getBucket(version.BucketId, true)
 	bucket.RetainedCount--

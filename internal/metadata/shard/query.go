@@ -30,7 +30,7 @@ type queryRun struct {
 func RunQuery(database *pebble.DB, query *metadatapb.Query) (*metadatapb.Answer, error) {
 	run := &queryRun{rowReader: rowReader{reader: database}, query: query, answer: &metadatapb.Answer{}}
 	if keys := query.GetGetObjects(); keys != nil {
-		run.getObjects(keys.Keys)
+		run.getObjects(database, keys.Keys)
 	} else {
 		snapshot := database.NewSnapshot()
 		run.reader = snapshot
@@ -47,6 +47,8 @@ func (q *queryRun) dispatchQuery() {
 	switch operation := q.query.Operation.(type) {
 	case *metadatapb.Query_ListObjects:
 		q.listObjects(operation.ListObjects)
+	case *metadatapb.Query_ListVersions:
+		q.listVersions(operation.ListVersions)
 	case *metadatapb.Query_GetUpload:
 		q.getUpload(operation.GetUpload)
 	case *metadatapb.Query_ListUploads:
@@ -132,11 +134,14 @@ func (q *queryRun) scanPrefixPage(prefix []byte, visit func(key, value []byte)) 
 }
 
 // getObjects needs no database snapshot: fences only rise, and it reads them after the objects.
-func (q *queryRun) getObjects(keys []*metadatapb.NamedKey) {
+func (q *queryRun) getObjects(database *pebble.DB, keys []*metadatapb.NamedKey) {
 	lookups := make([]metadatapb.Lookup, len(keys))
 	q.answer.Lookups = make([]*metadatapb.Lookup, len(keys))
 	for position, key := range keys {
 		lookups[position].Object = getRow[metadatapb.Object](&q.rowReader, makeKey(tableObject, key.Bucket.GetId(), key.Key))
+		if key.VersionId != "" || lookups[position].Object == nil && key.Bucket.GetVersioning() != 0 {
+			lookups[position].Object = q.lookUpVersion(database, key)
+		}
 		q.answer.Lookups[position] = &lookups[position]
 	}
 	var fencedGeneration uint64
@@ -146,8 +151,8 @@ func (q *queryRun) getObjects(keys []*metadatapb.NamedKey) {
 		}
 		if lookup := &lookups[position]; key.Bucket.GetGeneration() <= fencedGeneration {
 			lookup.Code, lookup.Object = metadatapb.Code_CODE_STALE_BUCKET, nil
-		} else if lookup.Object == nil {
-			lookup.Code = metadatapb.Code_CODE_NO_SUCH_KEY
+		} else {
+			lookup.Code = classifyLookup(lookup.Object, key.VersionId)
 		}
 	}
 }

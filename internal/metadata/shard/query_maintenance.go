@@ -61,11 +61,7 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 func (q *queryRun) scanTable(table metadatapb.Table) {
 	switch table {
 	case metadatapb.Table_TABLE_BLOBS:
-		// A version only moves from tableObject to the later tableRetained, so a paged scan cannot miss it.
-		q.scanPage([]byte{tableObject}, []byte{tableRetained + 1}, func(key, value []byte) {
-			record, _ := q.decodeOwner(key, value)
-			q.answer.Blobs = append(q.answer.Blobs, record)
-		})
+		q.scanBlobs()
 	case metadatapb.Table_TABLE_WRITERS:
 		q.answer.Writers = scanRows[metadatapb.Writer](q, tableWriter)
 	case metadatapb.Table_TABLE_PINS:

@@ -60,6 +60,11 @@ func (s *blockerSearch) dispatchSearch() []*Pending {
 		return s.searchLookups(operation.GetObjects.Keys)
 	case *metadatapb.Query_ListObjects:
 		return s.searchListing(operation.ListObjects)
+	case *metadatapb.Query_ListVersions:
+		keys := operation.ListVersions.Keys
+		return s.selectWrites(func(write *Pending) bool {
+			return write.BucketID == keys.GetBucket().GetId() && strings.HasPrefix(write.Key, keys.GetPrefix()) && write.Key >= keys.GetStartAfter()
+		})
 	case *metadatapb.Query_ScanPin:
 		return s.searchPin(operation.ScanPin, s.isInPage)
 	case *metadatapb.Query_GetPinned:

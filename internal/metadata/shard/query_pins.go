@@ -23,13 +23,14 @@ func (q *queryRun) resolveVersion(pin *metadatapb.Pin, current *metadatapb.Objec
 	if current != nil && current.Index <= pin.Index {
 		return current
 	}
-	for _, blobID := range retained.GetBlobIds() {
-		version := getReferencedRow[metadatapb.RetainedVersion](&q.rowReader, makeRetainedKey(blobID))
-		if version.Object.GetIndex() <= pin.Index && pin.Index < version.SupersededIndex {
-			return version.Object
-		}
+	if retained.GetPinIndex() != pin.Index {
+		return nil
 	}
-	return nil
+	version := getReferencedRow[metadatapb.RetainedVersion](&q.rowReader, makeRetainedKey(retained.BlobIds[len(retained.BlobIds)-1]))
+	if version.Kept {
+		return q.getIndexedVersion(version.BucketId, version.Object.Key, version.Object.FormatVersionID())
+	}
+	return version.Object
 }
 
 func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {

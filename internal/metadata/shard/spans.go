@@ -45,7 +45,7 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 		prefix := makeKey(tableObject, bucketID, operation.DeletePrefix.GetPrefix())
 		return append(spans, consensus.Span{Start: prefix, End: computePrefixEnd(prefix)})
 	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
-		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob:
+		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob, *metadatapb.Mutation_SetClock:
 		return spans
 	default:
 		// A fence, a moved copy or the end of a hold can change any answer.

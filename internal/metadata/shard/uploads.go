@@ -17,6 +17,7 @@ const (
 func (m *Machine) createUpload(bucketID uint64, upload *metadatapb.Upload) {
 	key := makeUploadKey(tableUpload, bucketID, upload.Key, upload.Id)
 	if !m.hasRow(key) && !m.hasRow(makeUploadKey(tableCompletion, bucketID, upload.Key, upload.Id)) {
+		upload.CreatedUnixMs = max(upload.CreatedUnixMs, m.header.ClockUnixMs)
 		m.putRow(key, upload)
 	}
 }
@@ -72,8 +73,8 @@ func (m *Machine) abortUpload(bucketID uint64, name *metadatapb.UploadName) *met
 	return nil
 }
 
-func (m *Machine) completeUpload(bucketID uint64, request *metadatapb.CompleteUpload) *metadatapb.Outcome {
-	object := request.Object
+func (m *Machine) completeUpload(bucket *metadatapb.BucketRef, request *metadatapb.CompleteUpload) *metadatapb.Outcome {
+	bucketID, object := bucket.Id, request.Object
 	completionKey := makeUploadKey(tableCompletion, bucketID, object.Key, request.UploadId)
 	if earlier := getRow[metadatapb.Object](&m.rowReader, completionKey); earlier != nil {
 		m.queueGarbage(object.Blob.Copies)
@@ -88,7 +89,7 @@ func (m *Machine) completeUpload(bucketID uint64, request *metadatapb.CompleteUp
 			return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
 		}
 	}
-	if rejection := m.putObject(bucketID, object, request.Condition); rejection != nil {
+	if rejection := m.putObject(bucket, object, request.Condition); rejection != nil {
 		return rejection
 	}
 	m.removeUpload(bucketID, object.Key, request.UploadId)

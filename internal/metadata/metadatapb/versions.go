@@ -1,0 +1,30 @@
+package metadatapb
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+)
+
+// NullVersionID is the S3 version ID of a version that was written while versioning was not enabled.
+const NullVersionID = "null"
+
+func formatWriteID(id *blobpb.WriteID) string {
+	return fmt.Sprintf("%016x%04x%012x", id.GetWriter(), id.GetShard(), id.GetSequence())
+}
+
+// DeriveVersionID returns the Object.VersionId of a write under this generation. The writer needs no reply to know it.
+func (b *BucketRef) DeriveVersionID(id *blobpb.WriteID) string {
+	if b.GetVersioning() != clusterpb.Versioning_VERSIONING_ENABLED {
+		return ""
+	}
+	return formatWriteID(id)
+}
+
+// FormatVersionID returns the object's S3 version ID.
+func (o *Object) FormatVersionID() string { return cmp.Or(o.GetVersionId(), NullVersionID) }
+
+// IsCurrent reports whether the object is its key's latest version.
+func (o *Object) IsCurrent() bool { return o.NoncurrentUnixMs == 0 }

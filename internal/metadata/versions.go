@@ -1,0 +1,70 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// DeleteMarkerError reports that the requested version is a delete marker. It matches ErrNoSuchKey.
+type DeleteMarkerError struct{ Marker *metadatapb.Object }
+
+func (e *DeleteMarkerError) Error() string {
+	return ErrNoSuchKey.Error() + ": version " + e.Marker.FormatVersionID() + " is a delete marker"
+}
+
+func (e *DeleteMarkerError) Unwrap() error { return ErrNoSuchKey }
+
+// DeleteVersion deletes the version that request names, or else the current one, which in a versioned bucket adds a delete
+// marker. It returns the VersionId and DeleteMarker of the deleted version or of the new marker, or nil if there is neither.
+func (c *Client) DeleteVersion(ctx context.Context, bucket *metadatapb.BucketRef, request *metadatapb.DeleteObject) (*metadatapb.Object, error) {
+	return c.changeVersion(ctx, request.Key, &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_DeleteObject{DeleteObject: request}})
+}
+
+// SetVersionTags replaces a version's tags. In a versioned bucket it returns the version's VersionId.
+func (c *Client) SetVersionTags(ctx context.Context, bucket *metadatapb.BucketRef, request *metadatapb.SetTags) (*metadatapb.Object, error) {
+	return c.changeVersion(ctx, request.Key, &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_SetTags{SetTags: request}})
+}
+
+func (c *Client) changeVersion(ctx context.Context, key string, mutation *metadatapb.Mutation) (*metadatapb.Object, error) {
+	outcome, err := c.applyToShard(ctx, c.ComputeShard(mutation.Bucket.GetId(), key), mutation, batched)
+	if errors.Is(err, ErrNoSuchKey) && outcome.GetObject().GetDeleteMarker() {
+		return nil, &DeleteMarkerError{outcome.Object}
+	}
+	return outcome.GetObject(), err
+}
+
+func newVersionQuery(bucket *metadatapb.BucketRef, options ListOptions, afterOrdinal uint64, historyOnly bool) *metadatapb.Query {
+	keys := &metadatapb.ListObjects{Bucket: bucket, Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter}
+	return &metadatapb.Query{Operation: &metadatapb.Query_ListVersions{
+		ListVersions: &metadatapb.ListVersions{Keys: keys, AfterOrdinal: afterOrdinal, HistoryOnly: historyOnly},
+	}}
+}
+
+// ListVersions is ListObjects for all versions and delete markers, each key's newest first.
+// If afterOrdinal is positive, the page starts with the versions of options.StartAfter that have a smaller ordinal.
+func (c *Client) ListVersions(ctx context.Context, bucket *metadatapb.BucketRef, options ListOptions, afterOrdinal uint64) (*Listing, error) {
+	compareVersions := func(first, second *metadatapb.Object) int {
+		return cmp.Or(cmp.Compare(first.Key, second.Key), cmp.Compare(second.Ordinal, first.Ordinal))
+	}
+	merger := newMerger(c, newVersionQuery(bucket, options, afterOrdinal, false), (*metadatapb.Answer).GetObjects, compareVersions)
+	entries, truncated, err := readTruncatedPage(ctx, merger, options.Limit)
+	if err != nil {
+		return nil, err
+	}
+	return newListing(entries, truncated), nil
+}
+
+// ScanHistory streams one shard's noncurrent versions and delete markers, in the order of ListVersions.
+func (c *Client) ScanHistory(ctx context.Context, shardID uint32, bucket *metadatapb.BucketRef, visit func(page []*metadatapb.Object) error) error {
+	return scanShard(ctx, c, shardID, newVersionQuery(bucket, ListOptions{}, 0, true), (*metadatapb.Answer).GetObjects, visit)
+}
+
+// SetClock gives a shard a lower bound for the times that it records for lifecycle rules.
+func (c *Client) SetClock(ctx context.Context, shardID uint32, now time.Time) error {
+	_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_SetClock{SetClock: now.UnixMilli()}}, directMajority)
+	return err
+}

@@ -1,0 +1,69 @@
+package object
+
+import (
+	"context"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// SetVersioning enables or suspends versioning. On success no shard accepts a write under the previous state.
+func (s *Service) SetVersioning(ctx context.Context, bucket *clusterpb.Bucket, state clusterpb.Versioning) error {
+	return s.reconfigureBucket(ctx, bucket, func(ctx context.Context) (*clusterpb.Bucket, error) {
+		return s.Member.SetVersioning(ctx, bucket.Id, state)
+	})
+}
+
+// SetLifecycle replaces the lifecycle rules. On success no shard accepts a deletion under the previous rules.
+func (s *Service) SetLifecycle(ctx context.Context, bucket *clusterpb.Bucket, rules []*clusterpb.LifecycleRule) error {
+	return s.reconfigureBucket(ctx, bucket, func(ctx context.Context) (*clusterpb.Bucket, error) {
+		return s.Member.SetLifecycle(ctx, bucket.Id, rules)
+	})
+}
+
+// reconfigureBucket fences after it has changed the map, because a rejected request needs the new generation to exist.
+func (s *Service) reconfigureBucket(ctx context.Context, bucket *clusterpb.Bucket, change func(context.Context) (*clusterpb.Bucket, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	changed, err := change(ctx)
+	switch {
+	case rpc.GetCode(err) == rpc.Absent && s.Member.GetMap().GetBucket(bucket.Name) != nil:
+		return ErrBucketReplaced
+	case rpc.GetCode(err) == rpc.Absent:
+		return ErrNoSuchBucket
+	case err != nil:
+		return err
+	}
+	_, err = s.Metadata.FenceBucket(ctx, &metadatapb.BucketRef{Id: changed.Id, Generation: changed.Generation - 1})
+	return err
+}
+
+// GetVersion is metadata.Client.GetVersion under the bucket's current generation.
+func (s *Service) GetVersion(ctx context.Context, bucket *clusterpb.Bucket, key, versionID string) (*metadatapb.Object, error) {
+	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+		return s.Metadata.GetVersion(ctx, ref, key, versionID)
+	})
+}
+
+// DeleteVersion is metadata.Client.DeleteVersion under the bucket's current generation.
+func (s *Service) DeleteVersion(ctx context.Context, bucket *clusterpb.Bucket, request *metadatapb.DeleteObject) (*metadatapb.Object, error) {
+	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+		return s.Metadata.DeleteVersion(ctx, ref, request)
+	})
+}
+
+// SetVersionTags is metadata.Client.SetVersionTags under the bucket's current generation.
+func (s *Service) SetVersionTags(ctx context.Context, bucket *clusterpb.Bucket, request *metadatapb.SetTags) (*metadatapb.Object, error) {
+	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+		return s.Metadata.SetVersionTags(ctx, ref, request)
+	})
+}
+
+// ListVersions is metadata.Client.ListVersions under the bucket's current generation.
+func (s *Service) ListVersions(ctx context.Context, bucket *clusterpb.Bucket, options metadata.ListOptions, afterOrdinal uint64) (*metadata.Listing, error) {
+	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadata.Listing, error) {
+		return s.Metadata.ListVersions(ctx, ref, options, afterOrdinal)
+	})
+}
