@@ -79,7 +79,16 @@ All on a shared 32-core machine with a load average of 260 to 480, so the link w
 
 That is a steady writer. Irregular arrivals add a Delete to some commands.
 
-The effect on writes beside snapshots is reasoned; `BenchmarkWritesBesideSnapshots` has both variants.
+`BenchmarkWritesBesideSnapshots` at 10 submits a second, slowed five times (100 ms, 200 writes and 2 submits a second)
+and with 4 shards; records only, three alternating runs at a load average of 150 to 210, in ms:
+
+| | Write p50 | Write p99 | Pin p50 | Slowest of 15 pins |
+| --- | --- | --- | --- | --- |
+| Unstaged | 108, 111, 104 | 321, 371, 308 | 107, 113, 106 | 122, 244, 109 |
+| Staged | 105, 111, 104 | 209, 240, 204 | 108, 112, 104 | 232, 227, 209 |
+
+A held write takes at most two round trips instead of three. The slowest pin is probably the first, whose selector has
+no match yet and so waits for the staged writes (not checked). Earlier runs at a load average of 480 were all noise.
 
 ## Not done
 
