@@ -4,7 +4,7 @@
 
 Raft assumes that a synced vote or entry is never lost. A disk that was replaced, restored or damaged
 breaks that, and a restored disk looks exactly like a current one. So every start is treated as a loss.
-All of this entry is reasoned and tested; it has not been model-checked.
+This entry is reasoned and tested. `test/model/notice.pml` later checked the survey and the fence for a single restart.
 
 ## The survey
 
