@@ -21,6 +21,7 @@ Each run had its own seed, and 2 or 3 groups of clients.
 | The same | metadata nodes, links, site removal | 4 | 48 | 234,846 |
 | With parallel commit | gateways, storage nodes, sites | 6 | 76 | 362,450 |
 | With leases and commit notices, before that fix | metadata nodes, links | 3 | 18 | 121,982 |
+| The same, after it | metadata nodes, links | 4 | 32 | 163,851 |
 
 One `record` run with 40 groups and a killed site made 192,959 operations in 40 s. Loading and checking 202,906 operations took 2.4 s of CPU and 352 MB.
 
