@@ -19,7 +19,7 @@ import (
 var (
 	proposeMethod   = rpc.NewMethod[clusterpb.ProposeRequest, clusterpb.ProposeResponse]("cluster.Propose", rpc.Control)
 	readMapMethod   = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadMap", rpc.Control)
-	watchMethod     = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control)
+	watchMethod     = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control).WithoutPings()
 	heartbeatMethod = rpc.NewMethod[clusterpb.Heartbeat, clusterpb.HeartbeatResponse]("cluster.Heartbeat", rpc.Control)
 	reportMethod    = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control)
 )
@@ -165,7 +165,7 @@ func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor 
 // handleWatch is a member's long poll. It answers from local state and needs no quorum.
 func (s *ControlServer) handleWatch(ctx context.Context, _ rpc.NodeID, request *clusterpb.WatchRequest) (*clusterpb.WatchResponse, error) {
 	wait := time.Duration(request.WaitMilliseconds) * time.Millisecond
-	delta := s.waitForDelta(ctx, wait, s.tracker.merged, request.Liveness, func() bool {
+	delta := s.waitForDelta(ctx, wait, s.tracker.merged, request.Liveness, request.UrgentOnly, func() bool {
 		return s.machine.getVersion() > request.Map.GetVersion() && len(s.machine.buildDelta(request.Map).Rows) > 0
 	})
 	return &clusterpb.WatchResponse{Map: s.machine.buildDelta(request.Map), Liveness: delta}, nil
@@ -173,11 +173,11 @@ func (s *ControlServer) handleWatch(ctx context.Context, _ rpc.NodeID, request *
 
 // handleReport is another tracker's long poll.
 func (s *ControlServer) handleReport(ctx context.Context, _ rpc.NodeID, cursor *clusterpb.LivenessCursor) (*clusterpb.LivenessDelta, error) {
-	return s.waitForDelta(ctx, reportInterval, s.tracker.direct, cursor, func() bool { return false }), nil
+	return s.waitForDelta(ctx, reportInterval, s.tracker.direct, cursor, false, func() bool { return false }), nil
 }
 
 // waitForDelta returns the changes of table after an urgent one, after wait, or when isMapChanged holds.
-func (s *ControlServer) waitForDelta(ctx context.Context, wait time.Duration, table *livenessTable, cursor *clusterpb.LivenessCursor, isMapChanged func() bool) *clusterpb.LivenessDelta {
+func (s *ControlServer) waitForDelta(ctx context.Context, wait time.Duration, table *livenessTable, cursor *clusterpb.LivenessCursor, urgentOnly bool, isMapChanged func() bool) *clusterpb.LivenessDelta {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	s.changed.waitUntil(ctx, func() bool {
@@ -188,7 +188,7 @@ func (s *ControlServer) waitForDelta(ctx context.Context, wait time.Duration, ta
 	})
 	s.trackerMutex.Lock()
 	defer s.trackerMutex.Unlock()
-	return table.buildDelta(cursor, time.Now())
+	return table.buildDelta(cursor, urgentOnly, time.Now())
 }
 
 func (s *ControlServer) handleHeartbeat(from rpc.NodeID, heartbeat *clusterpb.Heartbeat, reply func(*clusterpb.HeartbeatResponse, error)) {

@@ -114,7 +114,7 @@ func (m *Member) saveTopology(topology *Map) error {
 
 func (m *Member) runDiscovery() {
 	var savedVersion uint64
-	for sleep(m.ctx, discoveryInterval); m.ctx.Err() == nil; sleep(m.ctx, discoveryInterval) {
+	for sleep(m.ctx, m.computeAlignedDelay(discoveryInterval)); m.ctx.Err() == nil; sleep(m.ctx, m.computeAlignedDelay(discoveryInterval)) {
 		topology := m.GetTopology()
 		if m.topologyPath != "" && topology.topologyVersion > savedVersion {
 			if err := m.saveTopology(topology); err != nil {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,12 @@ import (
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
+	// A node that only stores multiplies heartbeatInterval by one for each nodesPerIntervalFactor storage nodes, up to
+	// maxIntervalFactor. Writers and schedulers notice its death through their own connections, and do not wait for the tracker.
+	nodesPerIntervalFactor = 24
+	maxIntervalFactor      = 4
+	// nodesPerWatchFactor does the same for such a node's watchTiming, without a maximum.
+	nodesPerWatchFactor = 100
 	// leaveTimeout bounds the wait for the responses to a node's last heartbeat.
 	leaveTimeout = 200 * time.Millisecond
 )
@@ -57,7 +64,7 @@ func (m *Member) Leave() {
 	m.heartbeats.sendMutex.Unlock()
 	ctx, cancel := context.WithTimeout(m.ctx, leaveTimeout)
 	defer cancel()
-	responses, count := m.sendHeartbeats()
+	responses, count := m.sendHeartbeats(1)
 	for range count {
 		select {
 		case <-responses:
@@ -66,13 +73,26 @@ func (m *Member) Leave() {
 	}
 }
 
+// computeScaleFactor returns the factor by which this node stretches an interval in a large cluster.
+func (m *Member) computeScaleFactor(nodesPerFactor int) time.Duration {
+	if !slices.Equal(m.self.Roles, []clusterpb.Role{clusterpb.Role_ROLE_STORAGE}) {
+		return 1
+	}
+	return time.Duration(max(1, len(m.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))/nodesPerFactor))
+}
+
+// computeAlignedDelay returns the time until the next multiple of interval since the
+// member's creation, so that its periodic tasks share their wakeups.
+func (m *Member) computeAlignedDelay(interval time.Duration) time.Duration {
+	return interval - time.Since(m.creationTime)%interval
+}
+
 func (m *Member) runHeartbeats() {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
 	for {
-		m.sendHeartbeats()
+		intervalFactor := min(m.computeScaleFactor(nodesPerIntervalFactor), maxIntervalFactor)
+		m.sendHeartbeats(uint32(intervalFactor))
 		select {
-		case <-ticker.C:
+		case <-time.After(m.computeAlignedDelay(heartbeatInterval * intervalFactor)):
 			m.updateSelector((*sourceSelector).advanceRound)
 		case <-m.heartbeats.wake:
 		case <-m.ctx.Done():
@@ -82,12 +102,12 @@ func (m *Member) runHeartbeats() {
 }
 
 // sendHeartbeats starts count calls, each of which sends to completions when it ends.
-func (m *Member) sendHeartbeats() (completions <-chan struct{}, count int) {
+func (m *Member) sendHeartbeats(intervalFactor uint32) (completions <-chan struct{}, count int) {
 	sender := &m.heartbeats
 	sender.sendMutex.Lock()
 	defer sender.sendMutex.Unlock()
 	clusterMap := m.GetMap()
-	heartbeat := &clusterpb.Heartbeat{Leaving: sender.leaving}
+	heartbeat := &clusterpb.Heartbeat{Leaving: sender.leaving, IntervalFactor: intervalFactor}
 	if m.isIdentityRegistered(clusterMap) {
 		heartbeat.Status = &clusterpb.NodeStatus{Node: uint32(m.id), Incarnation: m.incarnation}
 		for _, fill := range sender.statusSources {
@@ -152,7 +172,10 @@ func (m *Member) runWatch() {
 	if m.withCredentials {
 		timing = gatewayWatchTiming
 	}
-	var cursor *clusterpb.LivenessCursor
+	// In a large cluster the counters of all nodes are too many to send to all nodes with each urgent change.
+	// counterCursor follows them in polls of their own, from counterTime on.
+	var cursor, counterCursor *clusterpb.LivenessCursor
+	var counterTime time.Time
 	for m.ctx.Err() == nil {
 		ctx, cancel := context.WithCancel(m.ctx)
 		var source rpc.NodeID
@@ -166,15 +189,25 @@ func (m *Member) runWatch() {
 			return source != 0
 		})
 		for ctx.Err() == nil {
-			request := &clusterpb.WatchRequest{Map: m.buildCursor(), Liveness: cursor, WaitMilliseconds: uint32(timing.wait.Milliseconds())}
+			factor := m.computeScaleFactor(nodesPerWatchFactor)
+			request := &clusterpb.WatchRequest{Map: m.buildCursor(), Liveness: counterCursor}
+			if factor == 1 {
+				request.WaitMilliseconds = uint32(timing.wait.Milliseconds())
+			} else if remaining := time.Until(counterTime); remaining > 0 {
+				request.Liveness, request.UrgentOnly, request.WaitMilliseconds = cursor, true, uint32(remaining.Milliseconds())
+			}
 			response, err := watchMethod.Call(ctx, m.transport, source, request)
 			if err != nil {
 				sleep(ctx, retryInterval)
 				continue
 			}
-			cursor = response.Liveness.GetCursor()
+			if cursor = response.Liveness.GetCursor(); !request.UrgentOnly {
+				// The jitter spreads the nodes that joined together.
+				interval := timing.wait * factor / 2
+				counterCursor, counterTime = cursor, time.Now().Add(interval+rand.N(interval/4))
+			}
 			m.applyDeltas(response.Map, response.Liveness)
-			sleep(ctx, timing.spacing)
+			sleep(ctx, timing.spacing*factor)
 		}
 		cancel()
 	}

@@ -60,7 +60,7 @@ type livenessTable struct {
 
 type livenessTableEntry struct {
 	liveness
-	version uint64
+	version, urgentVersion uint64
 }
 
 func newLivenessTable() *livenessTable {
@@ -77,30 +77,33 @@ func (t *livenessTable) set(id rpc.NodeID, next liveness) {
 		return
 	}
 	t.version++
+	urgentVersion := t.version
 	if entry == nil || isUrgentChange(entry.liveness, next) {
 		t.urgentVersion = t.version
+	} else {
+		urgentVersion = entry.urgentVersion
 	}
 	if entry != nil && !entry.live && !next.live {
 		next.downSince = entry.downSince
 	}
-	t.entries[id] = &livenessTableEntry{liveness: next, version: t.version}
+	t.entries[id] = &livenessTableEntry{liveness: next, version: t.version, urgentVersion: urgentVersion}
 }
 
 func (t *livenessTable) hasUrgentChange(cursor *clusterpb.LivenessCursor) bool {
 	return cursor.GetTable() != t.id || cursor.GetVersion() < t.urgentVersion
 }
 
-func (t *livenessTable) buildDelta(cursor *clusterpb.LivenessCursor, now time.Time) *clusterpb.LivenessDelta {
+func (t *livenessTable) buildDelta(cursor *clusterpb.LivenessCursor, urgentOnly bool, now time.Time) *clusterpb.LivenessDelta {
 	delta := &clusterpb.LivenessDelta{Cursor: &clusterpb.LivenessCursor{Table: t.id, Version: t.version}}
 	var since uint64
 	if cursor.GetTable() == t.id {
 		since = cursor.GetVersion()
 	}
-	if since == t.version {
+	if since == t.version || urgentOnly && since >= t.urgentVersion {
 		return delta
 	}
 	for id, entry := range t.entries {
-		if entry.version <= since {
+		if entry.version <= since || urgentOnly && entry.urgentVersion <= since {
 			continue
 		}
 		encoded := &clusterpb.LivenessEntry{Node: uint32(id), Live: entry.live, Status: entry.status}

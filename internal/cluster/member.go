@@ -38,10 +38,11 @@ type MemberConfig struct {
 // heartbeats, follows the map and keeps the transport's peer addresses current.
 // All methods are safe for concurrent use, and the getters take no lock.
 type Member struct {
-	config      *Config
-	id          rpc.NodeID
-	self        *clusterpb.Node
-	incarnation uint64
+	config       *Config
+	id           rpc.NodeID
+	self         *clusterpb.Node
+	incarnation  uint64
+	creationTime time.Time
 	// withCredentials is set on the nodes that authenticate users or act for them.
 	withCredentials bool
 	transport       *rpc.Transport
@@ -92,7 +93,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 		return nil, err
 	}
 	m := &Member{
-		config: config.Cluster, id: peer.ID, self: self, incarnation: rand.Uint64(),
+		config: config.Cluster, id: peer.ID, self: self, incarnation: rand.Uint64(), creationTime: time.Now(),
 		withCredentials: self.HasRole(clusterpb.Role_ROLE_GATEWAY) || self.HasRole(clusterpb.Role_ROLE_SCHEDULER),
 		transport:       config.Transport, logger: config.Logger, topologyPath: config.TopologyPath,
 		registered: make(chan struct{}), refused: make(chan struct{}),
@@ -192,7 +193,7 @@ func (m *Member) IsSiteReachable(site string) bool {
 }
 
 // GetNodeStatus returns the node's last heartbeat, or nil. A new incarnation arrives at once;
-// the counters lag by up to 1 s on gateways and schedulers, and by up to 6 s on other nodes.
+// the counters lag by up to 1 s on gateways and schedulers, and by up to 6 s on other nodes, or 40 s on one of 1,200 storage nodes.
 func (m *Member) GetNodeStatus(node rpc.NodeID) *clusterpb.NodeStatus {
 	return m.view.Load().nodes[node].status
 }

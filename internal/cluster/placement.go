@@ -12,7 +12,7 @@ import (
 )
 
 // A writer sends the first copy of a small blob to a window of its site's nodes, and the second to one of a
-// few of that node's partners. The window advances with use, so an idle writer needs few connections, while
+// few of that node's partners. The window advances with use, so a writer's copies batch well, while
 // a long upload through one gateway still spreads over every node.
 const (
 	windowSize = 16
@@ -26,6 +26,8 @@ const (
 	maxWindowedSize = 1 << 20
 	// warmingInterval is the period at which the connections to write targets are reopened.
 	warmingInterval = 2 * time.Second
+	// warmingBatchSize is the number of each site's nodes to which a gateway connects in one warmingInterval.
+	warmingBatchSize = 64
 	// saturatedTasksPerCore is the load at which a node's weight reaches its minimum, one half.
 	saturatedTasksPerCore = 4
 	// unknownFreeBytes stands for the free space of a node that reports no capacity.
@@ -288,12 +290,18 @@ func (m *Member) connectTargets(p *placement, indexes []int32) {
 	}
 }
 
-// runConnectionWarming keeps a gateway connected to its window, and a storage node to its partners.
+// runConnectionWarming keeps a storage node connected to its partners, and a gateway to its window and then to every
+// storage node: a busy window passes all of them within seconds, and the first packet to a new peer can take as long.
 func (m *Member) runConnectionWarming() {
-	for sleep(m.ctx, warmingInterval); m.ctx.Err() == nil; sleep(m.ctx, warmingInterval) {
+	var warmedCount int
+	for sleep(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; sleep(m.ctx, m.computeAlignedDelay(warmingInterval)) {
 		p := m.view.Load().placement
 		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
 			m.connectTargets(p, p.listWindowTargets(m.placementCount.Load()/placementsPerWindowStep, windowSize+windowLookahead))
+			for _, site := range p.getCopysets().sites {
+				m.connectTargets(p, appendWindow(nil, site.nodes, uint64(m.id)+uint64(warmedCount), warmingBatchSize))
+			}
+			warmedCount += warmingBatchSize
 		}
 		if m.self.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			if index, isActive := p.getCopysets().index[m.id]; isActive {

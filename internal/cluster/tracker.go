@@ -13,6 +13,7 @@ import (
 const (
 	trackerTickInterval = 100 * time.Millisecond
 	// livenessTimeoutTicks is the silence after which a node is not live, or a peer's report is ignored.
+	// A node that sends heartbeats at a multiple of the base interval has that multiple of it.
 	livenessTimeoutTicks = 12
 	// warmUpTicks is the time that nodes have to reconnect to a new tracker before it reports them as not live.
 	warmUpTicks = 30
@@ -23,8 +24,9 @@ type tracker struct {
 	site string
 	tick uint64
 	// direct is what this tracker hears itself. The other trackers follow it.
-	direct         *livenessTable
-	heartbeatTicks map[rpc.NodeID]uint64
+	direct *livenessTable
+	// expiryTicks holds the last tick at which each node is live without another heartbeat.
+	expiryTicks map[rpc.NodeID]uint64
 	// reports are the other trackers' direct tables.
 	reports []*peerReport
 	// merged is the union of direct and the current reports. Members follow it.
@@ -38,7 +40,7 @@ type peerReport struct {
 }
 
 func newTracker(site string) *tracker {
-	return &tracker{site: site, direct: newLivenessTable(), merged: newLivenessTable(), heartbeatTicks: map[rpc.NodeID]uint64{}}
+	return &tracker{site: site, direct: newLivenessTable(), merged: newLivenessTable(), expiryTicks: map[rpc.NodeID]uint64{}}
 }
 
 func (t *tracker) recordHeartbeat(id rpc.NodeID, heartbeat *clusterpb.Heartbeat, now time.Time) {
@@ -46,7 +48,7 @@ func (t *tracker) recordHeartbeat(id rpc.NodeID, heartbeat *clusterpb.Heartbeat,
 	if heartbeat.Leaving {
 		next.downSince = now
 	}
-	t.heartbeatTicks[id] = t.tick
+	t.expiryTicks[id] = t.tick + livenessTimeoutTicks*uint64(max(heartbeat.IntervalFactor, 1))
 	version := t.direct.version
 	if t.direct.set(id, next); t.direct.version != version {
 		t.mergeNode(id, now)
@@ -69,10 +71,10 @@ func (t *tracker) recordReport(peer rpc.NodeID, delta *clusterpb.LivenessDelta, 
 func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
 	t.tick++
 	down := liveness{downSince: now}
-	for id, tick := range t.heartbeatTicks {
-		if t.tick-tick > livenessTimeoutTicks {
+	for id, tick := range t.expiryTicks {
+		if t.tick > tick {
 			t.direct.set(id, down)
-			delete(t.heartbeatTicks, id)
+			delete(t.expiryTicks, id)
 		}
 	}
 	for id := range t.merged.entries {

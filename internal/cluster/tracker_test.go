@@ -55,7 +55,7 @@ func (s *livenessSimulation) restartTracker(id rpc.NodeID) {
 }
 
 func (s *livenessSimulation) pollTable(table *livenessTable, from, to rpc.NodeID) *clusterpb.LivenessDelta {
-	delta := table.buildDelta(s.cursors[[2]rpc.NodeID{from, to}], s.now)
+	delta := table.buildDelta(s.cursors[[2]rpc.NodeID{from, to}], false, s.now)
 	s.cursors[[2]rpc.NodeID{from, to}] = delta.Cursor
 	return delta
 }
@@ -170,14 +170,14 @@ func TestOnlyLivenessAndIncarnationChangesAreUrgent(t *testing.T) {
 	for id := range rpc.NodeID(100) {
 		table.set(id, liveness{live: true, status: &clusterpb.NodeStatus{Incarnation: 1}})
 	}
-	cursor := table.buildDelta(nil, now).Cursor
+	cursor := table.buildDelta(nil, false, now).Cursor
 	table.set(1, liveness{live: true, status: &clusterpb.NodeStatus{Incarnation: 1}})
 	table.set(2, liveness{live: true, status: &clusterpb.NodeStatus{Incarnation: 1, FreeBytes: 7}})
 	require.False(t, table.hasUrgentChange(cursor))
-	require.Len(t, table.buildDelta(cursor, now).Entries, 1)
+	require.Len(t, table.buildDelta(cursor, false, now).Entries, 1)
 	table.set(3, liveness{live: true, status: &clusterpb.NodeStatus{Incarnation: 2}})
 	require.True(t, table.hasUrgentChange(cursor))
-	require.Len(t, table.buildDelta(cursor, now).Entries, 2)
+	require.Len(t, table.buildDelta(cursor, false, now).Entries, 2)
 }
 
 func TestSourceSelector(t *testing.T) {
@@ -221,7 +221,7 @@ func BenchmarkTrackerTick(b *testing.B) {
 				trackers[node.Site].recordHeartbeat(rpc.NodeID(node.Id), &clusterpb.Heartbeat{Status: &clusterpb.NodeStatus{FreeBytes: tick}}, now)
 			}
 		}
-		delta := trackers["west"].direct.buildDelta(cursor, now)
+		delta := trackers["west"].direct.buildDelta(cursor, false, now)
 		cursor = delta.Cursor
 		trackers["east"].recordReport(1, delta, now)
 		trackers["east"].advanceTick(nodes, now)

@@ -49,7 +49,7 @@ func (l *copyList) takeCopies() (ids []*blobpb.WriteID) {
 
 func (w *storageWorker) deferCopies(ids []*blobpb.WriteID) {
 	if !w.undecided.addCopies(ids) {
-		w.needsReconciliation.Store(true)
+		w.requestReconciliation()
 	}
 }
 
@@ -57,7 +57,7 @@ func (w *storageWorker) deferCopies(ids []*blobpb.WriteID) {
 func (w *storageWorker) sweepNewCopies(ctx context.Context) error {
 	ids, complete := w.store.TakeNewCopies()
 	if !complete {
-		w.needsReconciliation.Store(true)
+		w.requestReconciliation()
 	}
 	seen := map[copyKey]bool{}
 	for _, id := range w.undecided.takeCopies() {

@@ -18,23 +18,31 @@ const (
 	minReconciliationInterval = 15 * time.Second
 	// clusterRowsPerSecond is the shards' load if all storage nodes reconcile at once.
 	clusterRowsPerSecond = 600_000
+	// routineRateDivisor slows a repeated reconciliation until it finds damage. After a
+	// restart of the whole cluster all nodes repeat theirs at about the same times.
+	routineRateDivisor = 20
 	// A store of up to smallStoreBytes is scrubbed at promptScrubRate after a start.
 	smallStoreBytes = 8 << 30
 	promptScrubRate = 512 << 20
 	minScrubRate    = 1 << 20
 )
 
+func (w *storageWorker) requestReconciliation() {
+	w.needsReconciliation.Store(true)
+	notify(w.wakeReconciliation)
+}
+
 func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 	if !w.reconciliation.isDue() && !w.needsReconciliation.Load() {
 		return nil
 	}
-	w.needsReconciliation.Store(false)
+	isRoutine := !w.needsReconciliation.Swap(false) && w.hasReconciled.Load()
 	shardCount := w.objects.Metadata.GetShardCount()
 	pool, rows := w.newRestorationPool(), &pacer{}
 	var err error
 	missingCount := 0
 	for offset, first := uint32(0), rand.Uint32N(shardCount); offset < shardCount; offset++ {
-		count, shardErr := w.reconcileShard(ctx, (first+offset)%shardCount, pool, rows)
+		count, shardErr := w.reconcileShard(ctx, (first+offset)%shardCount, pool, rows, isRoutine)
 		missingCount, err = missingCount+count, cmp.Or(err, shardErr)
 	}
 	repairErr := pool.waitForTransfers()
@@ -54,7 +62,7 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 }
 
 // reconcileShard restores the referenced copies that the store lacks, and passes the unreferenced ones to the orphan sweep.
-func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool *transferPool, rows *pacer) (missingCount int, err error) {
+func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool *transferPool, rows *pacer, isRoutine bool) (missingCount int, err error) {
 	// The listing precedes the scan, so that it leaves out the copies of later writes.
 	unreferenced := map[copyKey]*blobpb.WriteID{}
 	_ = w.visitLocalCopies(shardID, func(stored blob.CopyInfo) error {
@@ -72,7 +80,11 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 				return err
 			}
 		}
-		return rows.waitForTurn(ctx, int64(len(page)), clusterRowsPerSecond/float64(max(w.countStorageNodes(), 1)))
+		rate := clusterRowsPerSecond / float64(max(w.countStorageNodes(), 1))
+		if isRoutine && missingCount == 0 && !w.needsReconciliation.Load() {
+			rate /= routineRateDivisor
+		}
+		return rows.waitForTurn(ctx, int64(len(page)), rate)
 	})
 	if err != nil {
 		return missingCount, err

@@ -19,6 +19,8 @@ const (
 	// A failed repair is retried at growing intervals.
 	minRepairRetryInterval = 250 * time.Millisecond
 	maxRepairRetryInterval = 16 * time.Second
+	// idleRepairInterval separates the passes over an empty queue.
+	idleRepairInterval = time.Hour
 	// maxConcurrentLookups bounds the queued copies whose records are read at once.
 	maxConcurrentLookups = 64
 	// maxRestorationRate bounds the bytes per second that one node fetches for itself.
@@ -30,6 +32,8 @@ const (
 type repairQueue struct {
 	mutex   sync.Mutex
 	repairs map[copyKey]*repair
+	// wake is notified of each added copy.
+	wake chan struct{}
 }
 
 type repair struct {
@@ -46,6 +50,7 @@ func (q *repairQueue) findOrAdd(id *blobpb.WriteID) *repair {
 			q.repairs = map[copyKey]*repair{}
 		}
 		q.repairs[key] = &repair{id: id}
+		notify(q.wake)
 	}
 	return q.repairs[key]
 }
@@ -96,12 +101,19 @@ func (q *repairQueue) countCopies() int {
 	return len(q.repairs)
 }
 
+func (q *repairQueue) getPollInterval() time.Duration {
+	if q.countCopies() == 0 {
+		return idleRepairInterval
+	}
+	return pollInterval
+}
+
 func (w *storageWorker) queueRepair(id *blobpb.WriteID) {
 	if id.Shard >= w.objects.Metadata.GetShardCount() {
 		return
 	}
 	if queued, _ := w.repairs.addCopy(id, false); !queued {
-		w.needsReconciliation.Store(true)
+		w.requestReconciliation()
 	}
 }
 
@@ -113,7 +125,7 @@ func (w *storageWorker) newRestorationPool() *transferPool {
 func (w *storageWorker) startRestoration(ctx context.Context, pool *transferPool, record *metadatapb.BlobRecord) error {
 	queued, claimed := w.repairs.addCopy(record.Copy.Id, true)
 	if !queued {
-		w.needsReconciliation.Store(true)
+		w.requestReconciliation()
 	} else if !claimed {
 		return nil
 	}

@@ -115,6 +115,11 @@ func reportDamage(objects *object.Service, damaged *blobpb.Copy) {
 
 // runPeriodically calls pass, from the time that the node has a fresh map, with pauses of about getInterval.
 func (s *Service) runPeriodically(task string, getInterval func() time.Duration, pass func(context.Context) error) {
+	s.runOnDemand(task, nil, getInterval, pass)
+}
+
+// runOnDemand is runPeriodically, with a pause that ends pollInterval after a send to wake.
+func (s *Service) runOnDemand(task string, wake <-chan struct{}, getInterval func() time.Duration, pass func(context.Context) error) {
 	if s.config.Disabled {
 		return
 	}
@@ -122,8 +127,17 @@ func (s *Service) runPeriodically(task string, getInterval func() time.Duration,
 		if s.objects.Member.WaitRegistered(s.ctx) != nil {
 			return
 		}
-		// The jitter keeps nodes that start together from calling the shards together.
-		for failed := false; sleep(s.ctx, time.Duration(float64(getInterval())*(0.75+rand.Float64()/2))); {
+		for failed := false; ; {
+			select {
+			// The jitter keeps nodes that start together from calling the shards together.
+			case <-time.After(time.Duration(float64(getInterval()) * (0.75 + rand.Float64()/2))):
+			case <-wake:
+				sleep(s.ctx, pollInterval)
+			case <-s.ctx.Done():
+			}
+			if s.ctx.Err() != nil {
+				return
+			}
 			err := pass(s.ctx)
 			if err != nil && !failed && s.ctx.Err() == nil {
 				s.logger.Warn("maintenance task failed and will be retried", "task", task, "error", err)
@@ -140,6 +154,17 @@ func (s *Service) countStorageNodes() int {
 // scaleInterval returns an interval that grows with the cluster.
 func (s *Service) scaleInterval(base time.Duration) func() time.Duration {
 	return func() time.Duration { return base * time.Duration(1+s.countStorageNodes()/nodesPerIntervalStep) }
+}
+
+// computeDelay returns the pause before a task that is due at dueTime.
+func computeDelay(dueTime time.Time) time.Duration { return max(time.Until(dueTime), pollInterval) }
+
+// notify wakes the goroutine that receives from a channel of capacity 1.
+func notify(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
 }
 
 func fixInterval(interval time.Duration) func() time.Duration {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// pollInterval separates the checks of local state, which cost no I/O.
+	// pollInterval is the shortest pause between two passes of a task.
 	pollInterval      = 200 * time.Millisecond
 	sweepInterval     = 10 * time.Second
 	rebalanceInterval = 5 * time.Second
@@ -30,6 +30,7 @@ type storageWorker struct {
 	transfers pacer
 	// needsReconciliation asks for a comparison of the whole store with the shards, ahead of its schedule.
 	needsReconciliation atomic.Bool
+	wakeReconciliation  chan struct{}
 	hasReconciled       atomic.Bool
 	// undecided receives the copies that the next sweep must classify again.
 	undecided copyList
@@ -42,7 +43,7 @@ type storageWorker struct {
 }
 
 func (s *Service) startStorageWorker(store *blob.Store) {
-	w := &storageWorker{Service: s, store: store}
+	w := &storageWorker{Service: s, store: store, wakeReconciliation: make(chan struct{}, 1), repairs: repairQueue{wake: make(chan struct{}, 1)}}
 	member := s.objects.Member
 	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
 		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
@@ -60,9 +61,9 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	if !s.config.Disabled {
 		store.TakeNewCopies() // The first reconciliation covers the earlier ones.
 	}
-	s.runPeriodically("reconciliation", fixInterval(pollInterval), w.reconcileIfDue)
-	s.runPeriodically("repair", fixInterval(pollInterval), w.repairQueuedCopies)
-	s.runPeriodically("scrub", fixInterval(time.Second), w.scrubIfDue)
+	s.runOnDemand("reconciliation", w.wakeReconciliation, func() time.Duration { return computeDelay(w.reconciliation.dueTime) }, w.reconcileIfDue)
+	s.runOnDemand("repair", w.repairs.wake, w.repairs.getPollInterval, w.repairQueuedCopies)
+	s.runPeriodically("scrub", func() time.Duration { return max(time.Until(w.nextScrubTime)/2, time.Second) }, w.scrubIfDue)
 	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)
 	s.runPeriodically("rebalancing", s.scaleInterval(rebalanceInterval), w.rebalanceCopies)
 }

@@ -32,6 +32,8 @@ const (
 	WriterHeartbeatInterval = 2 * time.Minute
 	// progressInterval is the tick at which an idle writer reports its closed tickets.
 	progressInterval = 500 * time.Millisecond
+	// idleReporterTicks is the reporter's sleep while no ticket is open or unreported.
+	idleReporterTicks = 20
 	// backgroundTimeout bounds the requests that no caller waits for.
 	backgroundTimeout = 10 * time.Second
 	// MaxMutationSize bounds one encoded mutation, such as a job record or a completion with its parts.
@@ -47,6 +49,9 @@ type Client struct {
 	router    *consensus.Router
 	logger    *slog.Logger
 	shards    []shardClient
+	// While isReporterIdle is set, a new ticket wakes the progress reporter.
+	isReporterIdle atomic.Bool
+	wakeReporter   chan struct{}
 
 	// ctx ends at Close. mutex orders the start of a background goroutine with that.
 	ctx        context.Context
@@ -68,7 +73,7 @@ type shardClient struct {
 func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 	c := &Client{
 		member: member, transport: member.GetTransport(), router: member.GetRouter(), logger: logger,
-		shards: make([]shardClient, member.GetMap().GetShardCount()),
+		shards: make([]shardClient, member.GetMap().GetShardCount()), wakeReporter: make(chan struct{}, 1),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	writerID := generateWriterID()
@@ -118,17 +123,36 @@ func (c *Client) ReportProgress(ctx context.Context) error {
 	})
 }
 
+func (c *Client) hasReportedAllProgress() bool {
+	for shardID := range c.shards {
+		if !c.shards[shardID].writer.isFullyReported() {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *Client) reportIdleProgress() {
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
 	for {
+		tickCount := 1
+		// The flag precedes the check, so a ticket that the check misses sees it.
+		c.isReporterIdle.Store(true)
+		if c.hasReportedAllProgress() {
+			select {
+			case <-c.ctx.Done():
+			case <-c.wakeReporter:
+			case <-time.After(idleReporterTicks * progressInterval):
+				tickCount += idleReporterTicks
+			}
+		}
+		c.isReporterIdle.Store(false)
 		select {
 		case <-c.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(progressInterval):
 		}
 		for shardID := range c.GetShardCount() {
-			if state := &c.shards[shardID]; state.writer.recordTick() && state.reporting.CompareAndSwap(false, true) {
+			if state := &c.shards[shardID]; state.writer.recordTicks(tickCount) && state.reporting.CompareAndSwap(false, true) {
 				c.runInBackground("report write progress", func(ctx context.Context) error {
 					defer state.reporting.Store(false)
 					_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority, nil)

@@ -32,6 +32,12 @@ func (c *Client) OpenTicket(shard uint32) *Ticket {
 	w.revision++
 	w.open = append(w.open, w.lastSequence)
 	ticket.id.Shard, ticket.id.Writer, ticket.id.Sequence = shard, w.id, w.lastSequence
+	if c.isReporterIdle.Load() {
+		select {
+		case c.wakeReporter <- struct{}{}:
+		default:
+		}
+	}
 	return ticket
 }
 
@@ -94,12 +100,19 @@ func (w *writer) recordReply(command *metadatapb.Command, reply *metadatapb.Repl
 	}
 }
 
-// recordTick reports whether the shard needs a command without mutations: to learn of
-// closed tickets from a writer that has gone idle, or to learn that the writer is alive.
-func (w *writer) recordTick() (reportDue bool) {
+// isFullyReported reports whether no ticket is open, and the shard knows that.
+func (w *writer) isFullyReported() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.idleTickCount++
+	return len(w.open) == 0 && w.revision == w.reportedRevision
+}
+
+// recordTicks reports whether the shard needs a command without mutations: to learn of
+// closed tickets from a writer that has gone idle, or to learn that the writer is alive.
+func (w *writer) recordTicks(count int) (reportDue bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.idleTickCount += count
 	return w.idleTickCount > 1 && w.revision > w.reportedRevision ||
 		w.idleTickCount > int(WriterHeartbeatInterval/progressInterval) && w.revision > 0
 }

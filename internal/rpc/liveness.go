@@ -15,8 +15,10 @@ const (
 	replyTicks = 2
 	// longCallTicks separates the pings while only calls that have outlasted a ping are pending.
 	longCallTicks = 10
-	// keepAliveTicks keeps the path to an idle peer warm.
-	keepAliveTicks = 200
+	// keepAliveTicks keeps the path to an idle peer warm: a large network forgets one after 30 s of silence.
+	keepAliveTicks = 360
+	// maxSleepTicks separates the checks while no call is pending. The keep-alive pings of one check share a wakeup.
+	maxSleepTicks = 60
 	// These count from an unanswered ping.
 	suspectTicks     = 3
 	failureTicks     = 60
@@ -56,38 +58,42 @@ func (t *Transport) wakeMonitor() {
 	}
 }
 
-// monitorConnections ticks while a connection awaits something, and otherwise sleeps for longCallTicks at a time.
+// monitorConnections sleeps until a connection needs a check or sends.
 func (t *Transport) monitorConnections() {
-	for isActive := true; t.ctx.Err() == nil; {
+	for sleepTicks := 1; t.ctx.Err() == nil; {
 		tickCount := 1
-		if !isActive {
+		if sleepTicks == 1 {
+			time.Sleep(monitorInterval)
+		} else {
+			// These ticks only make pings due, so they may be counted by the clock.
+			startTime := time.Now()
 			select {
 			case <-t.monitorWakeups:
-			case <-time.After((longCallTicks - 1) * monitorInterval):
-				tickCount = longCallTicks
+				time.Sleep(monitorInterval)
+			case <-time.After(time.Duration(sleepTicks) * monitorInterval):
 			}
+			tickCount = int(time.Since(startTime).Round(monitorInterval) / monitorInterval)
 		}
-		time.Sleep(monitorInterval)
 		select {
 		case <-t.monitorWakeups: // The pass below sees its cause.
 		default:
 		}
-		isActive = false
+		sleepTicks = maxSleepTicks
 		t.outbound.Range(func(connection, _ any) bool {
-			isActive = connection.(*outboundConnection).checkLiveness(tickCount) || isActive
+			sleepTicks = min(sleepTicks, connection.(*outboundConnection).checkLiveness(tickCount))
 			return true
 		})
 	}
 }
 
-// checkLiveness accounts for tickCount ticks, and reports whether the connection needs the next one.
-func (c *outboundConnection) checkLiveness(tickCount int) (isActive bool) {
+// checkLiveness accounts for tickCount ticks, and returns the ticks until the connection needs its next check.
+func (c *outboundConnection) checkLiveness(tickCount int) (sleepTicks int) {
 	stream := c.stream.Load()
 	if stream == nil {
 		if c.idleTicks++; c.idleTicks == dialSuspectTicks {
 			c.suspect.Store(true)
 		}
-		return true
+		return 1
 	}
 	c.idleTicks += tickCount
 	if readCount := stream.socket.readCount.Load(); readCount != c.lastReadCount {
@@ -96,9 +102,9 @@ func (c *outboundConnection) checkLiveness(tickCount int) (isActive bool) {
 	}
 	if c.pingTicks > 0 {
 		c.checkPing()
-		return true
+		return 1
 	}
-	hasCalls := c.hasCalls()
+	hasCalls := c.hasMonitoredCalls()
 	if sent := c.sent.Swap(false); sent || c.sendTicks > 0 {
 		c.sendTicks++
 	}
@@ -110,7 +116,14 @@ func (c *outboundConnection) checkLiveness(tickCount int) (isActive bool) {
 		c.sendTicks, c.pingTicks = 0, 1
 		_ = c.queue.enqueueFrame(frameHeader{kind: pingFrame}, &Empty{}) // exempt from the queue's bound
 	}
-	return c.sendTicks > 0 || c.pingTicks > 0
+	switch {
+	case c.sendTicks > 0 || c.pingTicks > 0:
+		return 1
+	case hasCalls:
+		return longCallTicks
+	default:
+		return maxSleepTicks
+	}
 }
 
 func (c *outboundConnection) checkPing() {

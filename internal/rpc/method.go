@@ -27,6 +27,8 @@ type Method[Request, Response any] struct {
 	id    uint32
 	name  string
 	class Class
+	// isUnmonitored is set by WithoutPings.
+	isUnmonitored bool
 }
 
 // NewMethod declares a method. Its name identifies it on the wire.
@@ -36,6 +38,12 @@ func NewMethod[Request, Response any, _ message[Request], _ message[Response]](n
 		panic(fmt.Sprintf("rpc methods %s and %s have the same ID", name, other))
 	}
 	return &Method[Request, Response]{id: id, name: name, class: class}
+}
+
+// WithoutPings returns the method for a long poll whose caller detects a dead peer by other means.
+// A pending call does not make the transport ping the peer, so a silent one fails it only after the keep-alive interval.
+func (m *Method[Request, Response]) WithoutPings() *Method[Request, Response] {
+	return &Method[Request, Response]{id: m.id, name: m.name, class: m.class, isUnmonitored: true}
 }
 
 func decodeMessage[T any](payload []byte, methodName string) (*T, error) {
@@ -64,7 +72,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, t *Transport, node
 			err     error
 		}
 		outcomes := make(chan outcome, 1)
-		callID, err := connection.startCall(header, any(request).(encodable), func(payload []byte, err error) {
+		callID, err := connection.startCall(header, m.isUnmonitored, any(request).(encodable), func(payload []byte, err error) {
 			outcomes <- outcome{payload, err}
 		})
 		if err != nil {
@@ -88,7 +96,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, t *Transport, node
 func (m *Method[Request, Response]) Start(t *Transport, node NodeID, request *Request, done func(*Response, error)) {
 	connection, err := t.getConnection(node, m.class)
 	if err == nil {
-		_, err = connection.startCall(frameHeader{method: m.id}, any(request).(encodable), func(payload []byte, err error) {
+		_, err = connection.startCall(frameHeader{method: m.id}, m.isUnmonitored, any(request).(encodable), func(payload []byte, err error) {
 			if err != nil {
 				done(nil, err)
 				return

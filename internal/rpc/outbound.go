@@ -14,6 +14,9 @@ import (
 // completion receives a call's response payload or error. It must not block.
 type completion func(payload []byte, err error)
 
+// unmonitoredCallBit marks the ID of a call that causes no pings.
+const unmonitoredCallBit = 1 << 63
+
 // outboundConnection carries this node's calls to one peer. Calls queue while it is being dialed.
 type outboundConnection struct {
 	peer   *peerState
@@ -29,7 +32,9 @@ type outboundConnection struct {
 	mutex      sync.Mutex
 	calls      map[uint64]completion
 	lastCallID uint64
-	err        error
+	// unmonitoredCount counts the calls whose ID has unmonitoredCallBit.
+	unmonitoredCount int
+	err              error
 }
 
 func newOutboundConnection(peer *peerState, class Class, slot *atomic.Pointer[outboundConnection]) *outboundConnection {
@@ -126,7 +131,7 @@ func (c *outboundConnection) failCalls(cause error) {
 }
 
 // startCall queues a request. complete runs exactly once unless an error is returned or the call is removed.
-func (c *outboundConnection) startCall(header frameHeader, request encodable, complete completion) (uint64, error) {
+func (c *outboundConnection) startCall(header frameHeader, isUnmonitored bool, request encodable, complete completion) (uint64, error) {
 	c.mutex.Lock()
 	if c.err != nil {
 		c.mutex.Unlock()
@@ -134,6 +139,10 @@ func (c *outboundConnection) startCall(header frameHeader, request encodable, co
 	}
 	c.lastCallID++
 	header.kind, header.callID = requestFrame, c.lastCallID
+	if isUnmonitored {
+		header.callID |= unmonitoredCallBit
+		c.unmonitoredCount++
+	}
 	c.calls[header.callID] = complete
 	c.mutex.Unlock()
 	if err := c.sendFrame(header, request); err != nil && c.removeCall(header.callID) != nil {
@@ -152,11 +161,14 @@ func (c *outboundConnection) removeCall(callID uint64) completion {
 	defer c.mutex.Unlock()
 	complete := c.calls[callID]
 	delete(c.calls, callID)
+	if complete != nil && callID&unmonitoredCallBit != 0 {
+		c.unmonitoredCount--
+	}
 	return complete
 }
 
-func (c *outboundConnection) hasCalls() bool {
+func (c *outboundConnection) hasMonitoredCalls() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.calls) > 0
+	return len(c.calls) > c.unmonitoredCount
 }

@@ -1222,9 +1222,11 @@ type Heartbeat struct {
 	// Absent until the sender's map contains its registration.
 	Status *NodeStatus `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The sender is shutting down.
-	Leaving       bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaving bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The multiple of the base interval after which the next heartbeat follows. 0 means 1.
+	IntervalFactor uint32 `protobuf:"varint,3,opt,name=interval_factor,json=intervalFactor,proto3" json:"interval_factor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1269,6 +1271,13 @@ func (x *Heartbeat) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Heartbeat) GetIntervalFactor() uint32 {
+	if x != nil {
+		return x.IntervalFactor
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -1497,8 +1506,10 @@ type WatchRequest struct {
 	Liveness *LivenessCursor        `protobuf:"bytes,2,opt,name=liveness,proto3" json:"liveness,omitempty"`
 	// The longest time to wait for a change of the map or of a node's liveness.
 	WaitMilliseconds uint32 `protobuf:"varint,3,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Leaves out the nodes of which only counters have changed.
+	UrgentOnly    bool `protobuf:"varint,4,opt,name=urgent_only,json=urgentOnly,proto3" json:"urgent_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -1550,6 +1561,13 @@ func (x *WatchRequest) GetWaitMilliseconds() uint32 {
 		return x.WaitMilliseconds
 	}
 	return 0
+}
+
+func (x *WatchRequest) GetUrgentOnly() bool {
+	if x != nil {
+		return x.UrgentOnly
+	}
+	return false
 }
 
 type WatchResponse struct {
@@ -1697,10 +1715,11 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.mobula.cluster.MapCursorR\x06cursor\"t\n" +
 	"\x0fProposeResponse\x121\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x17.mobula.cluster.OutcomeR\aoutcome\x12.\n" +
-	"\x05delta\x18\x02 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05delta\"Y\n" +
+	"\x05delta\x18\x02 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05delta\"\x82\x01\n" +
 	"\tHeartbeat\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.mobula.cluster.NodeStatusR\x06status\x12\x18\n" +
-	"\aleaving\x18\x02 \x01(\bR\aleaving\"4\n" +
+	"\aleaving\x18\x02 \x01(\bR\aleaving\x12'\n" +
+	"\x0finterval_factor\x18\x03 \x01(\rR\x0eintervalFactor\"4\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\"@\n" +
@@ -1714,11 +1733,13 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\v2\x1a.mobula.cluster.NodeStatusR\x06status\"\x80\x01\n" +
 	"\rLivenessDelta\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.mobula.cluster.LivenessCursorR\x06cursor\x127\n" +
-	"\aentries\x18\x02 \x03(\v2\x1d.mobula.cluster.LivenessEntryR\aentries\"\xa4\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x1d.mobula.cluster.LivenessEntryR\aentries\"\xc5\x01\n" +
 	"\fWatchRequest\x12+\n" +
 	"\x03map\x18\x01 \x01(\v2\x19.mobula.cluster.MapCursorR\x03map\x12:\n" +
 	"\bliveness\x18\x02 \x01(\v2\x1e.mobula.cluster.LivenessCursorR\bliveness\x12+\n" +
-	"\x11wait_milliseconds\x18\x03 \x01(\rR\x10waitMilliseconds\"v\n" +
+	"\x11wait_milliseconds\x18\x03 \x01(\rR\x10waitMilliseconds\x12\x1f\n" +
+	"\vurgent_only\x18\x04 \x01(\bR\n" +
+	"urgentOnly\"v\n" +
 	"\rWatchResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x03map\x129\n" +
 	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\blivenessB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
