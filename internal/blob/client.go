@@ -59,6 +59,8 @@ func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, chec
 type Range struct {
 	ID             *blobpb.WriteID
 	Offset, Length int64
+	// Checksum, unless zero, is the range's CRC-32C. It spares the node reading all of a small copy to verify a part.
+	Checksum uint32
 }
 
 // RangeResult is the verified data of a Range, or its error.
@@ -71,7 +73,7 @@ type RangeResult struct {
 func (c *Client) ReadRanges(ctx context.Context, node rpc.NodeID, ranges []Range) ([]RangeResult, error) {
 	request := &blobpb.RangesRequest{Ranges: make([]*blobpb.Range, len(ranges))}
 	for i, r := range ranges {
-		request.Ranges[i] = &blobpb.Range{Id: r.ID, Offset: r.Offset, Length: r.Length}
+		request.Ranges[i] = &blobpb.Range{Id: r.ID, Offset: r.Offset, Length: r.Length, Checksum: r.Checksum}
 	}
 	response, err := rangesMethod.Call(ctx, c.transport, node, request)
 	if err != nil {

@@ -142,7 +142,8 @@ func TestBatchCalls(t *testing.T) {
 	require.NoError(t, storeData(c.east.store, 2, large))
 
 	ranges, err := c.client.ReadRanges(t.Context(), c.east.id, []Range{
-		{makeID(1), 10, 20}, {makeID(2), 7, chunkSize}, {makeID(3), 0, 1}, {makeID(1), 3999, 2}, {makeID(2), 0, chunkSize + 1},
+		{ID: makeID(1), Offset: 10, Length: 20}, {ID: makeID(2), Offset: 7, Length: chunkSize}, {ID: makeID(3), Offset: 0, Length: 1},
+		{ID: makeID(1), Offset: 3999, Length: 2}, {ID: makeID(2), Offset: 0, Length: chunkSize + 1},
 	})
 	require.NoError(t, err)
 	requireSameBytes(t, small[10:30], ranges[0].Data)
@@ -150,7 +151,7 @@ func TestBatchCalls(t *testing.T) {
 	for i, expected := range []rpc.Code{rpc.OK, rpc.OK, rpc.Absent, rpc.Invalid, rpc.Invalid} {
 		requireCode(t, expected, ranges[i].Err)
 	}
-	_, err = c.client.ReadRanges(t.Context(), c.east.id, slices.Repeat([]Range{{makeID(2), 0, chunkSize}}, 17))
+	_, err = c.client.ReadRanges(t.Context(), c.east.id, slices.Repeat([]Range{{ID: makeID(2), Offset: 0, Length: chunkSize}}, 17))
 	requireCode(t, rpc.Invalid, err)
 
 	requireChecks := func(verify bool, expected ...rpc.Code) {

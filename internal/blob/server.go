@@ -204,6 +204,9 @@ func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb
 	}
 	defer func() { <-s.readSlots }()
 	return processBatch(ctx, request.Ranges, func(r *blobpb.Range) ([]byte, error) {
+		if data := s.store.readKnownRange(r); data != nil {
+			return data, nil
+		}
 		o, err := s.store.open(makeKey(r.Id))
 		if err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -69,6 +70,29 @@ func (o openCopy) readRange(offset, length int64) ([]byte, error) {
 		return nil, err
 	}
 	return data, nil
+}
+
+// readKnownRange reads only the range of a small copy, and checks it against the caller's checksum.
+// It returns nil in every other case, and leaves the diagnosis to a read of the whole record.
+func (s *Store) readKnownRange(r *blobpb.Range) []byte {
+	if r.Checksum == 0 {
+		return nil
+	}
+	s.mutex.RLock()
+	e, err := s.findEntry(makeKey(r.Id))
+	if err != nil || e.isLarge() || checkRange(r.Offset, r.Length, e.getSize()) != nil {
+		s.mutex.RUnlock()
+		return nil
+	}
+	g := s.segments[e.number]
+	g.references.Add(1)
+	s.mutex.RUnlock()
+	defer g.release()
+	data := make([]byte, r.Length)
+	if readFull(g.file, data, e.getOffset()+recordHeaderSize+r.Offset) != nil || checksum.ComputeBlock(data) != r.Checksum {
+		return nil
+	}
+	return data
 }
 
 // compareContent returns Corrupt unless the copy was stored with this size and checksum.

@@ -35,6 +35,8 @@ type Extent struct {
 	Blob           *blobpb.Blob
 	Offset, Length int64
 	Source         Source
+	// Checksum is that of blob.Range.
+	Checksum uint32
 }
 
 // Source is the record that references a blob.
@@ -216,7 +218,7 @@ func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
 				requests[nearest.Node] = request
 			}
 			request.indexes = append(request.indexes, index)
-			request.ranges = append(request.ranges, blob.Range{ID: nearest.Id, Offset: extent.Offset, Length: extent.Length})
+			request.ranges = append(request.ranges, blob.Range{ID: nearest.Id, Offset: extent.Offset, Length: extent.Length, Checksum: extent.Checksum})
 		}
 		var calls sync.WaitGroup
 		for node, request := range requests {

@@ -89,7 +89,21 @@ func TestKilledNodeIsRetriedOnTheOtherCopy(t *testing.T) {
 	f.cluster.KillNode("east-storage-1")
 	status := f.requireOneOutputPerInput(id, numbers)
 	require.Positive(t, status.RetryCount)
-	require.Zero(t, status.RemoteInputCount)
+
+	// A task runs on a holder, or on a temporary copy from a surviving holder in its own site.
+	var remoteCount int64
+	_, results := f.waitForEnd(id, api.JobSucceeded)
+	for _, result := range results {
+		var holders []string
+		for _, stored := range f.getObject(strings.TrimPrefix(result.Input, f.getURL(""))).Blob.Copies {
+			holders = append(holders, f.getNodeName(stored))
+		}
+		if !slices.Contains(holders, result.Node) {
+			remoteCount++
+			require.False(t, strings.HasPrefix(result.Node, clustertest.East) && slices.Contains(holders, "east-storage-1"), "%+v", result)
+		}
+	}
+	require.Equal(t, remoteCount, status.RemoteInputCount)
 }
 
 // Failure case 26. The node cannot reach its scheduler but still commits, so its attempts compete with their retries.

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -30,7 +32,7 @@ func TestJobsOnAHealthyCluster(t *testing.T) {
 		"map": testMap, "phase combinations": testPhaseCombinations, "large objects": testLargeObjects, "selectors": testSelectors,
 		"snapshot": testSnapshot, "failure and retry": testFailureAndRetry, "partial reduce": testPartialReduce, "sidecars": testSidecars,
 		"assets and init": testAssetsAndInit, "cancel": testCancel, "token": testToken, "rights": testRights, "long key": testLongKey,
-		"expiry by snapshot": testExpiryBySnapshot, "retry rights": testRetryRights, "shell": testShell,
+		"shuffle ranges": testShuffleRanges, "expiry by snapshot": testExpiryBySnapshot, "retry rights": testRetryRights, "shell": testShell,
 		"changed output": testChangedOutput, "retention": testRetention, "abandoned submission": testAbandonedSubmission,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -404,4 +406,17 @@ func testShell(f *fixture) {
 	require.NoError(f, f.jobs.CloseShell(f.Context(), f.user, shell.ID))
 	_, err = f.jobs.ReadShell(f.Context(), f.user, shell.ID, output.Offset)
 	require.Equal(f, rpc.Absent, rpc.GetCode(err))
+}
+
+func testShuffleRanges(f *fixture) {
+	f.putNumbers(3)
+	require.Equal(f, "3 50000\n", f.runJob(f.newSpec(mapPhase("seq 50000"), reducePhase("sort | uniq -c", 4), reducePhase("awk '{n[$1]++} END {for (k in n) print k, n[k]}'", 1))))
+
+	// A checksum that does not match gives the verified bytes all the same.
+	stored := f.getObject("in/001").Blob.Copies[0]
+	for _, sum := range []uint32{checksum.ComputeBlock([]byte("01")), 1} {
+		results, err := f.objects.Blobs.ReadRanges(f.Context(), rpc.NodeID(stored.Node), []blob.Range{{ID: stored.Id, Offset: 1, Length: 2, Checksum: sum}})
+		require.NoError(f, err)
+		require.Equal(f, "01", string(results[0].Data))
+	}
 }

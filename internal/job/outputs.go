@@ -153,6 +153,9 @@ func (s StageRange) listExtents(ctx context.Context, records *metadata.Client, r
 				extent.Offset += size
 			}
 			extent.Length = result.PartitionSizes[s.Partition]
+			if len(result.PartitionChecksums) == partitionCount {
+				extent.Checksum = result.PartitionChecksums[s.Partition]
+			}
 		}
 		extents = append(extents, extent)
 	}

@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 type ledgerFixture struct {
@@ -132,4 +134,44 @@ func TestPartitionerRefusesAnOverlongLine(t *testing.T) {
 func TestSpoolLeavesTheStorageReserve(t *testing.T) {
 	_, err := newTestSpool(t, 1<<20).Write(make([]byte, 2<<20))
 	require.ErrorContains(t, err, "storage reserve")
+}
+
+func TestAssetTreeBoundsTheChildrenOfEveryNode(t *testing.T) {
+	var tree assetTree
+	childCounts, depths := map[rpc.NodeID]int{}, map[rpc.NodeID]int{}
+	for node := rpc.NodeID(1); node <= 1000; node++ {
+		parent := tree.join(node)
+		childCounts[parent]++
+		depths[node] = depths[parent] + 1
+		require.Less(t, parent, node)
+		require.LessOrEqual(t, childCounts[parent], assetFanout)
+		require.Equal(t, parent, tree.join(node))
+	}
+	require.Equal(t, 6, depths[1000])
+}
+
+func TestPacingBoundsOnlyYoungAttemptsOfShortTasks(t *testing.T) {
+	l := ledger{capacity: Resources{Millicores: 32_000}, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(32_000, 6)}
+	j := &jobState{plan: &jobpb.Plan{}, queue: []*attempt{{}}, youngCount: 10}
+	jobs := map[string]*jobState{"job": j}
+	require.Same(t, j, l.chooseJob(jobs))
+	j.youngCount++
+	require.Nil(t, l.chooseJob(jobs))
+	j.recordDuration(time.Second)
+	require.Same(t, j, l.chooseJob(jobs))
+	j.recordDuration(time.Millisecond)
+	require.Nil(t, l.chooseJob(jobs))
+}
+
+func TestOverflowIsDeclinedIfOtherJobsOccupyTheNode(t *testing.T) {
+	l := ledger{capacity: Resources{Millicores: 2000}, usedByUser: map[uint64]Resources{}}
+	j, other := &jobState{plan: &jobpb.Plan{}}, &jobState{plan: &jobpb.Plan{OwnerId: 2}}
+	jobs := map[string]*jobState{"job": j, "other": other}
+	l.acquire(other)
+	require.True(t, l.hasSpareCapacity(j, jobs))
+	charge := l.acquire(other)
+	require.False(t, l.hasSpareCapacity(j, jobs))
+	l.release(other, charge)
+	other.queue = []*attempt{{}}
+	require.False(t, l.hasSpareCapacity(j, jobs))
 }

@@ -75,6 +75,7 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	}
 	if partitions != nil && err == nil && result.Failure == nil {
 		result.PartitionSizes, err = partitions.writePartitions(output)
+		result.PartitionChecksums = partitions.computeChecksums()
 	}
 	for _, cleanup := range e.cleanups {
 		cleanup()

@@ -18,7 +18,10 @@ import (
 )
 
 const (
-	verifyChunkSize    = 8 << 20
+	verifyChunkSize = 8 << 20
+	// verifyLag keeps the verification behind the kernel's readahead window. A read inside that
+	// window starts the next one, and the verification would then run ahead of the command.
+	verifyLag          = 64 << 20
 	verifyPollInterval = 10 * time.Millisecond
 )
 
@@ -82,7 +85,7 @@ func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <
 	defer handle.Close()
 	for offset := int64(0); offset < size; offset += verifyChunkSize {
 		length := min(verifyChunkSize, size-offset)
-		if err := waitUntilCached(ctx, handle, offset+length-1, commandEnded); err != nil {
+		if err := waitUntilCached(ctx, handle, min(offset+length+verifyLag, size)-1, commandEnded); err != nil {
 			return err
 		}
 		if skipsUnread && !mayHaveBeenRead(handle, offset, length) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/checksum"
 )
 
@@ -12,7 +13,8 @@ const (
 	// maxRunSize bounds the lines that a partitioner holds in memory.
 	maxRunSize = 16 << 20
 	// maxLineSize bounds one line of a partitioned output.
-	maxLineSize = 64 << 20
+	maxLineSize        = 64 << 20
+	minChecksummedSize = 32 << 10
 )
 
 var errLineTooLong = errors.New("a line is longer than the limit of 64 MiB for the input of several reducers")
@@ -109,4 +111,16 @@ func (p *partitioner) writePartitions(output io.Writer) ([]int64, error) {
 		sizes[index] += int64(len(lines))
 	}
 	return sizes, nil
+}
+
+// computeChecksums follows writePartitions. It returns nil unless the output is a small blob, which
+// has one checksum for all its bytes, and is large enough for a reducer to gain from reading only its part.
+func (p *partitioner) computeChecksums() (checksums []uint32) {
+	if len(p.runOffsets) > 0 || p.bufferedSize < minChecksummedSize || p.bufferedSize > blob.MaxSmallSize {
+		return nil
+	}
+	for _, lines := range p.partitions {
+		checksums = append(checksums, checksum.ComputeBlock(lines))
+	}
+	return checksums
 }

@@ -1000,8 +1000,10 @@ type Result struct {
 	Failure     *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The index of a shuffle output: the blob is the concatenation of partitions of these sizes.
 	PartitionSizes []int64 `protobuf:"varint,6,rep,packed,name=partition_sizes,json=partitionSizes,proto3" json:"partition_sizes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The CRC-32C of each partition, if that saves reducers a read of the whole blob.
+	PartitionChecksums []uint32 `protobuf:"fixed32,7,rep,packed,name=partition_checksums,json=partitionChecksums,proto3" json:"partition_checksums,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1072,6 +1074,13 @@ func (x *Result) GetFailure() *Failure {
 func (x *Result) GetPartitionSizes() []int64 {
 	if x != nil {
 		return x.PartitionSizes
+	}
+	return nil
+}
+
+func (x *Result) GetPartitionChecksums() []uint32 {
+	if x != nil {
+		return x.PartitionChecksums
 	}
 	return nil
 }
@@ -2117,7 +2126,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xe6\x01\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\x97\x02\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2125,7 +2134,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12!\n" +
 	"\fremote_input\x18\x04 \x01(\bR\vremoteInput\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.mobula.job.FailureR\afailure\x12'\n" +
-	"\x0fpartition_sizes\x18\x06 \x03(\x03R\x0epartitionSizes\"a\n" +
+	"\x0fpartition_sizes\x18\x06 \x03(\x03R\x0epartitionSizes\x12/\n" +
+	"\x13partition_checksums\x18\a \x03(\aR\x12partitionChecksums\"a\n" +
 	"\fReusedOutput\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\"\xae\x02\n" +

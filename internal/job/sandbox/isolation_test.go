@@ -146,3 +146,22 @@ func TestLauncherIsRestarted(t *testing.T) {
 	require.ErrorIs(t, err, errRunnerLost)
 	f.newSandbox(Spec{}).requireOutput("echo alive", "alive\n")
 }
+
+func TestSpareRunnerIsUsedOrReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{KeepsSpare: true})
+	for _, isKilled := range []bool{false, true} {
+		spare := f.manager.spareSlot.spare.runner
+		if isKilled {
+			spare.kill()
+		}
+		s := f.newSandbox(Spec{Assets: []File{{Name: "asset", Data: []byte("content")}}})
+		require.Equal(t, !isKilled, s.runner == spare)
+		s.requireOutput("cat asset", "content")
+		s.Close()
+	}
+	f.manager.Close()
+	entries, err := os.ReadDir(f.manager.config.Directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}

@@ -200,3 +200,19 @@ func TestToolDirectoriesLeadPath(t *testing.T) {
 	s.requireOutput("touch /tmp/file; ! touch "+filepath.Join(tools, "new"), "")
 	s.requireOutput("cat "+tools+"/keys/node.key "+tools+"/node.toml || wc", "tool\n")
 }
+
+func TestFailureOutlivesTheNextTask(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	failure := s.requireFailure("echo message >&2; exit 3", api.NonZeroExit, "status 3")
+	s.requireOutput("printf %0200d 0", strings.Repeat("0", 200))
+	require.Equal(t, &api.TaskError{Code: api.NonZeroExit, ExitCode: 3, Message: "command exited with status 3", Stderr: "message\n"}, failure)
+}
+
+func TestLargeOutputFollowsSmallOne(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for _, size := range []int{1, 1 << 20, 1, 5000, 0} {
+		s.requireTaskOutput(newTask("cat", make([]byte, size)), string(make([]byte, size)))
+	}
+}
