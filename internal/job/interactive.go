@@ -98,7 +98,7 @@ func (s *Service) startShell(ctx context.Context, request *jobpb.OpenShellReques
 	})
 	ctx, cancel := context.WithTimeout(ctx, ShellStartTimeout)
 	defer cancel()
-	var err error = rpc.Errorf(rpc.NotReady, "no live node can run a task with these limits")
+	err := rpc.Errorf(rpc.NotReady, "no live node can run a task with these limits")
 	for _, node := range nodes[:min(len(nodes), maxShellNodeCount)] {
 		if _, err = OpenShellMethod.Call(ctx, member.GetTransport(), rpc.NodeID(node.Id), request); err == nil {
 			return &api.ShellReference{ID: fmt.Sprintf("%x-%s", node.Id, request.Plan.Id), Node: node.Name}, nil

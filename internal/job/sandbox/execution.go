@@ -20,11 +20,6 @@ const (
 	maxInlineOutputBytes = 64 << 10
 	maxOutputDelay       = 200 * time.Millisecond
 
-	// After a task with less output than smallOutputBytes, which fits in a pipe, the runner does not
-	// poll the next task's stdout for stdoutPollDelay. That saves a wakeup, since most tasks end sooner.
-	smallOutputBytes = 4 << 10
-	stdoutPollDelay  = 25 * time.Millisecond
-
 	stderrTailBytes   = 4 << 10
 	stderrBufferBytes = 64<<10 + stderrTailBytes
 	maxReportBytes    = 1 << 10
@@ -67,7 +62,6 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		return nil, err
 	}
 
-	e.expectsSmallOutput = e.stdoutPipe[0] >= 0 && len(e.stdout) < smallOutputBytes
 	failure := e.judgeStages()
 	usedBytes, err := e.workspace.reset(e.request.IsInit)
 	if err != nil {
@@ -159,9 +153,6 @@ func (e *execution) waitForProcesses() error {
 			{Fd: int32(e.pidfd), Events: unix.POLLIN},
 			{Fd: int32(e.stdoutPipe[0]), Events: unix.POLLIN},
 			{Fd: int32(e.stderrPipe[0]), Events: unix.POLLIN},
-		}
-		if delay := stdoutPollDelay - time.Since(e.watchdog.start); delay > 0 && e.expectsSmallOutput {
-			descriptors[1].Fd, timeout = -1, min(timeout, delay)
 		}
 		remaining := unix.NsecToTimespec(int64(max(timeout, 0)))
 		if _, err := unix.Ppoll(descriptors[:], &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {

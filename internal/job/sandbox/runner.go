@@ -36,8 +36,7 @@ type runner struct {
 	inputs    inputStore
 	workspace workspace
 	// stdout and stderr are reused by each task.
-	stdout, stderr     []byte
-	expectsSmallOutput bool
+	stdout, stderr []byte
 }
 
 // serveTasks is the runner's main function. Its return kills everything in the sandbox.

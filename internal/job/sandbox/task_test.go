@@ -208,11 +208,3 @@ func TestFailureOutlivesTheNextTask(t *testing.T) {
 	s.requireOutput("printf %0200d 0", strings.Repeat("0", 200))
 	require.Equal(t, &api.TaskError{Code: api.NonZeroExit, ExitCode: 3, Message: "command exited with status 3", Stderr: "message\n"}, failure)
 }
-
-func TestLargeOutputFollowsSmallOne(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	for _, size := range []int{1, 1 << 20, 1, 5000, 0} {
-		s.requireTaskOutput(newTask("cat", make([]byte, size)), string(make([]byte, size)))
-	}
-}
