@@ -217,6 +217,11 @@ func TestAPI(t *testing.T) {
 		"multipart checksums":    testMultipartChecksums,
 		"rejected completions":   testRejectedCompletions,
 		"completion races":       testCompletionRaces,
+		"versions":               testVersions,
+		"suspended versioning":   testSuspendedVersioning,
+		"version listings":       testVersionListings,
+		"version permissions":    testVersionPermissions,
+		"lifecycle":              testLifecycle,
 		"one create-only winner": testOneCreateOnlyWinner,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, cluster)) })

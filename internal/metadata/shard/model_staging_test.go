@@ -144,7 +144,7 @@ func (m *model) executePending(write *modelWrite) {
 		for _, blobCopy := range m.copies[write.id] {
 			m.undeleted[blobCopy] = true
 		}
-		m.putObject(write.key, write.id, nil)
+		m.putObject(write.mutation.Bucket, write.key, write.id, nil)
 	} else {
 		m.resumeMutation(write.mutation)
 	}

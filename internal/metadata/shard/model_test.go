@@ -37,6 +37,9 @@ type model struct {
 
 	fencedGeneration uint64
 	objects          map[string]writeID
+	// versions holds each key's versions, oldest first. It is in model_versions_test.go.
+	versions    map[string][]modelVersion
+	isVersioned bool
 	// uploads maps an upload ID to its parts.
 	uploads            map[string]map[uint32]writeID
 	completed, results map[string]bool
@@ -63,8 +66,8 @@ type modelPin struct {
 func newModel() *model {
 	return &model{
 		decided: map[writeID]metadatapb.Code{}, closed: map[writeID]bool{}, expired: map[uint64]bool{},
-		stagings: map[writeID]stagingState{},
-		objects:  map[string]writeID{}, uploads: map[string]map[uint32]writeID{}, completed: map[string]bool{}, results: map[string]bool{},
+		stagings: map[writeID]stagingState{}, versions: map[string][]modelVersion{},
+		objects: map[string]writeID{}, uploads: map[string]map[uint32]writeID{}, completed: map[string]bool{}, results: map[string]bool{},
 		jobs: map[string]bool{}, pins: map[string]*modelPin{}, copies: map[writeID][]copyID{}, undeleted: map[copyID]bool{},
 	}
 }
@@ -169,14 +172,13 @@ func (m *model) deleteObject(key string) {
 	}
 }
 
-func (m *model) putObject(key string, id writeID, condition *metadatapb.Condition) metadatapb.Code {
+func (m *model) putObject(bucket *metadatapb.BucketRef, key string, id writeID, condition *metadatapb.Condition) metadatapb.Code {
 	if _, found := m.objects[key]; found && condition.GetMustNotExist() {
 		return metadatapb.Code_CODE_PRECONDITION_FAILED
 	} else if !found && condition.GetEtag() != "" {
 		return metadatapb.Code_CODE_NO_SUCH_KEY
 	}
-	m.deleteObject(key)
-	m.objects[key] = id
+	m.pushVersion(bucket, key, modelVersion{id: id})
 	return metadatapb.Code_CODE_OK
 }
 
@@ -184,14 +186,14 @@ func (m *model) putObject(key string, id writeID, condition *metadatapb.Conditio
 func (m *model) executeMutation(id writeID, mutation *metadatapb.Mutation) metadatapb.Code {
 	switch operation := mutation.Operation.(type) {
 	case *metadatapb.Mutation_PutObject:
-		return m.putObject(operation.PutObject.Object.Key, id, operation.PutObject.Condition)
+		return m.putObject(mutation.Bucket, operation.PutObject.Object.Key, id, operation.PutObject.Condition)
 	case *metadatapb.Mutation_DeleteObject:
-		m.deleteObject(operation.DeleteObject.Key)
+		m.deleteVersion(id, mutation.Bucket, operation.DeleteObject)
 	case *metadatapb.Mutation_DeletePrefix:
 		stopKey := m.findFirstPendingKey(operation.DeletePrefix.Prefix)
 		for key := range m.objects {
 			if strings.HasPrefix(key, operation.DeletePrefix.Prefix) && (stopKey == "" || key < stopKey) {
-				m.deleteObject(key)
+				m.setVersions(key, nil)
 			}
 		}
 		if stopKey != "" {
@@ -216,7 +218,7 @@ func (m *model) executeMutation(id writeID, mutation *metadatapb.Mutation) metad
 		}
 		delete(m.uploads, operation.AbortUpload.Id)
 	case *metadatapb.Mutation_CompleteUpload:
-		return m.completeUpload(id, operation.CompleteUpload)
+		return m.completeUpload(mutation.Bucket, id, operation.CompleteUpload)
 	case *metadatapb.Mutation_OpenJob:
 		if _, known := m.jobs[operation.OpenJob]; !known {
 			m.jobs[operation.OpenJob] = true
@@ -231,7 +233,7 @@ func (m *model) executeMutation(id writeID, mutation *metadatapb.Mutation) metad
 			return metadatapb.Code_CODE_JOB_CLOSED
 		}
 		m.results[result.JobId+result.OutputKey] = true
-		m.putObject(result.OutputKey, id, nil)
+		m.putObject(mutation.Bucket, result.OutputKey, id, nil)
 	case *metadatapb.Mutation_BeginHold:
 		return m.beginHold(operation.BeginHold)
 	case *metadatapb.Mutation_EndHold:
@@ -251,7 +253,7 @@ func (m *model) executeMutation(id writeID, mutation *metadatapb.Mutation) metad
 	return metadatapb.Code_CODE_OK
 }
 
-func (m *model) completeUpload(id writeID, request *metadatapb.CompleteUpload) metadatapb.Code {
+func (m *model) completeUpload(bucket *metadatapb.BucketRef, id writeID, request *metadatapb.CompleteUpload) metadatapb.Code {
 	parts := m.uploads[request.UploadId]
 	switch {
 	case m.completed[request.UploadId]:
@@ -261,7 +263,7 @@ func (m *model) completeUpload(id writeID, request *metadatapb.CompleteUpload) m
 	case slices.ContainsFunc(request.Parts, func(part *metadatapb.PartVersion) bool { return parts[part.Number] != convertWriteID(part.BlobId) }):
 		return metadatapb.Code_CODE_PART_CHANGED
 	}
-	code := m.putObject(request.Object.Key, id, request.Condition)
+	code := m.putObject(bucket, request.Object.Key, id, request.Condition)
 	if code == metadatapb.Code_CODE_OK {
 		m.completed[request.UploadId] = true
 		delete(m.uploads, request.UploadId)
@@ -351,7 +353,7 @@ func (m *model) resumeWaiters() {
 }
 
 func (m *model) listReferencedCopies() map[copyID]bool {
-	blobIDs := slices.Collect(maps.Values(m.objects))
+	blobIDs := m.listVersionBlobs()
 	for _, parts := range m.uploads {
 		blobIDs = slices.AppendSeq(blobIDs, maps.Values(parts))
 	}

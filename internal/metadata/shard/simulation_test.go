@@ -38,6 +38,8 @@ type simulation struct {
 	index              uint64
 	writers            []*simulatedWriter
 	network            []packet
+	// isVersioned makes the writers use all three versioning states.
+	isVersioned bool
 
 	// What the clients have sent or read.
 	uploads         []*metadatapb.UploadName
@@ -50,11 +52,11 @@ type simulation struct {
 
 func TestSimulationMatchesModel(t *testing.T) {
 	codeCounts := map[metadatapb.Code]int{}
-	for seed := range uint64(40) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := &simulation{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), restarting: newTestReplica(t), steady: newTestReplica(t),
-				index: 1, unreferenceable: map[copyID]bool{}, codeCounts: codeCounts,
+				isVersioned: seed >= 40, index: 1, unreferenceable: map[copyID]bool{}, codeCounts: codeCounts,
 			}
 			for range 3 {
 				s.writers = append(s.writers, &simulatedWriter{id: s.random.Uint64()})
@@ -158,6 +160,7 @@ func (s *simulation) generateMutation(writer *simulatedWriter) *metadatapb.Mutat
 	bucket := &metadatapb.BucketRef{Id: testBucketID, Generation: s.model.fencedGeneration + 1}
 	mutation := &metadatapb.Mutation{Writer: writer.id, Sequence: writer.lastSequence, Bucket: bucket}
 	switch choice := s.random.IntN(200); {
+	case s.isVersioned && s.generateVersionOperation(mutation, key, choice):
 	case choice < 15:
 		mutation.Operation = &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: key}}
 	case choice < 18:
@@ -253,6 +256,7 @@ func (s *simulation) checkState() {
 	require.Equal(s.t, s.steady.dumpRows('a', 'z'), s.restarting.dumpRows('a', 'z'), "a restart changed the state")
 	s.checkCopies()
 	s.checkRecords()
+	s.checkVersions()
 	s.checkPending()
 	for id, pin := range s.model.pins {
 		if pin.view != nil {
@@ -312,9 +316,10 @@ func (s *simulation) checkRecords() {
 
 	bucket := getRow[metadatapb.BucketState](&rowReader{reader: s.steady.database}, makeKey(tableBucket, testBucketID, ""))
 	for kind, usage := range map[metadatapb.OwnerKind][2]int64{
-		metadatapb.OwnerKind_OWNER_KIND_OBJECT:           {bucket.GetObjectCount(), bucket.GetObjectBytes()},
-		metadatapb.OwnerKind_OWNER_KIND_RETAINED_VERSION: {bucket.GetRetainedCount(), bucket.GetRetainedBytes()},
-		metadatapb.OwnerKind_OWNER_KIND_PART:             {bucket.GetPartCount(), bucket.GetPartBytes()},
+		metadatapb.OwnerKind_OWNER_KIND_OBJECT:             {bucket.GetObjectCount(), bucket.GetObjectBytes()},
+		metadatapb.OwnerKind_OWNER_KIND_RETAINED_VERSION:   {bucket.GetRetainedCount(), bucket.GetRetainedBytes()},
+		metadatapb.OwnerKind_OWNER_KIND_NONCURRENT_VERSION: {bucket.GetNoncurrentCount(), bucket.GetNoncurrentBytes()},
+		metadatapb.OwnerKind_OWNER_KIND_PART:               {bucket.GetPartCount(), bucket.GetPartBytes()},
 	} {
 		require.Equal(s.t, [2]int64{counts[kind], 10 * counts[kind]}, usage, "usage of %v", kind)
 	}
