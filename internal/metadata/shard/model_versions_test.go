@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -169,7 +170,7 @@ func (w *versionedWriter) expireVersion(version *metadatapb.Object, newerCount u
 
 func (w *versionedWriter) getHistory() []*metadatapb.Object {
 	w.commitBatch()
-	return (&rowReader{reader: w.database}).listHistory(testBucketID, "key", 100)
+	return (&rowReader{reader: w.database}).listHistory(testBucketID, "key", math.MaxUint64, 100)
 }
 
 func TestExpiryIsConditionalOnTheVersionAsItWasRead(t *testing.T) {

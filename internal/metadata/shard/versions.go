@@ -78,10 +78,9 @@ func (r *rowReader) getIndexedVersion(bucketID uint64, key, versionID string) *m
 	return version
 }
 
-// listHistory returns at most limit of a key's rows in tableHistory, newest first.
-func (r *rowReader) listHistory(bucketID uint64, key string, limit int) (versions []*metadatapb.Object) {
-	prefix := makeHistoryPrefix(bucketID, key)
-	r.scanRange(prefix, computePrefixEnd(prefix), func(rowKey, value []byte) bool {
+// listHistory returns at most limit of a key's rows in tableHistory, from ordinal downward.
+func (r *rowReader) listHistory(bucketID uint64, key string, ordinal uint64, limit int) (versions []*metadatapb.Object) {
+	r.scanRange(makeHistoryKey(bucketID, key, ordinal), computePrefixEnd(makeHistoryPrefix(bucketID, key)), func(rowKey, value []byte) bool {
 		versions = append(versions, decodeRow[metadatapb.Object](r, rowKey, value))
 		return len(versions) < limit
 	})
@@ -155,7 +154,8 @@ func (m *Machine) deleteVersion(bucket *metadatapb.BucketState, request *metadat
 		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
 	}
 	if m.destroyVersion(bucket, version); version.IsCurrent() {
-		for _, promoted := range m.listHistory(bucket.Id, version.Key, 1) {
+		// The ordinal skips the tombstones of newer versions, so deleting a key's versions in turn takes linear time.
+		for _, promoted := range m.listHistory(bucket.Id, version.Key, version.Ordinal, 1) {
 			m.detachVersion(bucket, promoted)
 			promoted.Index, promoted.NoncurrentUnixMs = m.index, 0
 			m.attachVersion(bucket, promoted)
@@ -169,13 +169,13 @@ func (m *Machine) isStillExpired(bucketID uint64, version *metadatapb.Object, ex
 		return false
 	}
 	if version.IsCurrent() {
-		return version.DeleteMarker && len(m.listHistory(bucketID, version.Key, 2)) == 1
+		return version.DeleteMarker && len(m.listHistory(bucketID, version.Key, version.Ordinal, 2)) == 1
 	}
 	if expiry.NewerNoncurrentCount == 0 {
 		return true
 	}
 	var newerCount uint32
-	for _, other := range m.listHistory(bucketID, version.Key, int(expiry.NewerNoncurrentCount)+1) {
+	for _, other := range m.listHistory(bucketID, version.Key, math.MaxUint64, int(expiry.NewerNoncurrentCount)+1) {
 		if !other.IsCurrent() && other.Ordinal > version.Ordinal {
 			newerCount++
 		}
