@@ -19,6 +19,6 @@ the task count. It leaves out the sandboxes' runner processes. Other work kept t
 | 25 ms | 1.01, 1.01 | 0.66, 0.65 | 0.026, 0.028 | 4.5, 4.0 |
 | 50 ms | 0.80, 0.83 | 0.52, 0.57 | 0.022, 0.024 | 4.1, 3.8 |
 
-**Choice.** 50 ms. The cost was still falling, but longer delays make larger bursts for concurrent writers; that effect
+**Choice.** 50 ms at first; [job-launch-pacing.md](job-launch-pacing.md) measures the later 200 ms or 96 outputs. The cost was still falling, but longer delays make larger bursts for concurrent writers; that effect
 was not measured. At about 1.4 ms a task the goal is missed by a wide margin. Most of the rest appears to be the fixed cost of
 a Raft entry on five replicas at only 5,000 tasks a second, which should shrink at higher rates (reasoned, not measured).

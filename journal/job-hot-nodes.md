@@ -11,8 +11,8 @@ says nothing, and the wait so far is the estimate.
 jobs occupy it. Otherwise a busy cluster would lose its locality and gain nothing.
 
 **Measured, in simulation.** With all inputs on one pair of 20 one-slot nodes, 4,000 tasks of 30 ms, and 20 tasks of a
-minute, each end within 3 s of a perfect spread. The pair alone needs 60 s and 600 s. On a machine at a load of 200,
-a real job of 6,000 evenly placed inputs ran 23 and 2 of them on copies; on a quiet one, six jobs of 20,000 ran none.
+minute, each end within 3 s of a perfect spread. The pair alone needs 60 s and 600 s. On a heavily loaded machine,
+two real jobs of 6,000 evenly placed inputs ran 23 and 2 of them on copies; on a quiet one, six jobs of 20,000 ran none.
 
 **Assets.** The site's holder numbers the nodes as they ask, which gives a tree with three children a node and six levels
 for 1,000 nodes. Children read a parent's file while it grows. It has run with 12 nodes only, and was not timed.
