@@ -190,6 +190,10 @@ func (r *replica) receiveLeaseReply(p *peer, reply *consensuspb.LeaseReply) {
 	if bootTime(reply.ReleaseClock) >= p.grantedRequest {
 		p.grantDeadline = 0
 	}
+	if r.loop.clock >= p.grantDeadline {
+		// A reboot resets the peer's clock, so requests are ordered only while a grant is in force.
+		p.grantedRequest = 0
+	}
 	p.requestClock, p.requestReceipt = bootTime(reply.RequestClock), r.loop.clock
 	p.echoedClock = max(p.echoedClock, bootTime(reply.EchoedClock))
 	r.renewOwnLease()

@@ -258,3 +258,14 @@ func TestOwnReadRequestForwardedBackAddsNoPeer(t *testing.T) {
 		assert.Nil(t, s.peers[s.self])
 	})
 }
+
+func TestHolderRegainsLeaseAfterRebootResetsItsClock(t *testing.T) {
+	c := startTestCluster(t, threeVoters, false)
+	leader := c.waitForPreferredLeader(threeVoters...)
+	holder := c.waitForHolder(getOtherDataSite(leader.getSite()))
+	c.crash(holder.name)
+	// All nodes of a test share one boot clock, so the earlier boot is given a longer uptime.
+	leader.inspect(func(r *replica) { r.getPeer(holder.id).grantedRequest += 24 * time.Hour })
+	c.start(holder.name)
+	c.waitUntil("the rebooted replica has a lease", holder.hasLease)
+}
