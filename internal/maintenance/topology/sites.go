@@ -65,7 +65,7 @@ func (v view) planPromotion(group consensus.GroupID, survivingSite string) (prom
 
 // describePromotions adds the forced recovery of the groups without a leader to plan.
 func (v view) describePromotions(plan *api.ChangePlan, survivingSite string) {
-	var missing []string
+	var missing, restarted []string
 	for _, group := range v.listLeaderlessGroups() {
 		chosen, err := v.planPromotion(group, survivingSite)
 		if err != nil {
@@ -73,15 +73,25 @@ func (v view) describePromotions(plan *api.ChangePlan, survivingSite string) {
 			continue
 		}
 		appendFormatted(&plan.Actions, "recover %s without a quorum from %s (index %d)", formatGroup(group), v.getName(chosen.node), chosen.LastIndex)
-		for _, id := range convertIDs[rpc.NodeID](chosen.Voters) {
-			if v.GetNode(id).GetSite() == survivingSite && v.reports[id].FindReplica(uint32(group)).GetLastIndex() <= emptyLogIndex {
+		// The chosen replica may not have applied the latest change of its group's voters.
+		for _, id := range slices.Concat(convertIDs[rpc.NodeID](chosen.Voters), v.GetReplicas(group)) {
+			switch replica := v.reports[id].FindReplica(uint32(group)); {
+			case v.GetNode(id).GetSite() != survivingSite:
+			case replica.GetLastIndex() <= emptyLogIndex:
 				missing = append(missing, v.getName(id))
+			case replica.Recovering:
+				// Without a quorum, nothing tells an old or damaged log from a current one.
+				restarted = append(restarted, v.getName(id))
 			}
 		}
 	}
 	if slices.Sort(missing); len(missing) > 0 {
 		appendFormatted(&plan.Warnings, "the replicas on %s do not answer or are empty; a write that no other surviving replica has received is lost, so start them first if their disks are intact",
 			strings.Join(slices.Compact(missing), ", "))
+	}
+	if slices.Sort(restarted); len(restarted) > 0 {
+		appendFormatted(&plan.Warnings, "the replicas on %s have restarted and cannot verify their logs; if their disks were rolled back or damaged, a write that no other surviving replica has received is lost",
+			strings.Join(slices.Compact(restarted), ", "))
 	}
 }
 
