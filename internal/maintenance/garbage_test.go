@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -13,9 +15,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -297,4 +301,32 @@ func TestFullDiskRefusesWritesUntilDeletesReturnSpace(t *testing.T) {
 		assert.NoError(c, err)
 	})
 	f.settle()
+}
+
+// The writer outlives the shard's state, as when every metadata node starts without its volume.
+func TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	var writes errgroup.Group
+	for number := range 300 {
+		writes.Go(func() error {
+			ticket, record := f.storeUncommitted(f.objects.Metadata, fmt.Sprint(number), []byte("data"))
+			defer ticket.Close()
+			return f.objects.Metadata.PutObject(f.ctx, ticket, metadatapb.NewBucketRef(f.bucket), record, nil)
+		})
+	}
+	require.NoError(t, writes.Wait())
+
+	metadataNodes := f.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_METADATA)
+	for _, stopped := range metadataNodes {
+		f.KillNode(stopped.Name)
+	}
+	for _, stopped := range metadataNodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.GetConfig(stopped.Name).DataDirectory, "consensus")))
+		f.StartNode(stopped.Name)
+	}
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := maintenance.Collect(f.ctx, f.objects)
+		assert.NoError(c, err)
+	})
+	require.EqualValues(t, 600, f.countStoredCopies())
 }

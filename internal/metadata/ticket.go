@@ -78,7 +78,7 @@ func generateWriterID() uint64 {
 func (w *writer) getProgress() (id uint64, progress *metadatapb.Progress) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	progress = &metadatapb.Progress{Revision: w.revision, Mark: w.lastSequence + 1, OpenDistances: make([]uint64, len(w.open))}
+	progress = &metadatapb.Progress{Revision: w.revision, Mark: w.lastSequence + 1, OpenDistances: make([]uint64, len(w.open)), Registered: w.reportedRevision > 0}
 	for position, sequence := range w.open {
 		progress.OpenDistances[len(w.open)-1-position] = progress.Mark - sequence
 	}

@@ -373,6 +373,8 @@ type Progress struct {
 	Mark     uint64 `protobuf:"varint,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// mark minus each open sequence, in ascending order.
 	OpenDistances []uint64 `protobuf:"varint,3,rep,packed,name=open_distances,json=openDistances,proto3" json:"open_distances,omitempty"`
+	// The shard has confirmed an earlier report. A shard without the writer's row has then lost its state.
+	Registered    bool `protobuf:"varint,4,opt,name=registered,proto3" json:"registered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (x *Progress) GetOpenDistances() []uint64 {
 		return x.OpenDistances
 	}
 	return nil
+}
+
+func (x *Progress) GetRegistered() bool {
+	if x != nil {
+		return x.Registered
+	}
+	return false
 }
 
 type Mutation struct {
@@ -2216,11 +2225,14 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
 	"\averdict\x18\x03 \x01(\x0e2\x18.mobula.metadata.VerdictR\averdict\x12)\n" +
-	"\x06probed\x18\x04 \x03(\v2\x11.mobula.blob.CopyR\x06probed\"a\n" +
+	"\x06probed\x18\x04 \x03(\v2\x11.mobula.blob.CopyR\x06probed\"\x81\x01\n" +
 	"\bProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12%\n" +
-	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\"\xc4\v\n" +
+	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
+	"\n" +
+	"registered\x18\x04 \x01(\bR\n" +
+	"registered\"\xc4\v\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +

@@ -36,9 +36,10 @@ func findSequence(writer *metadatapb.Writer, sequence uint64) (position int, ope
 	return slices.BinarySearch(progress.OpenDistances, progress.Mark-sequence)
 }
 
-// recordProgress closes the sequences that command reports as closed. It returns false if the writer has expired.
+// recordProgress closes the sequences that command reports as closed. It returns false if the writer has expired,
+// or if the shard has lost the writer's history: closing those sequences would make orphans of all its confirmed writes.
 func (m *Machine) recordProgress(command *metadatapb.Command) bool {
-	if m.getWriter(command.Writer, false).Id == 0 && m.hasRow(makeKey(tableExpiredWriter, command.Writer, "")) {
+	if m.getWriter(command.Writer, false).Id == 0 && (command.Progress.GetRegistered() || m.hasRow(makeKey(tableExpiredWriter, command.Writer, ""))) {
 		return false
 	}
 	writer := m.getWriter(command.Writer, true)
