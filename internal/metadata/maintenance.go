@@ -27,6 +27,7 @@ func newTableQuery(table metadatapb.Table) *metadatapb.Query {
 
 // ScanCopies streams the copies on node that a shard references, in (writer, sequence) order,
 // each with its owner and blob. It starts after the copy with ID after, unless that is nil.
+// It includes the copies of staged writes that stay undecided for copyScanTimeout.
 func (c *Client) ScanCopies(ctx context.Context, shardID uint32, node rpc.NodeID, after *blobpb.WriteID, visit func(page []*metadatapb.BlobRecord) error) error {
 	query := &metadatapb.Query{Operation: &metadatapb.Query_ScanCopies{ScanCopies: uint32(node)}}
 	if after != nil {
@@ -35,7 +36,7 @@ func (c *Client) ScanCopies(ctx context.Context, shardID uint32, node rpc.NodeID
 	return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetBlobs, visit)
 }
 
-// ListCopies returns one page of ScanCopies, of at most limit records. An empty page is the end.
+// ListCopies returns one page of ScanCopies, of at most limit records besides staged ones. An empty page is the end.
 func (c *Client) ListCopies(ctx context.Context, shardID uint32, node rpc.NodeID, after *blobpb.WriteID, limit int) ([]*metadatapb.BlobRecord, error) {
 	answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{
 		Shard: shardID, Cursor: shard.MakeCopyCursor(uint32(node), after), Limit: uint32(limit),

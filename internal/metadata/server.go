@@ -31,6 +31,8 @@ var (
 const (
 	// waitCheckInterval separates the checks of a query that waits for the end of a hold.
 	waitCheckInterval = time.Second
+	// copyScanTimeout bounds the wait of a scan of a node's copies for pending writes. It outlasts one resolution.
+	copyScanTimeout = blockedResolutionDelay + probeTimeout + replacementTimeout
 	// minVoterCount is the number of replicas below which a write would not survive the loss of a node.
 	minVoterCount = 2
 	// holdCheckInterval separates the checks for expired holds while there are holds.
@@ -218,7 +220,12 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 			return view(database)
 		})
 	}
-	for err == nil && (len(blockers) > 0 || answer.Waiting) {
+	for start := time.Now(); err == nil && (len(blockers) > 0 || answer.Waiting); {
+		if query.GetScanCopies() != 0 && time.Since(start) > copyScanTimeout {
+			// A write may be undecidable until a dead node is removed, and that node's repair and removal need this scan.
+			shard.AddStagedCopies(query, answer, blockers)
+			break
+		}
 		if slices.ContainsFunc(blockers, func(write *shard.Pending) bool { return write.Index != 0 }) {
 			err = local.waitForPending(ctx, blockers, !shard.IsAdvisory(query))
 		} else {

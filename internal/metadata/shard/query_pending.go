@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -37,6 +38,25 @@ func FindBlockers(database *pebble.DB, query *metadatapb.Query, answer *metadata
 	search := blockerSearch{queryRun{rowReader: rowReader{reader: database}, query: query, answer: answer}, pending, horizon}
 	blockers := search.dispatchSearch()
 	return blockers, search.err
+}
+
+// AddStagedCopies adds the staged writes among blockers to a page of ScanCopies, because they may have been confirmed.
+// The other blockers are unconfirmed, and are checked against the topology fence when they execute.
+func AddStagedCopies(query *metadatapb.Query, answer *metadatapb.Answer, blockers []*Pending) {
+	for _, write := range blockers {
+		for _, blobCopy := range write.Blob.GetCopies() {
+			if write.Incarnations != nil && blobCopy.Node == query.GetScanCopies() {
+				record := &metadatapb.BlobRecord{Kind: metadatapb.OwnerKind_OWNER_KIND_OBJECT, BucketId: write.BucketID, Key: write.Key, Blob: write.Blob, Copy: blobCopy}
+				answer.Blobs = append(answer.Blobs, proto.CloneOf(record))
+			}
+		}
+	}
+	compareCopies := func(first, second *metadatapb.BlobRecord) int {
+		return bytes.Compare(makeCopyKey(tableCopy, first.Copy), makeCopyKey(tableCopy, second.Copy))
+	}
+	// A write that has executed since it was published is in the page already, and that record is the current one.
+	slices.SortStableFunc(answer.Blobs, compareCopies)
+	answer.Blobs = slices.CompactFunc(answer.Blobs, func(first, second *metadatapb.BlobRecord) bool { return compareCopies(first, second) == 0 })
 }
 
 type blockerSearch struct {
