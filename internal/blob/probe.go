@@ -82,6 +82,9 @@ func (c *Client) GetIncarnation(node rpc.NodeID) uint64 {
 	return incarnation
 }
 
+// ForgetIncarnation makes GetIncarnation return zero until node acknowledges another copy.
+func (c *Client) ForgetIncarnation(node rpc.NodeID) { c.incarnations.Delete(node) }
+
 // ProbeCopy asks a copy's node for it, directly and through each of relays, and returns the first answer.
 func (c *Client) ProbeCopy(ctx context.Context, probed *blobpb.Copy, incarnation uint64, relays []rpc.NodeID) blobpb.Presence {
 	ctx, cancel := context.WithCancel(ctx)

@@ -19,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -55,6 +56,8 @@ type Service struct {
 	usage        *usageTracker
 	logger       *slog.Logger
 	storeLatency latencyEstimate
+	// nodeIncarnations maps each node that was sent a small copy to the incarnation in its heartbeats at that time.
+	nodeIncarnations sync.Map
 }
 
 // NewService returns a service over a node's clients.

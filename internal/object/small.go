@@ -113,6 +113,7 @@ func (s *smallStore) startCopies(preferred []rpc.NodeID) {
 		if !slices.Contains(s.attempted, node) {
 			s.attempted = append(s.attempted, node)
 		}
+		s.service.forgetEndedIncarnation(node)
 		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, func(incarnation uint64, err error) {
 			outcomes <- copyOutcome{node, incarnation, err}
 		})

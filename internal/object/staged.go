@@ -41,6 +41,18 @@ func (s *stagedWrite) start(nodes []rpc.NodeID) {
 	s.put, _ = service.Metadata.StagePut(w.copies.ticket, metadatapb.NewBucketRef(w.copies.bucket), w.newObject(proposed, s.attributes), s.incarnations)
 }
 
+// forgetEndedIncarnation keeps a write from being staged on an incarnation that heartbeats show to have ended. The
+// node could not refuse that copy, so the write would be undecidable if its gateway and its other node were lost.
+func (s *Service) forgetEndedIncarnation(node rpc.NodeID) {
+	current := s.Member.GetNodeStatus(node).GetIncarnation()
+	if previous, found := s.nodeIncarnations.Load(node); !found || previous.(uint64) != current {
+		if found {
+			s.Blobs.ForgetIncarnation(node)
+		}
+		s.nodeIncarnations.Store(node, current)
+	}
+}
+
 // recordOutcome aborts unless the named incarnation has acknowledged its copy.
 func (s *stagedWrite) recordOutcome(outcome copyOutcome) {
 	if s != nil && s.put != nil && (outcome.err != nil || outcome.incarnation != s.incarnations[slices.Index(s.nodes, outcome.node)]) {

@@ -366,3 +366,23 @@ func TestHotKeyIsReadableUnderConstantWrites(t *testing.T) {
 	close(stop)
 	require.NoError(t, writes.Wait())
 }
+
+// A node cannot refuse a copy on behalf of its earlier incarnation, so after a site loss such a record would be undecidable.
+func TestGatewayStagesNoIncarnationThatIsKnownToHaveEnded(t *testing.T) {
+	f := newStagingFixture(t)
+	node := rpc.ComputeNodeID(eastStore)
+	f.KillNode("east-storage-2")
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	run := f.east.Member.GetNodeStatus(node).GetIncarnation()
+	f.KillNode(eastStore)
+	f.StartNode(eastStore)
+	require.True(t, f.east.Member.WaitUntil(t.Context(), func() bool {
+		return f.east.Member.IsLive(node) && f.east.Member.GetNodeStatus(node).GetIncarnation() != run
+	}))
+
+	f.cutLinks("east-gateway-1", eastStore)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.True(t, rpc.IsTransient(f.putObject(ctx, "key", "new", nil)))
+	require.Zero(t, f.east.Blobs.GetIncarnation(node))
+}
