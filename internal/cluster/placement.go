@@ -30,6 +30,10 @@ const (
 	warmingBatchSize = 64
 	// saturatedTasksPerCore is the load at which a node's weight reaches its minimum, one half.
 	saturatedTasksPerCore = 4
+	// A storage node keeps its own writes while it is within ownCopyTolerance of its site's average. Below
+	// minOwnCopyCount, one burst between two heartbeats could put a whole data set on one node.
+	ownCopyTolerance = 1.1
+	minOwnCopyCount  = 10_000
 	// unknownFreeBytes stands for the free space of a node that reports no capacity.
 	unknownFreeBytes = 1 << 50
 )
@@ -51,6 +55,7 @@ type placement struct {
 	// The tables are built on first use, because most nodes rarely write.
 	getCopysets func() *copysets
 	getTargets  func() []target
+	getOwnIndex func() int32
 }
 
 // target is the state of the node with the same index in copysets.nodes.
@@ -71,7 +76,7 @@ func buildPlacement(previous *placement, clusterMap *Map, nodes map[rpc.NodeID]l
 	} else {
 		p.getCopysets = sync.OnceValue(func() *copysets { return buildCopysets(sites, storageNodes) })
 	}
-	p.getTargets = sync.OnceValue(p.buildTargets)
+	p.getTargets, p.getOwnIndex = sync.OnceValue(p.buildTargets), sync.OnceValue(p.findOwnIndex)
 	return p
 }
 
@@ -89,6 +94,28 @@ func (p *placement) buildTargets() []target {
 		targets[index] = target{id: rpc.NodeID(node.Id), live: state.live, freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
 	}
 	return targets
+}
+
+// findOwnIndex returns the writer's index if it is a storage node that should keep the first copy of a small blob,
+// which saves a hop, and otherwise -1. Once it is fuller than its site's average, it spreads its writes again.
+func (p *placement) findOwnIndex() int32 {
+	sets := p.getCopysets()
+	own, isActive := sets.index[rpc.NodeID(p.writer.Id)]
+	status := p.liveness[rpc.NodeID(p.writer.Id)].status
+	if !isActive || status.GetCapacityBytes() == 0 {
+		return -1
+	}
+	var meanFreeBytes, meanCopyCount float64
+	nodes := sets.sites[p.getFirstSite()].nodes
+	for _, index := range nodes {
+		other := p.liveness[rpc.NodeID(sets.nodes[index].Id)].status
+		meanFreeBytes += float64(other.GetFreeBytes()) / float64(len(nodes))
+		meanCopyCount += float64(other.GetCopyCount()) / float64(len(nodes))
+	}
+	if float64(status.FreeBytes)*ownCopyTolerance < meanFreeBytes || float64(status.CopyCount) > meanCopyCount*ownCopyTolerance || meanCopyCount < minOwnCopyCount {
+		return -1
+	}
+	return own
 }
 
 // getFirstSite returns the index of the writer's site, which receives the first copy.
@@ -164,6 +191,8 @@ func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint
 			preferred = p.appendWindowPartners(buffer[:0], c.sets, anchor, windowStart)
 		case anchor >= 0:
 			preferred = c.sets.partners[anchor]
+		case isWindowed && site == firstSite && p.getOwnIndex() >= 0 && len(request.Exclude) == 0:
+			preferred = append(buffer[:0], p.getOwnIndex())
 		case isWindowed:
 			preferred = appendWindow(buffer[:0], sites[site].nodes, windowStart, windowSize)
 		default:

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -15,14 +16,18 @@ const (
 	// A batch is full at maxBatchItemCount items or maxBatchSize bytes.
 	maxBatchItemCount = 256
 	maxBatchSize      = 256 << 10
+	// mutationPacingInterval separates the batches of a busy client on a busy machine.
+	mutationPacingInterval = 4 * time.Millisecond
 )
 
-// batcher sends the items that have queued as one request. It has no timer: an item
-// waits only while maxBatchesInFlight requests are unanswered.
+// batcher sends the items that have queued as one request. Unless the pacer delays
+// it, an item waits only while maxBatchesInFlight requests are unanswered.
 type batcher[Item, Response any] struct {
 	// ctx ends with the client.
 	ctx  context.Context
 	send func(ctx context.Context, items []Item, recordFailure func(error)) (Response, error)
+	// pacer, if set, is shared by the batchers of all shards.
+	pacer *rpc.Pacer
 
 	mutex       sync.Mutex
 	queue       []*batch[Item, Response]
@@ -94,6 +99,9 @@ func (b *batcher[Item, Response]) leaveBatch(current *batch[Item, Response]) {
 }
 
 func (b *batcher[Item, Response]) sendBatches() {
+	if b.pacer != nil {
+		b.pacer.WaitForSlot(mutationPacingInterval)
+	}
 	b.mutex.Lock()
 	for len(b.queue) > 0 {
 		current := b.queue[0]

@@ -44,6 +44,7 @@ const (
 // failovers until ctx ends. Mutations apply at most once and are durable in both sites on success.
 // Reads are linearizable. A transient error (rpc.IsTransient) leaves the outcome unknown.
 type Client struct {
+	pacer     rpc.Pacer
 	member    *cluster.Member
 	transport *rpc.Transport
 	router    *consensus.Router
@@ -81,7 +82,7 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 		shardID, state := uint32(position), &c.shards[position]
 		state.writer.id = writerID
 		state.resolutions.flush = func() { c.flushResolutions(shardID) }
-		state.mutations.ctx, state.lookups.ctx = c.ctx, c.ctx
+		state.mutations.ctx, state.lookups.ctx, state.mutations.pacer = c.ctx, c.ctx, &c.pacer
 		state.mutations.send = func(ctx context.Context, mutations [][]byte, recordFailure func(error)) (*metadatapb.Reply, error) {
 			return c.sendCommand(ctx, shardID, mutations, consensus.AllSites, recordFailure)
 		}

@@ -21,6 +21,9 @@ const (
 	// start a collection every few milliseconds. Padding raises the heap goal; its pages are never touched.
 	storageHeapPaddingBytes = 16 << 20
 	serverHeapPaddingBytes  = 32 << 20
+	// smallMachineCores is the size up to which a thread in fdatasync idles a large share of the Go scheduler's
+	// processors until the runtime takes it back. Such a machine gets a spare one for each log that it syncs.
+	smallMachineCores = 8
 	// joinWarningInterval separates the warnings of a node that has not joined.
 	joinWarningInterval = 10 * time.Second
 )
@@ -28,6 +31,9 @@ const (
 // Run runs a node as the main work of its process, until ctx ends, a listener fails or the cluster refuses the node.
 func Run(ctx context.Context, config Config) error {
 	defer runtime.KeepAlive(configureGarbageCollector(config))
+	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() <= smallMachineCores {
+		runtime.GOMAXPROCS(runtime.NumCPU() + config.countSyncingRoles())
+	}
 	n, err := Start(config)
 	if err != nil {
 		return err
@@ -54,6 +60,15 @@ func Run(ctx context.Context, config Config) error {
 	n.logger.Info("node stopping")
 	defer n.logger.Info("node stopped")
 	return errors.Join(err, n.Close())
+}
+
+func (c *Config) countSyncingRoles() (count int) {
+	for _, role := range []clusterpb.Role{clusterpb.Role_ROLE_METADATA, clusterpb.Role_ROLE_STORAGE} {
+		if c.hasRole(role) {
+			count++
+		}
+	}
+	return count
 }
 
 // configureGarbageCollector returns the heap padding, which the caller keeps alive. GOGC overrides it.

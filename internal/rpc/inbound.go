@@ -63,7 +63,8 @@ func (t *Transport) serveStream(stream *stream, from NodeID) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
-	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue()}
+	peer, _ := t.GetPeer(from)
+	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue(peer.Site != t.config.Self.Site)}
 	go func() {
 		_ = connection.queue.writeFrames(ctx, stream) // The caller sees the failure as a closed connection.
 		cancel()

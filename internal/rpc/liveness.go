@@ -51,12 +51,7 @@ func (c *outboundConnection) noteSend(oneWay bool) {
 	}
 }
 
-func (t *Transport) wakeMonitor() {
-	select {
-	case t.monitorWakeups <- struct{}{}:
-	default:
-	}
-}
+func (t *Transport) wakeMonitor() { signal(t.monitorWakeups) }
 
 // monitorConnections sleeps until a connection needs a check or sends.
 func (t *Transport) monitorConnections() {
