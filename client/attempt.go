@@ -19,7 +19,8 @@ import (
 const (
 	// progressTimeout bounds an attempt's wait for the gateway, which answers 503 within 10 s.
 	progressTimeout = 20 * time.Second
-	signingRegion   = "us-east-1"
+	// signingRegion is not us-east-1, where creating one's own bucket again succeeds.
+	signingRegion = "mobula"
 	// smallBodyBytes is the largest body whose transmission is too brief to need progress tracking.
 	smallBodyBytes = 64 << 10
 )

@@ -100,6 +100,7 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 // stripPinnedObject clears the fields that tasks do not use, since a scheduler holds a million of them.
 func stripPinnedObject(pinned *metadatapb.PinnedObject) *metadatapb.PinnedObject {
 	if object := pinned.Object; object != nil {
+		object.VersionId, object.Ordinal, object.NoncurrentUnixMs = "", 0, 0
 		object.Key, object.Attributes, object.PartRuns, object.ModifiedUnixMs, object.Index = "", nil, nil, 0, 0
 	}
 	return pinned

@@ -19,6 +19,8 @@ func testBuckets(t *testing.T, f *fixture) {
 	require.NoError(t, err)
 	_, err = f.west.CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: f.bucket})
 	requireCode(t, "BucketAlreadyOwnedByYou", err)
+	_, err = f.west.CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: f.bucket}, func(options *awss3.Options) { options.Region = "us-east-1" })
+	require.NoError(t, err)
 	for _, name := range []string{"ab", "Upper", "a..b", "-ab", "_mobula", "192.168.0.1", strings.Repeat("a", 64)} {
 		_, err = f.west.CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: &name})
 		requireCode(t, "InvalidBucketName", err)

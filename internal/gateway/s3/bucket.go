@@ -52,6 +52,10 @@ func (e *exchange) createBucket() error {
 	if errors.Is(err, object.ErrBucketExists) {
 		existing, resolveErr := e.objects.ResolveBucket(e.ctx, e.bucketName)
 		if resolveErr == nil && existing.OwnerId == e.user.Id {
+			// S3 lets the owner repeat the creation in this region only.
+			if strings.Contains(e.getHeader("Authorization"), "/"+defaultRegion+"/s3/") {
+				return nil
+			}
 			return auth.Errorf(http.StatusConflict, "BucketAlreadyOwnedByYou", "bucket %q already exists, and you own it", e.bucketName)
 		}
 	}

@@ -220,6 +220,16 @@ func getObjectChecksum(version *metadatapb.Object) *metadatapb.ClientChecksum {
 	return newBlobChecksum(version.Blob.GetChecksum())
 }
 
+// getCompletedPartChecksum returns the checksum of one of version's parts, or nil if it was not kept.
+func getCompletedPartChecksum(version *metadatapb.Object, number int) *metadatapb.ClientChecksum {
+	stored := getObjectChecksum(version)
+	size := len(stored.Digest)
+	if len(stored.PartDigests) < number*size {
+		return nil
+	}
+	return &metadatapb.ClientChecksum{Algorithm: stored.Algorithm, Digest: stored.PartDigests[(number-1)*size : number*size]}
+}
+
 // formatChecksum appends the part count to a composite checksum, which tells clients not to compare it with the bytes.
 func formatChecksum(value *metadatapb.ClientChecksum, partCount uint32) string {
 	text := base64.StdEncoding.EncodeToString(value.Digest)

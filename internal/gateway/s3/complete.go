@@ -20,6 +20,9 @@ import (
 // minPartBytes applies to every part but the last.
 const minPartBytes = 5 << 20
 
+// maxPartDigestBytes bounds the parts' checksums in an object's record, which every read and listing decodes.
+const maxPartDigestBytes = 4 << 10
+
 // completion is a client's description of the object that an upload is to become.
 type completion struct {
 	XMLName xml.Name        `xml:"CompleteMultipartUpload"`
@@ -217,8 +220,12 @@ func combineChecksums(chosen *algorithm, composite bool, parts []*metadatapb.Par
 	digests := chosen.newHash()
 	var crc uint64
 	var padded [8]byte
+	var partDigests []byte
 	for _, part := range parts {
 		value := findPartChecksum(part, chosen.name)
+		if len(parts)*chosen.digestSize <= maxPartDigestBytes {
+			partDigests = append(partDigests, value.GetDigest()...)
+		}
 		switch {
 		case value == nil:
 			return nil, newBadRequest("InvalidRequest", "part %d was uploaded without a %s checksum", part.Number, chosen.name)
@@ -230,7 +237,7 @@ func combineChecksums(chosen *algorithm, composite bool, parts []*metadatapb.Par
 		}
 	}
 	if composite {
-		return &metadatapb.ClientChecksum{Algorithm: chosen.name, Digest: digests.Sum(nil), Composite: true}, nil
+		return &metadatapb.ClientChecksum{Algorithm: chosen.name, Digest: digests.Sum(nil), Composite: true, PartDigests: partDigests}, nil
 	}
-	return &metadatapb.ClientChecksum{Algorithm: chosen.name, Digest: binary.BigEndian.AppendUint64(nil, crc)[len(padded)-chosen.digestSize:]}, nil
+	return &metadatapb.ClientChecksum{Algorithm: chosen.name, Digest: binary.BigEndian.AppendUint64(nil, crc)[len(padded)-chosen.digestSize:], PartDigests: partDigests}, nil
 }

@@ -77,16 +77,16 @@ func parseWriteCondition(header http.Header) (*metadatapb.Condition, error) {
 		return parseETagCondition(strings.Join(match, ","))
 	case len(noneMatch) == 1 && unquoteETag(noneMatch[0]) == "*":
 		return &metadatapb.Condition{MustNotExist: true}, nil
-	default:
-		return nil, newNotImplemented("a write with an If-None-Match other than *")
 	}
+	condition, err := parseETagCondition(strings.Join(noneMatch, ","))
+	return &metadatapb.Condition{ExcludedEtag: condition.GetEtag()}, err
 }
 
 func parseETagCondition(text string) (*metadatapb.Condition, error) {
 	const maxETagBytes = 128
 	etag := unquoteETag(text)
 	if strings.Contains(etag, ",") {
-		return nil, newNotImplemented("a write with more than one ETag in If-Match")
+		return nil, newNotImplemented("a write with more than one ETag in a condition")
 	}
 	// An empty ETag would make the write unconditional.
 	if etag == "" || len(etag) > maxETagBytes {

@@ -148,17 +148,23 @@ func (d *download) sendHeader() {
 	if tagCount := len(version.Attributes.GetTags()); tagCount > 0 {
 		d.setHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}
+	withChecksum := strings.EqualFold(d.getHeader("X-Amz-Checksum-Mode"), "ENABLED")
 	isPart := version.PartCount > 0 && d.query.Has("partNumber")
 	if isPart {
 		d.setHeader("x-amz-mp-parts-count", strconv.Itoa(int(version.PartCount)))
+		number, _ := parsePartNumber(d.query) // selectRange has validated it.
+		if value := getCompletedPartChecksum(version, int(number)); value != nil && withChecksum {
+			d.setChecksumHeader(value, 0)
+			d.setHeader("x-amz-checksum-type", getChecksumType(getObjectChecksum(version)))
+		}
 	}
 	if selected.partial {
 		d.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, version.Blob.GetSize()))
 		d.response.WriteHeader(http.StatusPartialContent)
 		return
 	}
-	// Clients compare a checksum with the body that they receive, so only a whole object carries one.
-	if !isPart && strings.EqualFold(d.getHeader("X-Amz-Checksum-Mode"), "ENABLED") {
+	// Clients compare a checksum with the body that they receive, so only a whole object carries the object's.
+	if !isPart && withChecksum {
 		value := getObjectChecksum(version)
 		d.setChecksumHeader(value, version.PartCount)
 		d.setHeader("x-amz-checksum-type", getChecksumType(value))
@@ -222,6 +228,7 @@ func (d *document) addObjectParts(version *metadatapb.Object, page partPage) {
 		d.openElement("Part")
 		d.addInteger("PartNumber", int64(number))
 		d.addInteger("Size", part.length)
+		d.addChecksum(getCompletedPartChecksum(version, number), 0)
 		d.closeElement("Part")
 	}
 	d.closeElement("ObjectParts")

@@ -51,7 +51,8 @@ func testMultipartChecksums(t *testing.T, f *fixture) {
 	second := f.requireStatus(206, "GET", "/key?partNumber=2", "", "X-Amz-Checksum-Mode", "ENABLED")
 	require.True(t, second.body == string(parts[1]))
 	require.Equal(t, "3", second.header.Get("X-Amz-Mp-Parts-Count"))
-	require.NotContains(t, fmt.Sprint(second.header), "Checksum")
+	partDigest := sha256.Sum256(parts[1])
+	require.Equal(t, base64.StdEncoding.EncodeToString(partDigest[:]), second.header.Get("X-Amz-Checksum-Sha256"))
 	f.requireStatus(416, "GET", "/key?partNumber=4", "")
 
 	attributes, err := f.west.GetObjectAttributes(f.ctx, &awss3.GetObjectAttributesInput{Bucket: f.bucket, Key: aws.String("key"),

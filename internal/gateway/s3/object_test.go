@@ -232,6 +232,8 @@ func testConditionalWrites(_ *testing.T, f *fixture) {
 	f.requireStatus(404, "PUT", "/key", "first", "If-Match", "*")
 	f.requireStatus(200, "PUT", "/key", "first", "If-None-Match", "*")
 	f.requireStatus(412, "PUT", "/key", "second", "If-None-Match", "*")
+	f.requireStatus(412, "PUT", "/key", "second", "If-None-Match", computeETag([]byte("first")))
+	f.requireStatus(200, "PUT", "/key", "first", "If-None-Match", computeETag([]byte("other")))
 	f.requireStatus(200, "PUT", "/key", "second", "If-Match", computeETag([]byte("first")))
 	f.requireStatus(412, "PUT", "/key", "third", "If-Match", computeETag([]byte("first")))
 	f.requireStatus(412, "DELETE", "/key", "", "If-Match", computeETag([]byte("first")))

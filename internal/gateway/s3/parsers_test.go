@@ -242,7 +242,7 @@ func TestAdmissionBoundsRequestsAndMemory(t *testing.T) {
 func TestWriteConditionIsNeverDropped(t *testing.T) {
 	for _, header := range []http.Header{
 		{"If-Match": {""}}, {"If-Match": {`""`}}, {"If-Match": {`"a", "b"`}}, {"If-None-Match": {""}},
-		{"If-None-Match": {`"a"`}}, {"If-Match": {"*"}, "If-None-Match": {"*"}},
+		{"If-None-Match": {`"a"`, "*"}}, {"If-Match": {"*"}, "If-None-Match": {"*"}},
 	} {
 		_, err := parseWriteCondition(header)
 		require.IsType(t, &auth.Error{}, err, header)

@@ -49,7 +49,7 @@ var bucketOperations = []operation{
 	{name: "GetBucketLocation", method: http.MethodGet, subresource: "location", run: (*exchange).getBucketLocation},
 	{name: "GetBucketVersioning", method: http.MethodGet, subresource: "versioning", run: (*exchange).getBucketVersioning},
 	{name: "PutBucketVersioning", method: http.MethodPut, subresource: "versioning", access: accessOwner, run: (*exchange).putBucketVersioning},
-	{name: "GetBucketLifecycleConfiguration", method: http.MethodGet, subresource: "lifecycle", run: (*exchange).getBucketLifecycle},
+	{name: "GetBucketLifecycleConfiguration", method: http.MethodGet, subresource: "lifecycle", access: accessOwner, run: (*exchange).getBucketLifecycle},
 	{name: "PutBucketLifecycleConfiguration", method: http.MethodPut, subresource: "lifecycle", access: accessOwner, run: (*exchange).putBucketLifecycle},
 	{name: "DeleteBucketLifecycle", method: http.MethodDelete, subresource: "lifecycle", access: accessOwner, run: (*exchange).deleteBucketLifecycle},
 	{name: "DeleteObjects", method: http.MethodPost, subresource: "delete", access: accessAnyGrant, run: (*exchange).deleteObjects},

@@ -72,6 +72,7 @@ func testVersions(t *testing.T, f *fixture) {
 	f.requireStatus(405, "DELETE", "/key?tagging&versionId="+marker, "")
 	f.requireStatus(400, "PUT", "/copy", "", "X-Amz-Copy-Source", *f.bucket+"/key?versionId="+marker)
 	f.requireStatus(404, "PUT", "/key", "new", "If-Match", "*")
+	f.requireStatus(412, "DELETE", "/key", "", "If-Match", "*")
 	f.requireStatus(400, "GET", "/key?versionId=7", "")
 	require.Contains(t, f.requireStatus(404, "GET", "/other?versionId="+first, "").body, "NoSuchVersion")
 	require.Empty(t, f.listAllPages(2, "", "", "", 10))

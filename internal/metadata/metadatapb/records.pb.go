@@ -147,7 +147,9 @@ type ClientChecksum struct {
 	Algorithm string `protobuf:"bytes,1,opt,name=algorithm,proto3" json:"algorithm,omitempty"`
 	Digest    []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The digest covers the parts' digests instead of the object's bytes.
-	Composite     bool `protobuf:"varint,3,opt,name=composite,proto3" json:"composite,omitempty"`
+	Composite bool `protobuf:"varint,3,opt,name=composite,proto3" json:"composite,omitempty"`
+	// The concatenated digests of a multipart object's parts, unless they are too many.
+	PartDigests   []byte `protobuf:"bytes,4,opt,name=part_digests,json=partDigests,proto3" json:"part_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *ClientChecksum) GetComposite() bool {
 		return x.Composite
 	}
 	return false
+}
+
+func (x *ClientChecksum) GetPartDigests() []byte {
+	if x != nil {
+		return x.PartDigests
+	}
+	return nil
 }
 
 // Provenance names the task that wrote an object.
@@ -557,7 +566,9 @@ type Condition struct {
 	// If-None-Match: *
 	MustNotExist bool `protobuf:"varint,1,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
 	// If-Match: an unquoted ETag, or * for any version.
-	Etag          string `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
+	Etag string `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
+	// If-None-Match: an unquoted ETag.
+	ExcludedEtag  string `protobuf:"bytes,3,opt,name=excluded_etag,json=excludedEtag,proto3" json:"excluded_etag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +613,13 @@ func (x *Condition) GetMustNotExist() bool {
 func (x *Condition) GetEtag() string {
 	if x != nil {
 		return x.Etag
+	}
+	return ""
+}
+
+func (x *Condition) GetExcludedEtag() string {
+	if x != nil {
+		return x.ExcludedEtag
 	}
 	return ""
 }
@@ -1174,11 +1192,12 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"versioning\"0\n" +
 	"\x04Pair\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x87\x01\n" +
 	"\x0eClientChecksum\x12\x1c\n" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
-	"\tcomposite\x18\x03 \x01(\bR\tcomposite\"\xba\x01\n" +
+	"\tcomposite\x18\x03 \x01(\bR\tcomposite\x12!\n" +
+	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xba\x01\n" +
 	"\n" +
 	"Provenance\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
@@ -1214,10 +1233,11 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"E\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"j\n" +
 	"\tCondition\x12$\n" +
 	"\x0emust_not_exist\x18\x01 \x01(\bR\fmustNotExist\x12\x12\n" +
-	"\x04etag\x18\x02 \x01(\tR\x04etag\"\xa5\x01\n" +
+	"\x04etag\x18\x02 \x01(\tR\x04etag\x12#\n" +
+	"\rexcluded_etag\x18\x03 \x01(\tR\fexcludedEtag\"\xa5\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +

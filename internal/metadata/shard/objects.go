@@ -30,7 +30,8 @@ func checkCondition(condition *metadatapb.Condition, current *metadatapb.Object)
 		if etag != "" {
 			return newOutcome(metadatapb.Code_CODE_NO_SUCH_KEY)
 		}
-	} else if condition.GetMustNotExist() || etag != "" && etag != "*" && etag != current.FormatETag() {
+	} else if condition.GetMustNotExist() || etag != "" && etag != "*" && etag != current.FormatETag() ||
+		condition.GetExcludedEtag() != "" && condition.ExcludedEtag == current.FormatETag() {
 		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
 	}
 	return nil
@@ -67,6 +68,9 @@ func (m *Machine) deleteObject(mutation *metadatapb.Mutation, request *metadatap
 	key := makeKey(tableObject, bucket.Id, request.Key)
 	current := getRow[metadatapb.Object](&m.rowReader, key)
 	rejection := checkCondition(request.Condition, current)
+	if rejection != nil && current == nil && m.findInHistory(bucket.Id, request.Key, currentMarkerID) != nil {
+		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
+	}
 	if rejection == nil && isVersioned(mutation.Bucket, bucket) {
 		return m.pushDeleteMarker(bucket, current, mutation)
 	}
