@@ -42,7 +42,7 @@ type StateMachine interface {
 	// indexed, and is committed atomically with the applied index. An error means that
 	// the local database is damaged: the replica is discarded and rebuilt.
 	Apply(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
-	// Publish runs after a batch is committed, and before its proposers and readers resume.
+	// Publish runs after Load and after a batch is committed, before its proposers and readers resume.
 	Publish(appliedIndex uint64)
 }
 

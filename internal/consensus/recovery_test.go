@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -317,4 +318,28 @@ func TestDamagedUncommittedEntryIsNotAcknowledged(t *testing.T) {
 	c.start(damaged.name)
 	require.Zero(t, c.read(damaged.name, "uncommitted"))
 	c.requireEqualState(threeVoters...)
+}
+
+type publishingMachine struct {
+	counterMachine
+	publishedIndex *atomic.Uint64
+}
+
+func (m publishingMachine) Publish(appliedIndex uint64) { m.publishedIndex.Store(appliedIndex) }
+
+// A scan passes the published index to the replica of its next page, as the lower bound of that one's state.
+func TestLoadedIndexIsPublishedBeforeAnyFurtherEntry(t *testing.T) {
+	c := startTestCluster(t, threeVoters, false)
+	node := c.nodes["witness-1"]
+	c.write(node.name, "key", AllSites)
+	require.NoError(t, node.group.Load().store.flush())
+	c.crash(excludeNames(threeVoters, node.name)...)
+	require.NoError(t, node.host.StopGroup(testGroup))
+
+	machine := publishingMachine{counterMachine{&node.failApply}, new(atomic.Uint64)}
+	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, StateMachine: machine})
+	require.NoError(t, err)
+	appliedIndex := group.GetStatus().AppliedIndex
+	require.Greater(t, appliedIndex, initialEntry.index)
+	require.GreaterOrEqual(t, machine.publishedIndex.Load(), appliedIndex)
 }

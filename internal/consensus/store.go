@@ -162,6 +162,7 @@ func (s *store) load() (appliedState, error) {
 		return appliedState{}, errors.Join(err, d.Close())
 	}
 	s.database = d
+	s.group.config.StateMachine.Publish(state.index)
 	s.appliedIndex.Store(state.index)
 	return state, nil
 }

@@ -133,7 +133,7 @@ func (r *resolver) run(ctx context.Context) {
 					start(write, false)
 				}
 			}
-			previousHorizon = published.GetHorizon()
+			previousHorizon = published.AppliedIndex
 		}
 	}
 }

@@ -193,7 +193,7 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	view := func(database *pebble.DB) (err error) {
 		// A write leaves Pending only after the database has it, so this precedes the read.
 		if published = local.machine.GetPublished(); horizon == 0 {
-			horizon = published.GetHorizon()
+			horizon = published.AppliedIndex
 		}
 		if answer, err = shard.RunQuery(database, query); err == nil {
 			blockers, err = shard.FindBlockers(database, query, answer, published.Pending, horizon)

@@ -95,7 +95,7 @@ type Machine struct {
 
 // Published is the state that other goroutines may read.
 type Published struct {
-	// AppliedIndex is zero from Load until the next Publish.
+	// AppliedIndex is zero from Load until the Publish that follows it, during which no query runs.
 	AppliedIndex uint64
 	Holds        []Hold
 	// HoldsChanged is closed once a hold has begun, been granted or ended.

@@ -12,17 +12,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// GetHorizon returns an applied index at which every pending write had arrived.
-func (p Published) GetHorizon() uint64 {
-	horizon := p.AppliedIndex
-	if horizon == 0 {
-		for _, write := range p.Pending {
-			horizon = max(horizon, write.Index, write.ArrivalIndex)
-		}
-	}
-	return horizon
-}
-
 // IsAdvisory reports whether query's answer is safe without the pending writes, and only more useful with them.
 func IsAdvisory(query *metadatapb.Query) bool {
 	return query.GetScanGarbage() != nil || query.GetScanTable() == metadatapb.Table_TABLE_BUCKETS
