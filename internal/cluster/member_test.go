@@ -115,7 +115,9 @@ func TestMutationsNeedBothSites(t *testing.T) {
 
 func TestLivenessWorksWithoutMajority(t *testing.T) {
 	ctx, c := startCluster(t)
-	version := c.GetNode("east-gateway-1").Member.GetMap().GetVersion()
+	current, err := c.GetNode("east-gateway-1").Member.RefreshMap(ctx)
+	require.NoError(t, err)
+	version := current.GetVersion()
 	// East has no control replica left, so its nodes report to west.
 	for _, name := range []string{"east-metadata-1", "east-metadata-2", "witness-metadata-1"} {
 		c.KillNode(name)
