@@ -64,3 +64,57 @@ Of the data-loss cases that need no garbage collection, stale reads (4), a forge
 snapshot crashes (6), create-only races (11) and failed syncs (13) already had tests. Two halves were missing, and
 passed when they were added: listings after a rejoin (10, `TestListingsAfterARejoinOmitDeletedKeys`), and no
 repeated task while writes are refused (12, `TestMetadataOutageExpiresNoTask`).
+
+# Second review: the latency steps, maintenance and forced recovery
+
+Another model that wrote none of the code read parallel commit, commit notices, read leases and their three Spin models, and then
+versioning, `maintenance` and forced recovery. It found no way in which a single fault loses a confirmed write, gives a stale
+lookup or applies a rejected one. Each finding has a test that failed before its fix.
+
+## Findings
+
+| Fault | Before the fix | Test |
+| --- | --- | --- |
+| A staged write's gateway and one of its nodes die. The other node has restarted and lacks its copy. | Only the dead node's removal decides that write, and the scan of its copies waited for the write. Its repair in that shard stopped at that page, and `node remove --force` failed every time. | `TestDeadNodeOfAnUndecidableStagedWriteCanBeRemoved` |
+| A storage node restarts, and a gateway first writes to it much later. | The gateway staged on the old incarnation, which cannot refuse. So a restart at any earlier time counted as the second fault above. | `TestGatewayStagesNoIncarnationThatIsKnownToHaveEnded` |
+| Every metadata node starts with an empty directory, and the gateways keep running. | A writer registered again with its low-water mark, so all its confirmed copies were orphans: 600 of 600 were deleted, despite the limit of 256. | `TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState` |
+| A site is lost, and a replica of the survivor is rolled back, or is down and newer than the chosen log's membership. | A forced removal could lose a confirmed write without a warning. | `TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites` |
+| A lease holder's machine reboots. | Its boot clock was below its last granted request, so its site had no lease for the rest of the term. Tests share one clock and had missed it. | `TestHolderRegainsLeaseAfterRebootResetsItsClock` |
+| A replica restarts with a pending write, and serves a scan's first page before its next entry. | It gave that write's index as the bound for later pages, which a lagging replica could answer without later confirmed writes. The test shows the missing index; the stale page was traced. | `TestLoadedIndexIsPublishedBeforeAnyFurtherEntry` |
+
+**Waiting is a dependency.** Making every scan wait for staged writes is safe, but the scan of a node's copies is itself the way
+out of an undecidable one. It now waits for one resolution and then reports the staged copies as referenced. Skipping them was
+rejected: the write may have been confirmed, and the removal's preview must count it.
+
+**The reboot.** Forgetting the granted request when the peer is fenced would be unsafe. Incarnations have no order, so the fence may
+be spurious, and any old release would then end the live holder's grant at the leader. It is forgotten only once the grant has expired.
+
+## Suspicions that proved false
+
+All were traced in the code, not tested.
+
+- In a lone site the resolver asks for one copy per site, and could verify a write with one. Placement raises that to two.
+- The resolver could replace a copy with one in the other site. The deficient site's node is always chosen first.
+- A corrupt copy could become absent, and so be refused after its acknowledgement. It stays indexed, and compaction keeps its segment.
+- A probe could call an unsynced copy durable after a process crash. Recovery syncs the open segment.
+- A resolution has no conflict span. Whatever it executes is already pending, and readers wait for that; the end of a hold conflicts with every key.
+- Deleting a version could promote a key into a leased listing unnoticed. The deletion names the key, and blocks even under a listed common prefix.
+- A late staged record could apply after its PUT got 404. It has the same bucket generation, so the same fence rejects it.
+- A write that is staged before versioning is enabled could destroy a later version. Later writes of its key queue behind it.
+- A staged write could enter a deleted bucket, or land on a drained node. The bucket's fence counts pending writes, and scans wait for them or report them.
+- A finalization needs only a majority, so a forced recovery could lose it after the predecessor was collected. Collection first commits in both sites.
+- A delayed envelope gets its epoch when it is sent, and could carry an old grant or notice. Both are made after the iteration's events and leave in it.
+- A lease could outlive a snapshot installation or the holder's removal. The first resets the leader, and a membership entry conflicts with every key.
+- `RefreshMap` could be stale under a lease. The control group lists no spans, so it waits for every unapplied entry.
+- The barrier's one-commit shortcut could accept a lapsed hold. Every replica starts its timer after the client's, and the margin is a factor of two.
+
+## What the models leave out
+
+Their transitions match the code. None has a scan, which is where two findings were. `leases.pml` has three voters, no membership
+change, no reboot of the clock and no notices; `notice.pml` has no leases and no forwarded notice. Those combinations were only traced.
+
+## Open, by reasoning only
+
+- After a shard has lost every replica, a node still deletes up to 256 of its copies in that shard. Closing that needs a shard identity that stores record.
+- An undecidable staged write blocks its key, the listings and snapshots that cover it, and its shard's fsck and audit, until the silent node returns or is removed.
+- A forced removal warns and proceeds. It cannot tell an intact restart from a rollback, so it warns of both.
