@@ -6,6 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
 )
 
 // maxOpenRequests bounds an open-loop client's connections. A request past it counts as an error.
@@ -50,6 +53,9 @@ func (t *Target) runLoad(ctx context.Context, load Load, stop <-chan struct{}, r
 		}
 		if !scheduled.Before(measured) || err != nil {
 			report.recordRequest(scheduled, err, name, siteNames[index%len(siteNames)])
+		}
+		if client.GetErrorCode(err) == api.CodeSlowDown {
+			report.recordRequest(scheduled, nil, name+" SlowDown")
 		}
 	}
 

@@ -29,6 +29,8 @@ type Config struct {
 	ClientIndex, ClientCount int
 	// StartTime, if set, delays the measured part, so that several machines begin together.
 	StartTime time.Time
+	// DisableRetries makes each failed attempt of a timed write an error, so that the report counts 503 replies.
+	DisableRetries bool
 	// Progress receives a line for each step.
 	Progress io.Writer
 }
@@ -39,6 +41,8 @@ type Target struct {
 	bucket  string
 	sites   []string
 	clients []*client.Client
+	// loadClients send the write mix. They equal clients unless Config.DisableRetries is set.
+	loadClients []*client.Client
 }
 
 // Connect creates the run's bucket.
@@ -49,13 +53,20 @@ func Connect(ctx context.Context, config Config) (*Target, error) {
 		return nil, err
 	}
 	for _, site := range t.sites {
-		siteClient, err := client.New(client.Config{
+		clientConfig := client.Config{
 			Endpoints: config.Endpoints[site], AccessKey: config.AccessKey, SecretKey: config.SecretKey, RoundRobin: true, TLS: tlsConfig,
-		})
+		}
+		siteClient, err := client.New(clientConfig)
 		if err != nil {
 			return nil, err
 		}
 		t.clients = append(t.clients, siteClient)
+		if clientConfig.DisableRetries = config.DisableRetries; config.DisableRetries {
+			if siteClient, err = client.New(clientConfig); err != nil {
+				return nil, err
+			}
+		}
+		t.loadClients = append(t.loadClients, siteClient)
 	}
 	if err := t.clients[0].CreateBucket(ctx, t.bucket); err != nil && client.GetErrorCode(err) != "BucketAlreadyOwnedByYou" {
 		return nil, err
@@ -65,7 +76,7 @@ func Connect(ctx context.Context, config Config) (*Target, error) {
 
 // Close closes the connections.
 func (t *Target) Close() {
-	for _, siteClient := range t.clients {
+	for _, siteClient := range slices.Concat(t.clients, t.loadClients) {
 		siteClient.Close()
 	}
 }

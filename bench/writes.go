@@ -28,6 +28,8 @@ type WriteOptions struct {
 	Size int
 	// DeleteAfter, if set, is the age at which DeleteObjects removes 90% of the keys.
 	DeleteAfter time.Duration
+	// JobRate is the jobs per second that are submitted on the hot directory. Each one is cancelled once it has its snapshot.
+	JobRate float64
 }
 
 // version identifies the bytes of one write. A zero size is a deletion.
@@ -80,24 +82,44 @@ func (t *Target) RunWrites(ctx context.Context, options WriteOptions) (*Report, 
 }
 
 func (m *writeMix) runLoad(ctx context.Context, stop <-chan struct{}, report *Report) error {
-	var deleting sync.WaitGroup
-	defer deleting.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	if m.options.DeleteAfter > 0 {
 		ended := make(chan struct{})
 		defer close(ended)
-		deleting.Go(func() {
+		background.Go(func() {
 			for batch := 0; ; batch++ {
 				select {
 				case <-ended:
 					return
 				case <-time.After(deleteInterval):
-					deleting.Go(func() { m.deleteExpiredKeys(ctx, batch, report) })
+					background.Go(func() { m.deleteExpiredKeys(ctx, batch, report) })
 				}
 			}
 		})
 	}
+	if m.options.JobRate > 0 {
+		ended := make(chan struct{})
+		defer close(ended)
+		background.Go(func() { m.submitJobs(ctx, ended, report) })
+	}
 	m.target.logStep("writing")
 	return m.target.runLoad(ctx, m.options.Load, stop, report, "put", m.putObject)
+}
+
+// submitJobs starts after the warmup, so that the hot directory has keys.
+func (m *writeMix) submitJobs(ctx context.Context, stop <-chan struct{}, report *Report) {
+	sleepUntil(ctx, time.Now().Add(m.options.Warmup))
+	spec := m.target.newJobSpec("true", client.FormatURL(m.target.bucket, "writes/hot/"))
+	load := Load{Rate: m.options.JobRate, Duration: m.options.Duration}
+	// The only error is that of ctx, which the writes report.
+	_ = m.target.runLoad(ctx, load, stop, report, "submit+cancel", func(ctx context.Context, index int) (requestErr, wrongAnswer error) {
+		id, err := m.target.getClient(index).SubmitJob(ctx, spec)
+		if err != nil {
+			return err, nil
+		}
+		return m.target.getClient(index).CancelJob(ctx, id), nil
+	})
 }
 
 func (m *writeMix) chooseWrite() (*keyState, version) {
@@ -131,7 +153,7 @@ func (m *writeMix) chooseWrite() (*keyState, version) {
 func (m *writeMix) putObject(ctx context.Context, index int) (requestErr, wrongAnswer error) {
 	state, next := m.chooseWrite()
 	data := m.generator.generateBytes(next.id, next.size)
-	etag, err := m.target.getClient(index).PutObject(ctx, m.target.bucket, state.key, data, client.PutOptions{})
+	etag, err := m.target.loadClients[index%len(m.target.loadClients)].PutObject(ctx, m.target.bucket, state.key, data, client.PutOptions{})
 	if err == nil && etag != computeETag(data) {
 		return nil, fmt.Errorf("PUT %s returned ETag %s, expected %s", state.key, etag, computeETag(data))
 	}

@@ -18,7 +18,7 @@ const minBenchSize, maxBenchSize = 16, 2 << 20
 
 func newBenchCommand() *cobra.Command {
 	command := newGroupCommand("bench", "Run verified workloads against a temporary local cluster, or the one of --dir or --site",
-		newBenchWriteCommand(), newBenchReadCommand(), newBenchTransferCommand(), newBenchJobLatencyCommand(),
+		newBenchWriteCommand(), newBenchReadCommand(), newBenchOperationsCommand(), newBenchTransferCommand(), newBenchJobLatencyCommand(),
 		newBenchLongTasksCommand(), newBenchBusyNodeCommand(), newBenchMergeCommand(),
 		newBenchJobCommand("job", "Time the small-input job beside the write mix", bench.JobOptions{
 			Dataset: bench.Dataset{Count: 200_000, MinSize: 4 << 10, MaxSize: 64 << 10, Compressed: true}, Command: bench.MapCommand, WriteRate: 1500,
@@ -61,6 +61,7 @@ func newBenchWriteCommand() *cobra.Command {
 	addLoadFlags(command, &options.Load)
 	command.Flags().IntVar(&options.Size, "size", 0, "bytes in every object (default: the mix of 4 KiB to 1 MiB)")
 	command.Flags().DurationVar(&options.DeleteAfter, "delete-after", 0, "delete 90% of the keys at this age")
+	command.Flags().Float64Var(&options.JobRate, "job-rate", 0, "jobs per second to submit on the hot directory, and cancel once they have their snapshots")
 	return command
 }
 
@@ -79,6 +80,19 @@ func newBenchReadCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Operation, "operation", "get", "get, range, head or list")
 	command.Flags().IntVar(&options.ObjectCount, "objects", 10_000, "objects to store first")
 	command.Flags().IntVar(&options.Size, "size", 4096, "bytes in every object")
+	return command
+}
+
+func newBenchOperationsCommand() *cobra.Command {
+	var options bench.OperationOptions
+	command := newWorkloadCommand("operations", "Time each kind of request, one after another", func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		if options.DirectoryCount < 1 || options.KeyCount < options.DirectoryCount {
+			return nil, usageErrorf("--directories is %d, expected 1 to --keys (%d)", options.DirectoryCount, options.KeyCount)
+		}
+		return target.RunOperations(ctx, options)
+	})
+	command.Flags().IntVar(&options.KeyCount, "keys", 100_000, "keys to store for the listings")
+	command.Flags().IntVar(&options.DirectoryCount, "directories", 1000, "directories that hold those keys")
 	return command
 }
 

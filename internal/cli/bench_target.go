@@ -29,6 +29,7 @@ func newWorkloadCommand(name, summary string, run workload) *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 0, "determines the bucket and the data set (default random)")
 	flags.IntVar(&config.ClientIndex, "client-index", 0, "this machine's index among the client machines")
 	flags.IntVar(&config.ClientCount, "client-count", 1, "number of client machines")
+	flags.BoolVar(&config.DisableRetries, "no-retries", false, "count each failed attempt of the write mix as an error, such as 503 SlowDown")
 	startTime := flags.Int64("start-at", 0, "Unix time at which the measured part begins")
 	asJSON, getOptions := addJSONFlag(command), addDevOptionFlags(command)
 	command.MarkFlagsMutuallyExclusive("site", "dir")
