@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -34,7 +36,8 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		writer  *metadatapb.Writer
 		expired bool
 	}
-	writers, pendingCopies := map[uint64]writerState{}, q.collectPendingCopies()
+	// Nearly every copy is referenced, and a scan of the pending table passes each deleted version of its rows in the memtable.
+	writers, getPendingCopies := map[uint64]writerState{}, sync.OnceValue(q.collectPendingCopies)
 	for _, blobCopy := range copies {
 		id := blobCopy.Id
 		if id == nil || id.Shard != q.query.Shard {
@@ -51,7 +54,7 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		status := metadatapb.CopyStatus_COPY_STATUS_UNDECIDED
 		if key := makeCopyKey(tableCopy, blobCopy); q.hasRow(key) {
 			status = metadatapb.CopyStatus_COPY_STATUS_REFERENCED
-		} else if !pendingCopies[string(key)] && (state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark()) {
+		} else if (state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark()) && !getPendingCopies()[string(key)] {
 			status = metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE
 		}
 		q.answer.CopyStatuses = append(q.answer.CopyStatuses, status)

@@ -101,7 +101,8 @@ func (r *rowReader) withIterator(lower, upper []byte, use func(*pebble.Iterator)
 // the key of that last row. key and value are valid during the visit only.
 func (r *rowReader) scanRange(lower, upper []byte, visit func(key, value []byte) bool) (stopKey []byte) {
 	r.withIterator(lower, upper, func(iterator *pebble.Iterator) {
-		for valid := iterator.First(); valid && r.err == nil; valid = iterator.Next() {
+		// Next would step through every version of a row that each command rewrites; NextPrefix seeks past them.
+		for valid := iterator.First(); valid && r.err == nil; valid = iterator.NextPrefix() {
 			if !visit(iterator.Key(), r.getIteratorValue(iterator)) {
 				stopKey = bytes.Clone(iterator.Key())
 				return
