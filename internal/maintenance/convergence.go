@@ -20,6 +20,9 @@ const (
 	maxAuditInterval      = 7 * 24 * time.Hour
 	// auditRowsPerSecond limits a scan of all records of one shard.
 	auditRowsPerSecond = 50_000
+	// maxMovesPerSecond limits all shards' scans together. Each move is a metadata write, and a
+	// lost node's copies are all read from its ten or so partners, however large the cluster is.
+	maxMovesPerSecond = 5000
 	// A scan that keeps failing backs off to retryIntervalFactor times its own duration.
 	retryIntervalFactor = 4
 	// maxConcurrentEvacuations bounds the nodes that one shard empties at a time. They share its bandwidth.
@@ -161,6 +164,7 @@ func (w *shardWorker) auditRecords(ctx context.Context, visit pageVisitor) error
 func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(context.Context, pageVisitor) error) (result scanResult) {
 	startTime := time.Now()
 	pool := newTransferPool(&w.transfers, w.getRepairBandwidth()/float64(w.objects.Metadata.GetShardCount()))
+	pool.minCost = max(pool.minCost, int64(w.getRepairBandwidth()/maxMovesPerSecond))
 	err := readRecords(ctx, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {
 			t, copiesPerSite := *w.topology.Load(), w.objects.Member.GetMap().CountCopiesPerSite(record.BucketId)

@@ -73,6 +73,7 @@ func (p *pacer) waitForTurn(ctx context.Context, cost int64, costPerSecond float
 type transferPool struct {
 	pacer          *pacer
 	bytesPerSecond float64
+	minCost        int64
 	weights        *semaphore.Weighted
 	transfers      sync.WaitGroup
 
@@ -81,13 +82,13 @@ type transferPool struct {
 }
 
 func newTransferPool(shared *pacer, bytesPerSecond float64) *transferPool {
-	return &transferPool{pacer: shared, bytesPerSecond: bytesPerSecond, weights: semaphore.NewWeighted(poolWeight)}
+	return &transferPool{pacer: shared, bytesPerSecond: bytesPerSecond, minCost: minCopyCost, weights: semaphore.NewWeighted(poolWeight)}
 }
 
 // startTransfer waits for capacity and runs transfer in the background. It fails only if ctx ends.
 func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer func(context.Context) error) error {
 	weight := min(max(size, minTransferWeight), maxTransferWeight)
-	if err := p.pacer.waitForTurn(ctx, max(size, minCopyCost), p.bytesPerSecond); err != nil {
+	if err := p.pacer.waitForTurn(ctx, max(size, p.minCost), p.bytesPerSecond); err != nil {
 		return err
 	}
 	if err := p.weights.Acquire(ctx, weight); err != nil {
