@@ -98,31 +98,37 @@ func newStore(g *Group) *store {
 
 func (s *store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
 
+// NewDatabaseOptions returns the format and tuning of a group's database. See journal/scale.md.
+func NewDatabaseOptions() *pebble.Options {
+	options := &pebble.Options{
+		DisableWAL: true, FormatMajorVersion: pebble.FormatVirtualSSTables,
+		MemTableSize: memtableBytes, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+	}
+	// The other levels inherit the filter.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	return options
+}
+
 func (s *store) openDatabase(name string) (*database, error) {
 	if err := wal.CreateDirectory(s.fs, s.getPath(name)); err != nil {
 		return nil, err
 	}
 	d := &database{onDamage: func() { s.group.applier.tasks.push(applyTask{}) }}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	options := &pebble.Options{
-		FS: s.fs, Cache: s.group.host.cache, Logger: databaseLogger{libraryLogger{s.group.logger}, s.group.host},
-		DisableWAL: true, FormatMajorVersion: pebble.FormatVirtualSSTables,
-		MemTableSize: memtableBytes, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { d.reportDamage(info.Details) },
-			BackgroundError: func(err error) {
-				if pebble.IsCorruptionError(err) {
-					d.reportDamage(err)
-				} else {
-					s.group.logger.Error("database background error", "error", err)
-				}
-			},
+	options := NewDatabaseOptions()
+	options.FS, options.Cache, options.Logger = s.fs, s.group.host.cache, databaseLogger{libraryLogger{s.group.logger}, s.group.host}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { d.reportDamage(info.Details) },
+		BackgroundError: func(err error) {
+			if pebble.IsCorruptionError(err) {
+				d.reportDamage(err)
+			} else {
+				s.group.logger.Error("database background error", "error", err)
+			}
 		},
 	}
-	// The other levels inherit the filter.
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	var err error
 	if d.DB, err = pebble.Open(s.getPath(name), options); err != nil {
 		d.cancel()
