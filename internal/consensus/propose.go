@@ -124,7 +124,7 @@ func (r *replica) sendBatch(batch *proposalBatch) {
 		return
 	}
 	envelope := r.loop.reserveEnvelope(r.getPeer(r.status.Leader), len(batch.data), sendNow)
-	envelope.Proposals = append(envelope.Proposals, &consensuspb.Proposal{Term: batch.term, Data: batch.data})
+	envelope.Proposals = append(envelope.Proposals, &consensuspb.Proposal{Term: batch.term, Data: batch.data, AllSites: batch.durability == AllSites})
 }
 
 // receiveProposals accepts forwarded batches. The proposer resends those that are dropped.
@@ -132,6 +132,10 @@ func (r *replica) receiveProposals(p *peer, proposals []*consensuspb.Proposal) {
 	for _, proposal := range proposals {
 		incarnation, sequence, valid := decodeCommandHeader(proposal.Data)
 		if !valid || !r.canAppend() || proposal.Term != r.status.Term || incarnation == p.proposalIncarnation && sequence <= p.proposalSequence {
+			continue
+		}
+		// The proposer has not heard of the silent site yet, and will refuse the batch when it does.
+		if proposal.AllSites && r.status.SilentSite != "" {
 			continue
 		}
 		p.proposalIncarnation, p.proposalSequence = incarnation, sequence

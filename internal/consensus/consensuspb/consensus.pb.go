@@ -741,9 +741,11 @@ func (x *Entry) GetData() []byte {
 
 // Proposal is the data of an entry that only the leader of term may append.
 type Proposal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// The leader drops such a proposal while a data site is silent.
+	AllSites      bool `protobuf:"varint,3,opt,name=all_sites,json=allSites,proto3" json:"all_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +792,13 @@ func (x *Proposal) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Proposal) GetAllSites() bool {
+	if x != nil {
+		return x.AllSites
+	}
+	return false
 }
 
 type SurveyReply struct {
@@ -1411,10 +1420,11 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"2\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"O\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xe8\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
+	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xe8\x01\n" +
 	"\vSurveyReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
