@@ -30,6 +30,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
+const readinessPollInterval = 50 * time.Millisecond
+
 // Options configure a Cluster.
 type Options struct {
 	// ShardCount and StorageNodesPerSite are 2 by default.
@@ -215,7 +217,9 @@ func (c *Cluster) WaitReady() {
 	defer cancel()
 	for _, running := range nodes {
 		if running.Jobs != nil {
-			require.NoError(c.t, running.CheckReady(ctx))
+			require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+				assert.NoError(t, running.CheckReady(ctx))
+			}, clustertest.Timeout, readinessPollInterval)
 		}
 	}
 }
