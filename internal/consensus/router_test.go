@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -38,17 +39,18 @@ func routeByName(ctx context.Context, router *Router, errs map[string]error) (wi
 }
 
 func TestRouteFallsBackAndReturnsToOwnSite(t *testing.T) {
-	t.Parallel()
 	router := newTestRouter(t)
-	winner, first, err := routeByName(t.Context(), router, map[string]error{"west-1": errBlock, "east-1": rpc.Errorf(rpc.NoMajority, "cut")})
-	require.NoError(t, err)
-	require.Equal(t, []string{"west-1", "witness-1"}, []string{first, winner})
+	synctest.Test(t, func(t *testing.T) {
+		winner, first, err := routeByName(t.Context(), router, map[string]error{"west-1": errBlock, "east-1": rpc.Errorf(rpc.NoMajority, "cut")})
+		require.NoError(t, err)
+		require.Equal(t, []string{"west-1", "witness-1"}, []string{first, winner})
 
-	_, first, _ = routeByName(t.Context(), router, nil)
-	require.Equal(t, "witness-1", first)
-	time.Sleep(preferenceLifetime)
-	_, first, _ = routeByName(t.Context(), router, nil)
-	require.Equal(t, "west-1", first)
+		_, first, _ = routeByName(t.Context(), router, nil)
+		require.Equal(t, "witness-1", first)
+		time.Sleep(preferenceLifetime)
+		_, first, _ = routeByName(t.Context(), router, nil)
+		require.Equal(t, "west-1", first)
+	})
 }
 
 func TestRouteReturnsDefinitiveError(t *testing.T) {
@@ -57,11 +59,13 @@ func TestRouteReturnsDefinitiveError(t *testing.T) {
 }
 
 func TestRouteNamesCauseWhenContextEnds(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, _, err := routeByName(ctx, newTestRouter(t), map[string]error{
-		"west-1": rpc.Errorf(rpc.NoMajority, "cut"), "witness-1": rpc.Errorf(rpc.SiteUnreachable, "west is silent"), "east-1": errBlock,
+	router := newTestRouter(t)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _, err := routeByName(ctx, router, map[string]error{
+			"west-1": rpc.Errorf(rpc.NoMajority, "cut"), "witness-1": rpc.Errorf(rpc.SiteUnreachable, "west is silent"), "east-1": errBlock,
+		})
+		require.Equal(t, rpc.SiteUnreachable, rpc.GetCode(err))
 	})
-	require.Equal(t, rpc.SiteUnreachable, rpc.GetCode(err))
 }
