@@ -73,15 +73,25 @@ func TestSortLargerThanTheMemoryLimit(t *testing.T) {
 	}
 }
 
+// isReachableByTasks reports whether tasks may traverse directory. Those of a root node run as an unprivileged user.
+func isReachableByTasks(directory string) bool {
+	for ; os.Geteuid() == 0 && directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+		if info, err := os.Stat(directory); err != nil || info.Mode()&0o001 == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func TestCondaEnvironmentAsToolDirectory(t *testing.T) {
 	environment := ""
 	for _, directory := range filepath.SplitList(os.Getenv("PATH")) {
-		if packages, _ := filepath.Glob(filepath.Join(directory, "..", "conda-meta", "python-3*")); len(packages) > 0 {
+		if packages, _ := filepath.Glob(filepath.Join(directory, "..", "conda-meta", "python-3*")); len(packages) > 0 && isReachableByTasks(directory) {
 			environment = filepath.Dir(filepath.Clean(directory))
 		}
 	}
 	if environment == "" {
-		t.Skip("PATH has no conda environment with Python")
+		harness.SkipForMissingTool(t, "a conda environment with Python that tasks can reach")
 	}
 	c := startClusterWithObjects(t, devcluster.Options{NodeArguments: []string{"--tool-dir=" + environment}}, map[string][]byte{"a.txt": []byte("ACGT")})
 	const script = `import hashlib, os, sys; print(sys.prefix, hashlib.md5(sys.stdin.buffer.read()).hexdigest(), os.access(sys.prefix, os.W_OK))`

@@ -148,7 +148,12 @@ func (c *Cluster) RunCommand(site, program string, arguments ...string) string {
 func RequireTool(t *testing.T, nameOrPath string) {
 	_, lookupErr := exec.LookPath(nameOrPath)
 	if _, err := os.Stat(nameOrPath); err != nil && lookupErr != nil {
-		require.Empty(t, os.Getenv("MOBULA_REQUIRE_TOOLS"), "%s is not installed", nameOrPath)
-		t.Skipf("%s is not installed", nameOrPath)
+		SkipForMissingTool(t, nameOrPath)
 	}
+}
+
+// SkipForMissingTool skips the test, or fails it in CI.
+func SkipForMissingTool(t *testing.T, tool string) {
+	require.Empty(t, os.Getenv("MOBULA_REQUIRE_TOOLS"), "%s is not installed", tool)
+	t.Skipf("%s is not installed", tool)
 }
