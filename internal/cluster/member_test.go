@@ -34,6 +34,19 @@ func waitEverywhere(ctx context.Context, t *testing.T, c *clustertest.Cluster, c
 	}
 }
 
+func TestStorageNodeOfLargeClusterLearnsCountersAndFailures(t *testing.T) {
+	ctx, c := startCluster(t)
+	for index := range 200 {
+		c.AddNode(fmt.Sprint("west-storage-", 100+index), "west", clusterpb.Role_ROLE_STORAGE)
+	}
+	c.WaitReady()
+	observer, id := c.GetNode("west-storage-100").Member, rpc.ComputeNodeID("west-storage-101")
+	c.GetNode("west-storage-101").Member.AddStatusSource(func(status *clusterpb.NodeStatus) { status.FreeBytes = 7 })
+	c.KillNode("west-storage-102")
+	require.True(t, observer.WaitUntil(ctx, func() bool { return !observer.IsLive(rpc.ComputeNodeID("west-storage-102")) }))
+	require.Eventually(t, func() bool { return observer.GetNodeStatus(id).GetFreeBytes() == 7 }, clustertest.Timeout, 50*time.Millisecond)
+}
+
 func TestChangesReachEveryMemberAndSecretsOnlyGateways(t *testing.T) {
 	ctx, c := startCluster(t)
 	gateway := c.GetNode("east-gateway-1").Member

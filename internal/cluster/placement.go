@@ -26,7 +26,7 @@ const (
 	maxWindowedSize = 1 << 20
 	// warmingInterval is the period at which the connections to write targets are reopened.
 	warmingInterval = 2 * time.Second
-	// warmingBatchSize is the number of each site's nodes to which a gateway connects in one warmingInterval.
+	// warmingBatchSize is the number of each site's nodes to which a gateway or metadata node connects in one warmingInterval.
 	warmingBatchSize = 64
 	// saturatedTasksPerCore is the load at which a node's weight reaches its minimum, one half.
 	saturatedTasksPerCore = 4
@@ -321,12 +321,15 @@ func (m *Member) connectTargets(p *placement, indexes []int32) {
 
 // runConnectionWarming keeps a storage node connected to its partners, and a gateway to its window and then to every
 // storage node: a busy window passes all of them within seconds, and the first packet to a new peer can take as long.
+// A shard's leader sends deletions to every storage node, so the metadata nodes of the data sites connect likewise.
 func (m *Member) runConnectionWarming() {
 	var warmedCount int
 	for sleep(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; sleep(m.ctx, m.computeAlignedDelay(warmingInterval)) {
 		p := m.view.Load().placement
 		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
 			m.connectTargets(p, p.listWindowTargets(m.placementCount.Load()/placementsPerWindowStep, windowSize+windowLookahead))
+		}
+		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) || m.self.HasRole(clusterpb.Role_ROLE_METADATA) && slices.Contains(p.clusterMap.GetDataSites(), m.self.Site) {
 			for _, site := range p.getCopysets().sites {
 				m.connectTargets(p, appendWindow(nil, site.nodes, uint64(m.id)+uint64(warmedCount), warmingBatchSize))
 			}

@@ -178,6 +178,23 @@ func TestOnlyLivenessAndIncarnationChangesAreUrgent(t *testing.T) {
 	table.set(3, liveness{live: true, status: &clusterpb.NodeStatus{Incarnation: 2}})
 	require.True(t, table.hasUrgentChange(cursor))
 	require.Len(t, table.buildDelta(cursor, false, now).Entries, 2)
+	table.set(3, liveness{live: true, status: &clusterpb.NodeStatus{Incarnation: 2, FreeBytes: 7}})
+	urgent := table.buildDelta(cursor, true, now)
+	require.Len(t, urgent.Entries, 1)
+	require.EqualValues(t, 3, urgent.Entries[0].Node)
+	require.Empty(t, table.buildDelta(urgent.Cursor, true, now).Entries)
+	require.Len(t, table.buildDelta(nil, true, now).Entries, 100)
+}
+
+func TestLivenessTimeoutFollowsHeartbeatInterval(t *testing.T) {
+	tracker, now := newTracker("east"), time.Now()
+	tracker.recordHeartbeat(1, &clusterpb.Heartbeat{IntervalFactor: maxIntervalFactor}, now)
+	for range maxIntervalFactor * livenessTimeoutTicks {
+		tracker.advanceTick(nil, now)
+	}
+	require.True(t, tracker.merged.entries[1].live)
+	tracker.advanceTick(nil, now)
+	require.False(t, tracker.merged.entries[1].live)
 }
 
 func TestSourceSelector(t *testing.T) {

@@ -37,7 +37,7 @@ const (
 )
 
 var (
-	getWritersMethod   = rpc.NewMethod[rpc.Empty, maintenancepb.WriterList]("maintenance.GetWriters", rpc.Control)
+	getWritersMethod   = rpc.NewMethod[rpc.Empty, maintenancepb.WriterList]("maintenance.GetWriters", rpc.Data)
 	flushWriterMethod  = rpc.NewMethod[rpc.Empty, rpc.Empty]("maintenance.FlushWriter", rpc.Control)
 	sweepMethod        = rpc.NewMethod[rpc.Empty, maintenancepb.SweepResponse]("maintenance.Sweep", rpc.Data)
 	reportDamageMethod = rpc.NewMethod[blobpb.WriteID, rpc.Empty]("maintenance.ReportDamage", rpc.Data)

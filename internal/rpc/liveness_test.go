@@ -1,0 +1,25 @@
+package rpc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyMonitoredCallsAndLongSilenceCausePings(t *testing.T) {
+	// countTicksUntilPing drives a connection with one pending call as the monitor does.
+	countTicksUntilPing := func(isUnmonitored bool) (tickCount int) {
+		transport := &Transport{ctx: t.Context()}
+		c := newOutboundConnection(transport.addPeer(Peer{ID: 1}), Control, nil)
+		c.stream.Store(newStream(nil))
+		_, err := c.startCall(frameHeader{}, isUnmonitored, &Empty{}, func([]byte, error) {})
+		require.NoError(t, err)
+		for sleepTicks := 1; c.pingTicks == 0; {
+			tickCount += sleepTicks
+			sleepTicks = c.checkLiveness(sleepTicks)
+		}
+		return tickCount
+	}
+	require.Equal(t, replyTicks, countTicksUntilPing(false))
+	require.InDelta(t, keepAliveTicks+maxSleepTicks/2, countTicksUntilPing(true), maxSleepTicks/2)
+}
