@@ -153,7 +153,9 @@ func (m *writeMix) chooseWrite() (*keyState, version) {
 func (m *writeMix) putObject(ctx context.Context, index int) (requestErr, wrongAnswer error) {
 	state, next := m.chooseWrite()
 	data := m.generator.generateBytes(next.id, next.size)
-	etag, err := m.target.loadClients[index%len(m.target.loadClients)].PutObject(ctx, m.target.bucket, state.key, data, client.PutOptions{})
+	// A write that was resent has an attempt of unknown outcome, even if it succeeds.
+	options := client.PutOptions{OnResend: func() { state.possible = append(state.possible, next) }}
+	etag, err := m.target.loadClients[index%len(m.target.loadClients)].PutObject(ctx, m.target.bucket, state.key, data, options)
 	if err == nil && etag != computeETag(data) {
 		return nil, fmt.Errorf("PUT %s returned ETag %s, expected %s", state.key, etag, computeETag(data))
 	}
@@ -208,9 +210,13 @@ func (m *writeMix) verifyKeys(ctx context.Context) error {
 			}
 			return bytes.Equal(data, m.generator.generateBytes(candidate.id, candidate.size))
 		}
-		if !isStored(state.confirmed) && !slices.ContainsFunc(state.possible, isStored) {
+		if isStored(state.confirmed) {
+			return nil
+		}
+		if !slices.ContainsFunc(state.possible, isStored) {
 			return fmt.Errorf("%s holds %d bytes that are not its last confirmed write of %d bytes", state.key, len(data), state.confirmed.size)
 		}
+		m.target.logStep("%s holds a write whose outcome was unknown", state.key)
 		return nil
 	})
 }

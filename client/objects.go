@@ -45,6 +45,9 @@ type PutOptions struct {
 	// IfAbsent and IfMatch (an ETag) make the write conditional. A failed condition has status 412.
 	IfAbsent bool
 	IfMatch  string
+	// OnResend tells the caller of PutObject that an attempt of unknown outcome is being repeated.
+	// That attempt may still be applied, even after later writes.
+	OnResend func()
 }
 
 func (o PutOptions) addAttributes(r *request) {
@@ -89,7 +92,7 @@ func (c *Client) PutObject(ctx context.Context, bucket, key string, data []byte,
 	if err != nil {
 		return "", err
 	}
-	r.data = data
+	r.data, r.onResend = data, options.OnResend
 	options.addAttributes(r)
 	options.addConditions(r)
 	return c.putBytes(ctx, r, checksum.Compute(data))

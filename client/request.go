@@ -41,6 +41,8 @@ type request struct {
 	section *io.SectionReader
 	// holdTime is how long the gateway may work before it replies, besides progressTimeout.
 	holdTime time.Duration
+	// onResend, if set, runs before each attempt that follows one of unknown outcome.
+	onResend func()
 }
 
 // retrier holds the retry state of one call.
@@ -55,6 +57,9 @@ type retrier struct {
 
 // send sends r to the next endpoint, once.
 func (r *retrier) send(ctx context.Context, outgoing *request) (*http.Response, error) {
+	if r.resent && outgoing.onResend != nil {
+		outgoing.onResend()
+	}
 	r.endpoint = r.client.chooseEndpoint(r.endpoint)
 	response, err := r.client.sendAttempt(ctx, r.endpoint, outgoing)
 	if err == nil && r.endpoint.failedAt.Load() != 0 {
