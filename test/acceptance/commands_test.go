@@ -53,7 +53,7 @@ func TestAWSCLIUploadsSequencingDataAndJobMatchesBash(t *testing.T) {
 	c := harness.StartCluster(t, devcluster.Options{})
 	directory := t.TempDir()
 	large := filepath.Join(directory, "large")
-	require.NoError(t, os.WriteFile(large, generateBytes(1, 50<<20+7), 0o644))
+	require.NoError(t, os.WriteFile(large, harness.GenerateBytes(1, 50<<20+7), 0o644))
 
 	c.RunCommand(devcluster.East, "aws", "s3", "mb", "s3://runs")
 	c.RunCommand(devcluster.East, "aws", "s3", "cp", "--recursive", fastqDirectory, "s3://runs/reads/")

@@ -20,7 +20,7 @@ import (
 // writeUntilFault writes from both sites, runs fault in the middle of that load, and returns the confirmed writes.
 func writeUntilFault(t *testing.T, c *harness.Cluster, fault func()) map[string][]byte {
 	require.NoError(t, c.East.CreateBucket(t.Context(), bucket))
-	confirmed := map[string][]byte{"empty": {}, "one-chunk": generateBytes(1, 1<<20), "streamed": generateBytes(2, 3<<20+1), "multipart": generateBytes(3, client.PartSize+5)}
+	confirmed := map[string][]byte{"empty": {}, "one-chunk": harness.GenerateBytes(1, 1<<20), "streamed": harness.GenerateBytes(2, 3<<20+1), "multipart": harness.GenerateBytes(3, client.PartSize+5)}
 	putObjects(t, c.West, confirmed)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -31,7 +31,7 @@ func writeUntilFault(t *testing.T, c *harness.Cluster, fault func()) map[string]
 	for writer := range 16 {
 		writers.Go(func() {
 			for sequence := 0; ctx.Err() == nil; sequence++ {
-				key, data := fmt.Sprintf("load/%d/%d", writer, sequence), generateBytes(writer<<16+sequence, 4096)
+				key, data := fmt.Sprintf("load/%d/%d", writer, sequence), harness.GenerateBytes(writer<<16+sequence, 4096)
 				if _, err := []*client.Client{c.East, c.West}[writer%2].PutObject(ctx, bucket, key, data, client.PutOptions{}); err == nil {
 					mutex.Lock()
 					confirmed[key] = data
@@ -141,9 +141,9 @@ func TestWritesContinueWithoutAnyOneNode(t *testing.T) {
 	require.NoError(t, c.East.CreateBucket(t.Context(), bucket))
 	for round, node := range []string{"witness-metadata-1", "east-metadata-1", "west-metadata-2", "west-storage-1"} {
 		require.NoError(t, c.Pause(node))
-		objects := map[string][]byte{"streamed": generateBytes(round, 5<<20)}
+		objects := map[string][]byte{"streamed": harness.GenerateBytes(round, 5<<20)}
 		for index := range 64 {
-			objects[fmt.Sprint("small/", index)] = generateBytes(round<<8+index, 4096)
+			objects[fmt.Sprint("small/", index)] = harness.GenerateBytes(round<<8+index, 4096)
 		}
 		putObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.East], DisableRetries: true}), objects)
 		requireObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.West], DisableRetries: true}), objects)

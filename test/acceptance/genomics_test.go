@@ -130,7 +130,7 @@ func TestOneTruncatedSampleFailsByName(t *testing.T) {
 }
 
 func TestSaturatedHoldersGetTemporaryCopies(t *testing.T) {
-	asset := generateBytes(2, 5<<20)
+	asset := harness.GenerateBytes(2, 5<<20)
 	options := devcluster.Options{StorageNodes: 6, NodeArguments: []string{"--task-slots=1"}}
 	c := startClusterWithObjects(t, options, map[string][]byte{"original": []byte("ACGT\n"), "asset": asset})
 	// A copy of an object lies on the nodes of the original.

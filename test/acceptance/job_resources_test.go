@@ -42,7 +42,7 @@ func parseReadBytes(t *testing.T, statistics string) (count int) {
 // A verification that ran ahead of a slow command would read an input larger than the page cache a second time.
 func TestLargeInputIsReadFromDiskOnlyByItsTask(t *testing.T) {
 	const size = 256<<20 + 1
-	data := generateBytes(3, size)
+	data := harness.GenerateBytes(3, size)
 	c := startClusterWithObjects(t, devcluster.Options{}, nil)
 	_, err := c.East.PutObject(t.Context(), bucket, "large", data, client.PutOptions{})
 	require.NoError(t, err)

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -24,12 +23,6 @@ const (
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
-
-func generateBytes(seed, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data)
-	return data
-}
 
 // forEachObject visits objects concurrently and requires that no visit fails.
 func forEachObject(t *testing.T, objects map[string][]byte, visit func(ctx context.Context, key string, data []byte) error) {

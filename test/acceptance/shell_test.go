@@ -34,7 +34,7 @@ func startClusterWithObjects(t *testing.T, options devcluster.Options, objects m
 }
 
 func TestShellWithPipes(t *testing.T) {
-	large := generateBytes(1, 3<<20)
+	large := harness.GenerateBytes(1, 3<<20)
 	c := startClusterWithObjects(t, devcluster.Options{}, map[string][]byte{"a.txt": []byte("ACGT\n"), "a.txt.idx": []byte("index\n"), "large": large})
 
 	stdout, stderr, status := runMobula(t, c, "cat $MOBULA_INPUT_FILE{,.idx}\necho warning >/dev/stderr\nexit 42\n", "shell", "--sidecar", ".idx", "s3://runs/a.txt")

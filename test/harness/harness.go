@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,8 +46,22 @@ func Main(m *testing.M) {
 }
 
 // BuildBinary builds the mobula command with additional flags for "go build".
+// Its other settings are those of a release, so all such builds share their compiled packages.
 func BuildBinary(path string, flags ...string) error {
-	build := exec.Command("go", append(append([]string{"build", "-o", path}, flags...), "github.com/mobula-store/mobula/cmd/mobula")...)
+	// Test binaries that start together would each compile every dependency.
+	cacheDirectory, err := exec.Command("go", "env", "GOCACHE").Output()
+	if err != nil {
+		return fmt.Errorf("go env GOCACHE: %w", err)
+	}
+	lock, err := os.Open(strings.TrimSpace(string(cacheDirectory)))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", lock.Name(), err)
+	}
+	build := exec.Command("go", append(append([]string{"build", "-trimpath", "-o", path}, flags...), "github.com/mobula-store/mobula/cmd/mobula")...)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)

@@ -40,7 +40,7 @@ func TestRunningNodesUseRenewedCertificates(t *testing.T) {
 	for expectedSum == oldExpirySum {
 		expectedSum = renewCertificates()
 	}
-	waitUntil(t, func(t *assert.CollectT) { assert.Equal(t, expectedSum, sumSeries(scrapeCluster(c), expirySeries)) })
+	harness.WaitUntil(t, func(t *assert.CollectT) { assert.Equal(t, expectedSum, sumSeries(scrapeCluster(c), expirySeries)) })
 
 	certificates, err := pki.ReadCertificates(directory)
 	require.NoError(t, err)

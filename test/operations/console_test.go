@@ -32,7 +32,7 @@ func openBrowser(t *testing.T, url string) *browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, cancel := context.WithTimeout(context.Background(), 2*recoveryTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*harness.RecoveryTimeout)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(cancel)
@@ -57,7 +57,7 @@ func (b *browser) evaluateText(expression string) string {
 // waitForText waits until the page's visible text matches every pattern.
 func (b *browser) waitForText(patterns ...string) {
 	b.t.Helper()
-	waitUntil(b.t, func(t *assert.CollectT) {
+	harness.WaitUntil(b.t, func(t *assert.CollectT) {
 		text := b.evaluateText("document.body.innerText")
 		for _, pattern := range patterns {
 			assert.Regexp(t, pattern, text)
@@ -138,7 +138,7 @@ func TestConsoleShowsTheClusterAndJobs(t *testing.T) {
 	require.NoError(t, c.Kill(t.Context(), "west-storage-2"))
 	b.runSteps(chromedp.Reload())
 	b.waitForText("degraded", "16 of 17", `west-storage-2\s+down`)
-	waitUntil(t, func(t *assert.CollectT) {
+	harness.WaitUntil(t, func(t *assert.CollectT) {
 		assert.Regexp(t, `^M[\d.,]+h0L`, b.evaluateText(`document.querySelector("svg path.second").getAttribute("d")`))
 	})
 	b.saveScreenshot("cluster")

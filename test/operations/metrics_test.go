@@ -26,7 +26,7 @@ var (
 func scrapeCluster(c *harness.Cluster) string {
 	var text strings.Builder
 	for _, node := range c.Status.Nodes {
-		_, body := fetchText("http://" + node.MetricsAddress + "/metrics")
+		_, body := harness.FetchText("http://" + node.MetricsAddress + "/metrics")
 		text.WriteString(body)
 	}
 	return text.String()
@@ -53,7 +53,7 @@ func TestMetricsAndLogsDescribeTheCluster(t *testing.T) {
 	_, _, err := c.East.GetObject(t.Context(), "runs", "absent")
 	require.Error(t, err)
 	c.RunCommand(devcluster.East, harness.Binary, "job", "submit", "--map", "sleep 600", "s3://runs/1")
-	waitUntil(t, func(t *assert.CollectT) {
+	harness.WaitUntil(t, func(t *assert.CollectT) {
 		metrics := scrapeCluster(c)
 		for prefix, expected := range map[string]float64{
 			`mobula_http_requests_total{api="s3",operation="PutObject",status="200"}`:    7,
@@ -77,7 +77,7 @@ func TestMetricsAndLogsDescribeTheCluster(t *testing.T) {
 		require.True(t, strings.Contains(manual, "`"+match[1]+"`"), "docs/operations.md omits %s", match[1])
 	}
 
-	status, body := fetchText(c.Status.Endpoints[devcluster.East][0] + "/runs/1")
+	status, body := harness.FetchText(c.Status.Endpoints[devcluster.East][0] + "/runs/1")
 	require.Equal(t, 403, status)
 	requestID := regexp.MustCompile(`<RequestId>(\w+)<`).FindStringSubmatch(body)[1]
 	require.Contains(t, readFile(t, c.GetLogPath("east-gateway-1")), `"request_id":"`+requestID+`"`)

@@ -40,7 +40,7 @@ func startLoadBalancer(ctx context.Context, c *harness.Cluster) func() *client.C
 			gateways = append(gateways, gateway)
 			go func() {
 				for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-					status, _ := fetchText(endpoint + "/_mobula/ready")
+					status, _ := harness.FetchText(endpoint + "/_mobula/ready")
 					gateway.isEnabled.Store(status == http.StatusOK)
 				}
 			}()
@@ -54,12 +54,6 @@ func startLoadBalancer(ctx context.Context, c *harness.Cluster) func() *client.C
 			time.Sleep(time.Millisecond)
 		}
 	}
-}
-
-func generateBytes(seed, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(data)
-	return data
 }
 
 // latencyLog keeps the longest request since the last takeLongest.
@@ -89,7 +83,7 @@ func (l *latencyLog) takeLongest() (longest time.Duration, count int) {
 func runWorker(ctx context.Context, worker, size int, chooseGateway func() *client.Client, log *latencyLog, isDone *atomic.Bool) error {
 	key := fmt.Sprint("load/", worker)
 	for round := 0; !isDone.Load(); round++ {
-		expected := generateBytes(round<<8+worker, size)
+		expected := harness.GenerateBytes(round<<8+worker, size)
 		if err := log.measureRequest(func() error {
 			_, err := chooseGateway().PutObject(ctx, "runs", key, expected, client.PutOptions{})
 			return err
@@ -153,8 +147,8 @@ func TestRollingRestartFailsNoRequestAndNoTask(t *testing.T) {
 		require.NoError(t, c.Stop(t.Context(), node.Name))
 		stopDuration := time.Since(start)
 		require.NoError(t, c.Start(t.Context(), node.Name))
-		waitUntil(t, func(t *assert.CollectT) {
-			status, body := fetchText("http://" + node.MetricsAddress + "/_mobula/ready")
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			status, body := harness.FetchText("http://" + node.MetricsAddress + "/_mobula/ready")
 			assert.Equal(t, http.StatusOK, status, body)
 		})
 		longest, count := log.takeLongest()
@@ -172,8 +166,8 @@ func TestStoppingNodesFinishAnUploadInProgress(t *testing.T) {
 	var stopping errgroup.Group
 	requireInterruptedUpload(t, c, func() {
 		stopping.Go(func() error { return c.Stop(t.Context(), "east-gateway-1", "west-storage-1") })
-		waitUntil(t, func(t *assert.CollectT) {
-			_, readiness := fetchText(c.Status.Endpoints[devcluster.West][0] + "/_mobula/ready")
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			_, readiness := harness.FetchText(c.Status.Endpoints[devcluster.West][0] + "/_mobula/ready")
 			assert.Contains(t, readiness, "has no live storage node")
 		})
 	})
@@ -192,7 +186,7 @@ func TestUploadUsesANodeThatRestartedDuringIt(t *testing.T) {
 func requireInterruptedUpload(t *testing.T, c *harness.Cluster, interrupt func()) {
 	require.NoError(t, c.East.CreateBucket(t.Context(), "runs"))
 	// The first half exceeds all buffers between the client and the storage nodes.
-	data := generateBytes(1, 96<<20)
+	data := harness.GenerateBytes(1, 96<<20)
 	body, sender := io.Pipe()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, c.Status.Endpoints[devcluster.East][0]+"/runs/large", body)
 	require.NoError(t, err)

@@ -1,4 +1,4 @@
-package operations
+package topology
 
 import (
 	"bytes"
@@ -69,7 +69,7 @@ func (f *topologyFixture) putNewObject(ctx context.Context, writer *client.Clien
 	f.lastSeed++
 	seed := f.lastSeed
 	f.mutex.Unlock()
-	key, data := fmt.Sprint("object-", seed), generateBytes(seed, size)
+	key, data := fmt.Sprint("object-", seed), harness.GenerateBytes(seed, size)
 	_, err := writer.PutObject(ctx, topologyBucket, key, data, client.PutOptions{})
 	if err == nil {
 		f.recordWrite(key, data)
@@ -100,7 +100,7 @@ func (f *topologyFixture) startLoad(sites ...string) (stop func() []error) {
 			}
 		})
 	}
-	waitUntil(f.t, func(t *assert.CollectT) { assert.Greater(t, len(f.getConfirmed()), initialCount+20) })
+	harness.WaitUntil(f.t, func(t *assert.CollectT) { assert.Greater(t, len(f.getConfirmed()), initialCount+20) })
 	return func() []error {
 		cancel()
 		writers.Wait()
@@ -150,7 +150,7 @@ func (f *topologyFixture) checkCopies(expectedSites ...string) error {
 
 func (f *topologyFixture) waitForCopies(expectedSites ...string) {
 	f.t.Helper()
-	waitUntil(f.t, func(t *assert.CollectT) { assert.NoError(t, f.checkCopies(expectedSites...)) })
+	harness.WaitUntil(f.t, func(t *assert.CollectT) { assert.NoError(t, f.checkCopies(expectedSites...)) })
 }
 
 func (f *topologyFixture) runAdmin(arguments ...string) string {
@@ -178,7 +178,7 @@ func (f *topologyFixture) requireRefusal(expectedMessage string, arguments ...st
 func (f *topologyFixture) waitForStatus(check func(t *assert.CollectT, status *api.ClusterStatus)) (status *api.ClusterStatus) {
 	f.t.Helper()
 	start := time.Now()
-	waitUntil(f.t, func(t *assert.CollectT) {
+	harness.WaitUntil(f.t, func(t *assert.CollectT) {
 		var err error
 		status, err = f.East.GetClusterStatus(f.t.Context())
 		require.NoError(t, err)
@@ -229,7 +229,7 @@ func (f *topologyFixture) findControlReplica(site string) string {
 
 func (f *topologyFixture) waitForNoReplicaData(names ...string) {
 	f.t.Helper()
-	waitUntil(f.t, func(t *assert.CollectT) {
+	harness.WaitUntil(f.t, func(t *assert.CollectT) {
 		for _, name := range names {
 			directories, err := filepath.Glob(filepath.Join(f.GetDataDirectory(name), "consensus", "group-?"))
 			assert.NoError(t, err)

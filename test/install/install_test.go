@@ -1,4 +1,5 @@
-package operations
+// Package install runs the demo from a release package and from a clone.
+package install
 
 import (
 	"os"
@@ -14,6 +15,9 @@ import (
 
 const demoResult = `Reads that contain GATTACA in 20 FASTQ files: [1-9]`
 
+// The build of harness.Main compiles the dependencies before the tests' time limit starts.
+func TestMain(m *testing.M) { harness.Main(m) }
+
 func runIn(t *testing.T, directory, program string, arguments ...string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), program, arguments...)
@@ -24,7 +28,7 @@ func runIn(t *testing.T, directory, program string, arguments ...string) string 
 }
 
 func requireGitCheckout(t *testing.T) string {
-	root, err := filepath.Abs(repositoryRoot)
+	root, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	harness.RequireTool(t, "git")
 	harness.RequireTool(t, filepath.Join(root, ".git"))

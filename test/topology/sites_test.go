@@ -1,4 +1,4 @@
-package operations
+package topology
 
 import (
 	"os"
@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/test/harness"
 )
 
 // requireLoneSiteService overwrites an object in east, and waits until every object has two copies there.
@@ -31,7 +32,7 @@ func (f *topologyFixture) requireLoneSiteService(expectedVoterSites ...string) {
 func (f *topologyFixture) restoreWest() {
 	// A gateway of the removed site either fails or relays to the survivor.
 	returned := f.newSingleAttemptClient(west)
-	waitUntil(f.t, func(t *assert.CollectT) {
+	harness.WaitUntil(f.t, func(t *assert.CollectT) {
 		data, _, err := returned.GetObject(f.t.Context(), topologyBucket, "object-3")
 		require.NoError(t, err)
 		assert.Equal(f.t, f.getConfirmed()["object-3"], data)
@@ -40,7 +41,7 @@ func (f *topologyFixture) restoreWest() {
 	require.NoError(f.t, f.checkCopies(east, east))
 	f.waitForNoReplicaData("west-metadata-1", "west-metadata-2", "west-metadata-3")
 
-	waitUntil(f.t, func(t *assert.CollectT) {
+	harness.WaitUntil(f.t, func(t *assert.CollectT) {
 		plan, err := f.East.AddSite(f.t.Context(), west, api.ChangeRequest{})
 		require.NoError(t, err)
 		assert.Empty(t, plan.Problems)

@@ -1,4 +1,4 @@
-package operations
+package topology
 
 import (
 	"fmt"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/test/harness"
 )
 
 func TestReplicasOfADeadNodeAreRebuiltAndSpreadBack(t *testing.T) {
@@ -44,8 +45,8 @@ func TestSiteOutageMovesNoReplica(t *testing.T) {
 	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
 		assert.Equal(t, api.HealthReadOnly, status.Health)
 	})
-	waitUntil(t, func(t *assert.CollectT) {
-		code, body := fetchText(f.Status.Endpoints[east][0] + "/_mobula/ready")
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		code, body := harness.FetchText(f.Status.Endpoints[east][0] + "/_mobula/ready")
 		assert.Equal(t, 200, code)
 		assert.Contains(t, body, `"writable":false`)
 	})

@@ -1,4 +1,4 @@
-package operations
+package topology
 
 import (
 	"fmt"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/test/harness"
 )
 
 // startSlowPut sends all of one PUT but its last byte, so that its copies are placed. finish sends the rest.
@@ -55,7 +56,7 @@ func TestDrainedNodeIsRemovedWithoutAFailedWrite(t *testing.T) {
 	f.runAdmin("node", "drain", remaining, "--yes")
 	f.requireRefusal("would have 0 live and active storage nodes", "node", "drain", drained, "--yes")
 	require.NoError(t, f.putNewObject(t.Context(), f.East, 100))
-	finishPut := f.startSlowPut("across-the-fence", generateBytes(-1, 24<<20))
+	finishPut := f.startSlowPut("across-the-fence", harness.GenerateBytes(-1, 24<<20))
 	f.runAdmin("node", "undrain", remaining, "--yes")
 
 	stopLoad := f.startLoad(east, west)
@@ -65,7 +66,7 @@ func TestDrainedNodeIsRemovedWithoutAFailedWrite(t *testing.T) {
 	require.Equal(t, api.StateActive, findNode(f.waitForHealth(), drained).State)
 	f.requireRefusal("drain it", "node", "remove", drained, "--yes", "--force")
 	f.runAdmin("node", "drain", drained, "--yes")
-	waitUntil(t, func(t *assert.CollectT) {
+	harness.WaitUntil(t, func(t *assert.CollectT) {
 		plan, err := f.East.RemoveNode(f.t.Context(), drained, api.ChangeRequest{})
 		require.NoError(t, err)
 		assert.Empty(t, plan.Problems)
@@ -100,7 +101,7 @@ func TestDeadNodesAreRemovedOnlyByForce(t *testing.T) {
 
 func TestBucketKeepsTwoCopiesPerSite(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 2})
-	finishPut := f.startSlowPut("across-the-fence", generateBytes(-1, 24<<20))
+	finishPut := f.startSlowPut("across-the-fence", harness.GenerateBytes(-1, 24<<20))
 	f.runAdmin("bucket", "set", "s3://"+topologyBucket, "--copies-per-site", "2")
 	finishPut()
 	status, err := f.West.StatObject(t.Context(), topologyBucket, "across-the-fence")

@@ -1,4 +1,4 @@
-package operations
+package topology
 
 import (
 	"fmt"
@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/test/harness"
 )
 
 func TestFullStorageRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
@@ -37,7 +38,7 @@ func TestFullStorageRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 			delete(f.confirmed, key)
 		}
 	}
-	waitUntil(t, func(t *assert.CollectT) { assert.NoError(t, f.putNewObject(f.t.Context(), writer, 8<<20)) })
+	harness.WaitUntil(t, func(t *assert.CollectT) { assert.NoError(t, f.putNewObject(f.t.Context(), writer, 8<<20)) })
 	f.requireObjects(f.West)
 }
 

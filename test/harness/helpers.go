@@ -1,0 +1,45 @@
+package harness
+
+import (
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// RecoveryTimeout bounds waits for a state that must come. It is no speed assertion.
+	RecoveryTimeout = 2 * time.Minute
+	pollInterval    = 20 * time.Millisecond
+)
+
+// FetchText returns status 0 if there is no complete response.
+func FetchText(url string) (status int, body string) {
+	response, err := http.Get(url)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, err.Error()
+	}
+	return response.StatusCode, string(text)
+}
+
+// WaitUntil repeats check until it passes.
+func WaitUntil(t *testing.T, check func(t *assert.CollectT)) {
+	t.Helper()
+	require.EventuallyWithT(t, check, RecoveryTimeout, pollInterval)
+}
+
+// GenerateBytes returns pseudorandom bytes.
+func GenerateBytes(seed, size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(data)
+	return data
+}
