@@ -104,31 +104,19 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 			r.query.Set(name, value)
 		}
 	}
-	var reply struct {
-		IsTruncated           bool
-		NextContinuationToken string
-		Contents              []ObjectInfo
-		Prefixes              []string `xml:"CommonPrefixes>Prefix"`
-	}
-	if err := c.fetchXML(ctx, r, &reply); err != nil {
+	_, body, err := c.fetch(ctx, r)
+	if err != nil {
 		return nil, "", err
 	}
-	if reply.IsTruncated != (reply.NextContinuationToken != "") {
-		return nil, "", fmt.Errorf("listing of bucket %s has IsTruncated %t and continuation token %q", bucket, reply.IsTruncated, reply.NextContinuationToken)
+	page, err := decodeListing(string(body))
+	if err != nil {
+		return nil, "", fmt.Errorf("decode listing of bucket %s: %w", bucket, err)
 	}
-	entries = reply.Contents
-	for _, prefix := range reply.Prefixes {
-		entries = append(entries, ObjectInfo{Key: prefix, IsPrefix: true})
+	if page.truncated != (page.nextToken != "") {
+		return nil, "", fmt.Errorf("listing of bucket %s has IsTruncated %t and continuation token %q", bucket, page.truncated, page.nextToken)
 	}
-	for index := range entries {
-		entry := &entries[index]
-		entry.ETag = unquoteETag(entry.ETag)
-		if entry.Key, err = url.QueryUnescape(entry.Key); err != nil {
-			return nil, "", fmt.Errorf("decode key in listing of bucket %s: %w", bucket, err)
-		}
+	if options.Delimiter != "" {
+		slices.SortFunc(page.entries, func(a, b ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
 	}
-	if len(reply.Prefixes) > 0 {
-		slices.SortFunc(entries, func(a, b ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
-	}
-	return entries, reply.NextContinuationToken, nil
+	return page.entries, page.nextToken, nil
 }

@@ -26,6 +26,8 @@ const (
 	firstContactTimeout = time.Second
 	// maxInternalErrorCount bounds the attempts that end in status 500, which is rarely transient.
 	maxInternalErrorCount = 3
+	// maxPreallocatedBytes bounds the buffer that a reply's Content-Length reserves.
+	maxPreallocatedBytes = 1 << 20
 	// longHoldTime is for operations whose duration grows with an object's size or a job's input count.
 	longHoldTime = 15 * time.Minute
 )
@@ -128,8 +130,10 @@ func (c *Client) fetch(ctx context.Context, r *request) (http.Header, []byte, er
 		var body []byte
 		response, err := retries.send(ctx, r)
 		if err == nil {
-			if response.ContentLength != 0 {
-				body, err = io.ReadAll(response.Body)
+			if response.ContentLength != 0 && r.method != http.MethodHead {
+				buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedBytes)+bytes.MinRead))
+				_, err = buffer.ReadFrom(response.Body)
+				body = buffer.Bytes()
 			}
 			response.Body.Close()
 		}
