@@ -21,5 +21,6 @@ application, and it produces the delayed messages that break careless protocols.
 
 ## Cost
 
-Every cross-site byte passes through one more process and two more system calls, and Go's timers add up to
-a millisecond each way. Figures from a local cluster include both.
+Every cross-site byte passes through one more process and two more system calls. Figures from a local cluster
+include that. The first version waited with `time.Sleep`, which an idle Go process rounds up by as much as a millisecond
+each way; it now waits on a timerfd.

@@ -25,8 +25,10 @@ func (e *Emulator) relayDirection(ctx context.Context, source, destination net.C
 	chunks := make(chan chunk, maxChunksInFlight)
 	window := semaphore.NewWeighted(maxBytesInFlight)
 	go e.readChunks(ctx, source, from, to, window, chunks)
+	timer := newSleeper()
+	defer timer.close()
 	for next := range chunks {
-		time.Sleep(time.Until(next.arrival))
+		timer.sleepUntil(next.arrival)
 		if e.waitUntilOpen(ctx, from, to) != nil || len(next.data) == 0 {
 			return
 		}
