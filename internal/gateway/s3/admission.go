@@ -2,7 +2,7 @@ package s3
 
 import (
 	"context"
-	"sync/atomic"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxConcurrentRequests holds a gateway's share of the peak write rate through a leader election.
-	maxConcurrentRequests = 16384
 	// Requests that buffer at most smallBufferBytes are bounded by their count alone. Larger ones
 	// share maxBufferBytes, so bulk transfers cannot starve small requests.
 	smallBufferBytes = 64 << 10
@@ -23,29 +21,28 @@ const (
 )
 
 // admission bounds the number of requests in progress and the memory of their buffers.
+// Reads have a limiter of their own, so that they continue while writes are overloaded or wait for a site.
 type admission struct {
-	requestLimit int64
-	requestCount atomic.Int64
-	buffers      *semaphore.Weighted
+	reads, writes *limiter
+	buffers       *semaphore.Weighted
 }
 
-func newAdmission(requestLimit, bufferLimit int64) *admission {
-	return &admission{requestLimit: requestLimit, buffers: semaphore.NewWeighted(bufferLimit)}
+func newAdmission(requestLimit int, bufferLimit int64) *admission {
+	return &admission{reads: newLimiter(requestLimit), writes: newLimiter(requestLimit), buffers: semaphore.NewWeighted(bufferLimit)}
 }
 
-func (a *admission) admitRequest() error {
-	if a.requestCount.Add(1) > a.requestLimit {
-		a.requestCount.Add(-1)
-		return rpc.Errorf(rpc.Overloaded, "the gateway is overloaded: %d requests are in progress", a.requestLimit)
+func (a *admission) selectLimiter(method string) *limiter {
+	if method == http.MethodGet || method == http.MethodHead {
+		return a.reads
 	}
-	return nil
+	return a.writes
 }
 
-func (a *admission) releaseRequest(reservedBytes int64) {
+func (a *admission) releaseRequest(method string, start time.Time, reservedBytes int64) {
 	if reservedBytes > 0 {
 		a.buffers.Release(reservedBytes)
 	}
-	a.requestCount.Add(-1)
+	a.selectLimiter(method).releaseRequest(start, time.Now(), reservedBytes == 0)
 }
 
 // reserveMemory raises the request's reservation to size bytes, until the request ends.

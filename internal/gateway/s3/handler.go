@@ -97,11 +97,12 @@ func (e *exchange) serveRequest() (err error) {
 		return err
 	}
 	e.setBrowserHeaders()
-	if err := e.admission.admitRequest(); err != nil {
+	if err := e.admission.selectLimiter(e.request.Method).admitRequest(); err != nil {
 		return err
 	}
+	start := time.Now()
 	defer func() {
-		e.admission.releaseRequest(e.reservedBytes)
+		e.admission.releaseRequest(e.request.Method, start, e.reservedBytes)
 		e.objects.ReleaseQuota(e.reservation)
 	}()
 

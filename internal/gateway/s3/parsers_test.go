@@ -226,16 +226,17 @@ func TestAdmissionBoundsRequestsAndMemory(t *testing.T) {
 		return &exchange{monitored: new(monitor.Request), Handler: &Handler{admission: limits}, ctx: t.Context()}
 	}
 	first, second := newExchange(), newExchange()
-	require.NoError(t, limits.admitRequest())
-	require.NoError(t, limits.admitRequest())
-	require.Equal(t, "SlowDown", classifyError(limits.admitRequest()).Code)
+	require.NoError(t, limits.writes.admitRequest())
+	require.NoError(t, limits.writes.admitRequest())
+	require.Equal(t, "SlowDown", classifyError(limits.writes.admitRequest()).Code)
+	require.NoError(t, limits.selectLimiter(http.MethodGet).admitRequest())
 
 	require.NoError(t, first.reserveStream(40<<30))
 	require.NoError(t, second.reserveStream(smallBufferBytes))
 	require.Equal(t, "SlowDown", classifyError(second.reserveStream(-1)).Code)
 
-	limits.releaseRequest(first.reservedBytes)
-	require.NoError(t, limits.admitRequest())
+	limits.releaseRequest(http.MethodPut, time.Now(), first.reservedBytes)
+	require.NoError(t, limits.writes.admitRequest())
 	require.NoError(t, second.reserveStream(-1))
 }
 
