@@ -4,12 +4,20 @@ package shard
 // names none: the write that it decides is already pending, and FindBlockers makes them wait for that.
 
 import (
+	"encoding/binary"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 func makeObjectSpan(bucketID uint64, key string) consensus.Span {
 	return consensus.NewKeySpan(makeKey(tableObject, bucketID, key))
+}
+
+// makeBlobSpan stands for a blob's list of copies, which only the lookups that return the blob depend on.
+func makeBlobSpan(stored *blobpb.Blob) consensus.Span {
+	return consensus.NewKeySpan(binary.BigEndian.AppendUint64(makeKey(tableCopy, stored.GetId().GetWriter(), ""), stored.GetId().GetSequence()))
 }
 
 // AppendWrittenSpans implements consensus.SpanLister.
@@ -41,6 +49,8 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 		return append(spans, makeObjectSpan(bucketID, operation.CompleteUpload.GetObject().GetKey()))
 	case *metadatapb.Mutation_CommitResult:
 		return append(spans, makeObjectSpan(bucketID, operation.CommitResult.GetOutput().GetKey()))
+	case *metadatapb.Mutation_ChangeCopy:
+		return append(spans, makeBlobSpan(operation.ChangeCopy.GetBlob()))
 	case *metadatapb.Mutation_DeletePrefix:
 		prefix := makeKey(tableObject, bucketID, operation.DeletePrefix.GetPrefix())
 		return append(spans, consensus.Span{Start: prefix, End: computePrefixEnd(prefix)})
@@ -48,7 +58,7 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob, *metadatapb.Mutation_SetClock:
 		return spans
 	default:
-		// A fence, a moved copy or the end of a hold can change any answer.
+		// A fence or the end of a hold can change any answer.
 		return append(spans, consensus.Span{})
 	}
 }
@@ -58,7 +68,7 @@ func HasReadSpans(query *metadatapb.Query) bool {
 	return query.GetGetObjects() != nil || query.GetListObjects() != nil
 }
 
-// ListReadSpans returns the keys of a batch of lookups, or the range that a page of a listing has covered.
+// ListReadSpans returns the keys and blobs of a batch of lookups, or the range that a page of a listing has covered.
 func ListReadSpans(query *metadatapb.Query, answer *metadatapb.Answer) []consensus.Span {
 	if request := query.GetListObjects(); request != nil {
 		_, lower, upper := computeListingBounds(request, query.Cursor)
@@ -68,9 +78,14 @@ func ListReadSpans(query *metadatapb.Query, answer *metadatapb.Answer) []consens
 		return []consensus.Span{{Start: lower, End: upper}}
 	}
 	keys := query.GetGetObjects().GetKeys()
-	spans := make([]consensus.Span, len(keys))
+	spans := make([]consensus.Span, len(keys), 2*len(keys))
 	for position, key := range keys {
 		spans[position] = makeObjectSpan(key.Bucket.GetId(), key.Key)
+	}
+	for _, lookup := range answer.Lookups {
+		if stored := lookup.GetObject().GetBlob(); stored != nil {
+			spans = append(spans, makeBlobSpan(stored))
+		}
 	}
 	return spans
 }

@@ -47,6 +47,20 @@ func TestWrittenSpans(t *testing.T) {
 	}
 }
 
+func TestChangedCopyConflictsOnlyWithLookupsOfItsBlob(t *testing.T) {
+	moved, other := newObject(1, 1, "a"), newObject(1, 2, "c")
+	mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeCopy{ChangeCopy: &metadatapb.ChangeCopy{Blob: moved.Blob}}}
+	written := NewMachine(testShard).AppendWrittenSpans(nil, encodeMessage(t, &metadatapb.Command{Mutations: [][]byte{encodeMessage(t, mutation)}}))
+	listLookupSpans := func(object *metadatapb.Object) []consensus.Span {
+		keys := &metadatapb.KeyList{Keys: []*metadatapb.NamedKey{{Key: object.Key}}}
+		return ListReadSpans(&metadatapb.Query{Operation: &metadatapb.Query_GetObjects{GetObjects: keys}},
+			&metadatapb.Answer{Lookups: []*metadatapb.Lookup{{Object: object}}})
+	}
+	assert.Empty(t, selectCoveredKeys(written))
+	assert.Contains(t, listLookupSpans(moved), written[0])
+	assert.NotContains(t, listLookupSpans(other), written[0])
+}
+
 func TestListingSpanEndsAtCursor(t *testing.T) {
 	query := &metadatapb.Query{Operation: &metadatapb.Query_ListObjects{ListObjects: &metadatapb.ListObjects{
 		Bucket: &metadatapb.BucketRef{Id: testBucketID}, Prefix: "b/", StartAfter: "b/1",
