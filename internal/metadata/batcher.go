@@ -10,7 +10,11 @@ import (
 
 const (
 	// maxBatchesInFlight bounds one client's concurrent batches of one kind to one shard.
-	maxBatchesInFlight = 16
+	maxBatchesInFlight = 24
+	// A batch beyond maxImmediateBatchCount collects items for burstDelay, or until an earlier one is answered.
+	// Otherwise a burst fills every slot with a few items, and its remainder waits for a whole round trip.
+	maxImmediateBatchCount = 8
+	burstDelay             = 1500 * time.Microsecond
 	// maxQueuedBatchCount bounds the full batches that wait behind them.
 	maxQueuedBatchCount = 256
 	// A batch is full at maxBatchItemCount items or maxBatchSize bytes.
@@ -20,8 +24,8 @@ const (
 	mutationPacingInterval = 4 * time.Millisecond
 )
 
-// batcher sends the items that have queued as one request. Unless the pacer delays
-// it, an item waits only while maxBatchesInFlight requests are unanswered.
+// batcher sends the items that have queued as one request. Apart from the pacer and
+// burstDelay, an item waits only while maxBatchesInFlight requests are unanswered.
 type batcher[Item, Response any] struct {
 	// ctx ends with the client.
 	ctx  context.Context
@@ -68,7 +72,7 @@ func (b *batcher[Item, Response]) enqueueItem(item Item, size int) (current *bat
 		b.queue = append(b.queue, &batch[Item, Response]{done: make(chan struct{})})
 		if b.senderCount < maxBatchesInFlight {
 			b.senderCount++
-			go b.sendBatches()
+			go b.sendBatches(b.senderCount > maxImmediateBatchCount)
 		}
 	}
 	current = b.queue[len(b.queue)-1]
@@ -98,9 +102,13 @@ func (b *batcher[Item, Response]) leaveBatch(current *batch[Item, Response]) {
 	}
 }
 
-func (b *batcher[Item, Response]) sendBatches() {
+func (b *batcher[Item, Response]) sendBatches(isBurst bool) {
+	start := time.Now()
 	if b.pacer != nil {
 		b.pacer.WaitForSlot(mutationPacingInterval)
+	}
+	if isBurst {
+		time.Sleep(burstDelay - time.Since(start))
 	}
 	b.mutex.Lock()
 	for len(b.queue) > 0 {
