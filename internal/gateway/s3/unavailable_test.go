@@ -40,12 +40,12 @@ func TestWithoutMajorityNothingIsReportedAbsent(t *testing.T) {
 	f.KillNode(clustertest.FormatNodeName(clustertest.West, clusterpb.Role_ROLE_METADATA, 2))
 	f.KillNode(clustertest.FormatNodeName(clustertest.Witness, clusterpb.Role_ROLE_METADATA, 1))
 	// Once a write has timed out, no read lease from before the failure is left.
-	f.requireUnavailable(f.newSignedRequest("PUT", "/key", "new", "If-None-Match", "*"), f.newSignedRequest("DELETE", "", ""),
+	f.requireUnavailable(f.newSignedRequest("PUT", "/key", "new", "If-None-Match", "*"),
 		f.newSignedRequest("POST", "?delete", "<Delete><Object><Key>other</Key></Object></Delete>"))
 
 	unknownUser := *f
 	unknownUser.credentials.AccessKeyID = "UNKNOWN"
-	f.requireUnavailable(f.newSignedRequest("GET", "/absent", ""), f.newSignedRequest("HEAD", "/key", ""), f.newSignedRequest("HEAD", "", ""),
+	f.requireUnavailable(f.newSignedRequest("GET", "/absent", ""), f.newSignedRequest("HEAD", "/key", ""), f.newSignedRequest("HEAD", "", ""), f.newSignedRequest("DELETE", "", ""),
 		f.newSignedRequest("GET", "?list-type=2", ""), f.newSignedRequest("GET", "-absent/key", ""), unknownUser.newSignedRequest("GET", "/key", ""))
 }
 
