@@ -54,3 +54,13 @@ first run, so four defects were injected to see that it can fail:
 Trusting the writer's clock lets one slow node date a version a year back. Keeping the maximum of all commands' clocks
 lets one fast node stop expiry for a year, and writes a row for each command. The leader instead polls the replicas and
 discards the one extreme reading in the unsafe direction.
+
+## ceph/s3-tests
+
+The first run of `test_s3.py` and `test_headers.py` passed 292 of 886. Keeping the parts' checksums, `If-None-Match` with an
+ETag, 412 for a conditional delete of a delete marker, repeated creation in `us-east-1`, and running one test apart from the
+others brought that to 312. The parts' checksums are capped at 4 KiB, because they are in the record that every read decodes.
+
+Five tests need a lifecycle day of 10 s. In a temporary build with that day and a pass each second, three passed.
+One allows 20 s, which rounding up to the next day can use entirely; it passed with 24 s. The last saw its marker expire,
+and then failed on the missing `x-amz-delete-marker: false`. That build is the only test of the background schedule.
