@@ -56,7 +56,7 @@ func (c *Client) chooseEndpoint(previous *endpoint) *endpoint {
 		}
 		if measureAge(failedAt) > recoveryInterval && candidate.failedAt.CompareAndSwap(failedAt, readClock()) {
 			go func() {
-				if c.probeEndpoint(candidate, readyPath, recoveryInterval) == http.StatusOK {
+				if c.probeEndpoint(context.Background(), candidate, readyPath, recoveryInterval) == http.StatusOK {
 					candidate.failedAt.Store(0)
 				}
 			}()
@@ -66,8 +66,8 @@ func (c *Client) chooseEndpoint(previous *endpoint) *endpoint {
 }
 
 // probeEndpoint returns the HTTP status of an unsigned GET, or 0 if there is no reply.
-func (c *Client) probeEndpoint(target *endpoint, path string, timeout time.Duration) int {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+func (c *Client) probeEndpoint(ctx context.Context, target *endpoint, path string, timeout time.Duration) int {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.scheme+"://"+target.host+path, nil)
 	if err != nil {
@@ -91,8 +91,18 @@ func (c *Client) isUnresponsive(target *endpoint) bool {
 	}
 	verdict, _, _ := target.healthChecks.Do("", func() (any, error) {
 		start := readClock()
-		c.probeEndpoint(target, healthPath, healthTimeout)
-		return target.lastReply.Load() < start && c.isOtherResponsive(target) && target.lastReply.Load() < start, nil
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go func() {
+			defer cancel()
+			c.probeEndpoint(ctx, target, healthPath, progressTimeout)
+		}()
+		remainsSilent := func() bool {
+			_ = sleep(ctx, healthTimeout/2) // An error means that the probe has ended.
+			return target.lastReply.Load() < start
+		}
+		// The probe spans both waits, so one pause of this process cannot use up its time.
+		return remainsSilent() && c.isOtherResponsive(target) && remainsSilent(), nil
 	})
 	return verdict.(bool)
 }
@@ -100,7 +110,9 @@ func (c *Client) isUnresponsive(target *endpoint) bool {
 func (c *Client) isOtherResponsive(target *endpoint) bool {
 	replies := make(chan bool, len(c.endpoints))
 	for _, other := range c.endpoints {
-		go func() { replies <- other != target && c.probeEndpoint(other, healthPath, healthTimeout/2) != 0 }()
+		go func() {
+			replies <- other != target && c.probeEndpoint(context.Background(), other, healthPath, healthTimeout/2) != 0
+		}()
 	}
 	for range c.endpoints {
 		if <-replies {

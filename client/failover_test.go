@@ -75,7 +75,12 @@ func TestAvoidsFailedEndpointUntilItIsReady(t *testing.T) {
 func TestRejectionAfterLostReplyIsNotDefinitive(t *testing.T) {
 	t.Parallel()
 	direct, bucket := newBucket(t)
-	losing := startProxy(t, func(*http.Response) { panic(http.ErrAbortHandler) })
+	// If health checks failed too, the client could abandon a slow request before the gateway has executed it.
+	losing := startProxy(t, func(response *http.Response) {
+		if response.Request.Method != http.MethodGet {
+			panic(http.ErrAbortHandler)
+		}
+	})
 	createOnly := client.PutOptions{IfAbsent: true}
 
 	_, err := newClient(t, client.Config{}, losing, testCluster.WestURL).PutObject(t.Context(), bucket, "key", nil, createOnly)
