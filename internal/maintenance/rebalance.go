@@ -53,6 +53,16 @@ func planRebalance(self rpc.NodeID, site []nodeSpace, thresholdBytes, roundBytes
 	return receivers, min(demand*ownExcess/totalExcess, roundBytes)
 }
 
+// reducesImbalance reports whether receiver is no fuller than sender after size bytes have moved.
+// Otherwise a blob that is large against the nodes' contents would move from node to node forever.
+func reducesImbalance(site []nodeSpace, sender, receiver rpc.NodeID, size float64) bool {
+	computeFill := func(id rpc.NodeID, addedBytes float64) float64 {
+		node := site[slices.IndexFunc(site, func(node nodeSpace) bool { return node.id == id })]
+		return (node.storedBytes + addedBytes) / node.capacityBytes
+	}
+	return computeFill(receiver, size) <= computeFill(sender, -size)
+}
+
 // listSiteSpace returns the nodes of this node's site that can take part in rebalancing.
 func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
 	member := w.objects.Member
@@ -79,7 +89,8 @@ func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
 // rebalanceCopies is one round. It moves only copies that keep their blob on a pair of partners.
 func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 	roundBytes := rebalanceRate * w.scaleInterval(rebalanceInterval)().Seconds()
-	receivers, byteCount := planRebalance(w.self, w.listSiteSpace(), float64(w.config.RebalanceThreshold), roundBytes)
+	site := w.listSiteSpace()
+	receivers, byteCount := planRebalance(w.self, site, float64(w.config.RebalanceThreshold), roundBytes)
 	if len(receivers) == 0 {
 		return nil
 	}
@@ -101,7 +112,7 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 			return cmp.Or(err, pool.waitForTransfers())
 		}
 		w.rebalanceCursor = record.Copy.Id
-		if receiver, found := w.chooseReceiver(receivers, record.Blob.Copies); found {
+		if receiver, found := w.chooseReceiver(receivers, record.Blob.Copies); found && reducesImbalance(site, w.self, receiver, float64(record.Blob.Size)) {
 			w.rebalanceDebt += float64(max(record.Blob.Size, minCopyCost))
 			err = pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
 				_, err := w.copyToNode(ctx, record.Blob, receiver, record.Copy)

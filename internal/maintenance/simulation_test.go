@@ -339,3 +339,10 @@ func TestRebalancingConvergesOnLaggingHeartbeats(t *testing.T) {
 		}
 	}
 }
+
+func TestRebalancingLeavesABlobThatWouldOnlyMoveTheImbalance(t *testing.T) {
+	site := []nodeSpace{{1, 41e9, 1e12}, {2, 0, 1e12}, {3, 0, 100e12}}
+	require.False(t, reducesImbalance(site, 1, 2, 40e9))
+	require.True(t, reducesImbalance(site, 1, 2, 20e9))
+	require.True(t, reducesImbalance(site, 1, 3, 40e9))
+}
