@@ -223,7 +223,7 @@ func TestUncommittedWritesAreRemoved(t *testing.T) {
 			require.NoError(t, w.WriteChunk(data[:1]))
 			requireCode(t, rpc.Invalid, w.WriteChunk(data[:1]))
 		},
-		// Failure case 8.
+		// A copy that was cut off in the middle must never count as stored.
 		"site link cut": func(t *testing.T, c testCluster, w *Writer) {
 			c.network.Partition([2]string{"east", "west"})
 			_ = writeChunks(w, data)

@@ -157,7 +157,7 @@ func isWrite(operation errorfs.Op) bool {
 	return operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose
 }
 
-// Failure case 13: power loss before every write and sync, with none, some or all of the unsynced data.
+// Power loss before every write and sync, with none, some or all of the unsynced data.
 func TestPowerLossAtEachOperation(t *testing.T) {
 	t.Parallel()
 	for name, workload := range workloads {
@@ -190,7 +190,7 @@ func TestPowerLossAtEachOperation(t *testing.T) {
 	}
 }
 
-// Failure cases 7 and 13: each write and sync fails once.
+// Each write and sync fails once.
 func TestErrorAtEachOperation(t *testing.T) {
 	t.Parallel()
 	for name, workload := range workloads {

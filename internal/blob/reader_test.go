@@ -30,7 +30,7 @@ func flipDataBit(t *testing.T, node testNode, offset int64) {
 	flipBit(t, node.store.fs, listFiles(node.store.fs, memoryDirectory, dataSuffix)[0], offset)
 }
 
-// Failure case 8.
+// One damaged copy is read from the other; two damaged copies give an error.
 func TestReaderSwitchesCopiesOnDamage(t *testing.T) {
 	t.Parallel()
 	c, data := newTestCluster(t, vfs.NewMem(), manualTuning), makeData(1, 8*chunkSize)
@@ -148,7 +148,7 @@ func TestLeasesOutliveSlowClients(t *testing.T) {
 	waitUntil(t, "the deleted copy is removed", func() bool { return len(listDataFiles(c.west.store)) == 0 })
 }
 
-// Failure case 17.
+// htslib opens unbounded ranges and then closes the connection.
 func TestAbandonedReadsAreBounded(t *testing.T) {
 	t.Parallel()
 	var readCount atomic.Int64

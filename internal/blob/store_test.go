@@ -171,7 +171,6 @@ func TestCorruptRecordSurvivesCompactionAsCorrupt(t *testing.T) {
 	requireStored(t, store, 0, makeData(0, 100))
 }
 
-// Failure case 7.
 func TestFullStoreServesReadsAndDeletes(t *testing.T) {
 	t.Parallel()
 	store, m := openTestStore(t, Config{FS: vfs.NewMem(), CapacityBytes: 3 << 20}, makeBackgroundTuning()), newModel()

@@ -84,7 +84,7 @@ func TestOutputThatFitsOnNoNodeFailsItsTask(t *testing.T) {
 	require.Contains(t, results[0].Error.Message, "out of space")
 }
 
-// Failure case 12: while no write can be confirmed, finished attempts wait and none is repeated.
+// While no write can be confirmed, finished attempts wait and none is repeated.
 func TestMetadataOutageExpiresNoTask(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))

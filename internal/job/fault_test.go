@@ -50,7 +50,7 @@ func (f *fixture) corruptCopy(source *blobpb.Blob, stored *blobpb.Copy) {
 	require.NoError(f, err)
 }
 
-// Failure case 25: `wc -l` exits 0 on a damaged input.
+// `wc -l` exits 0 on a damaged input.
 func TestDamagedCopyNeverGivesAWrongAnswer(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
@@ -106,7 +106,7 @@ func TestKilledNodeIsRetriedOnTheOtherCopy(t *testing.T) {
 	require.Equal(t, remoteCount, status.RemoteInputCount)
 }
 
-// Failure case 26. The node cannot reach its scheduler but still commits, so its attempts compete with their retries.
+// The node cannot reach its scheduler but still commits, so its attempts compete with their retries.
 func TestSupersededAttemptsNeverDuplicateOutputs(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))
@@ -121,7 +121,7 @@ func TestSupersededAttemptsNeverDuplicateOutputs(t *testing.T) {
 	require.Equal(t, outputs, f.readOutputs(id))
 }
 
-// Failure case 27: each attempt sends its IDs to other partitions.
+// Each attempt sends its IDs to other partitions.
 func TestReducersReadOneAttemptOfEachMapper(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))

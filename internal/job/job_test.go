@@ -132,7 +132,7 @@ func testSelectors(f *fixture) {
 	require.Equal(f, []*api.JobStatus{status}, statuses)
 }
 
-// Failure case 35.
+// An input that is overwritten during a job is read at its pinned version.
 func testSnapshot(f *fixture) {
 	expected := f.putNumbers(30)
 	spec := f.newSpec(mapPhase("cat"))
@@ -144,7 +144,7 @@ func testSnapshot(f *fixture) {
 	require.Equal(f, expected, f.readOutputs(id))
 }
 
-// Failure cases 33 and 34. The first job's disk limit fails one input; the retry has a larger one.
+// The first job's disk limit fails one input; the retry has a larger one.
 // A time limit would also fail the other inputs when the machine is busy, because tasks have the lowest priority.
 func testFailureAndRetry(f *fixture) {
 	f.putNumbers(12)
@@ -175,7 +175,6 @@ func testFailureAndRetry(f *fixture) {
 	require.Equal(f, rpc.Absent, rpc.GetCode(err))
 }
 
-// Failure case 34.
 func testPartialReduce(f *fixture) {
 	f.putNumbers(3)
 	spec := f.newSpec(mapPhase(`read n; echo $n; if [ $n = 001 ]; then echo bad sample >&2; exit 2; fi`), reducePhase("cat", 1))
@@ -186,7 +185,7 @@ func testPartialReduce(f *fixture) {
 	require.Equal(f, "000\n002\n", f.readOutputs(id))
 }
 
-// Failure case 30.
+// A file and its index or mate must reach the task together.
 func testSidecars(f *fixture) {
 	f.putObjects(map[string]string{"in/a_R1.fq": "a1 ", "in/a_R2.fq": "a2 ", "in/a_R1.fq.idx": "index\n", "in/b_R1.fq": "b1", "in/b_R1.fq.idx": ""})
 	spec := f.newSpec(mapPhase(`cat - "${MOBULA_INPUT_FILE%1.fq}2.fq" "$MOBULA_INPUT_FILE.idx"`))

@@ -38,7 +38,7 @@ func requireRun(t *testing.T, c *harness.Cluster, arguments ...string) string {
 	return c.RunCommand(devcluster.East, harness.Binary, append([]string{"run"}, arguments...)...)
 }
 
-// Failure cases 30 and 31.
+// samtools seeks in its input, needs the index beside it, and needs a reference for CRAM.
 func TestSamtoolsReadsRegionsAndCRAM(t *testing.T) {
 	harness.RequireTool(t, "samtools")
 	c := startClusterWithObjects(t, devcluster.Options{}, nil)
@@ -98,7 +98,7 @@ func TestCondaEnvironmentAsToolDirectory(t *testing.T) {
 	require.Equal(t, fmt.Sprintf("%s %x False\n", environment, md5.Sum([]byte("ACGT"))), requireRun(t, c, "--map", "python3 -c '"+script+"'", "s3://runs/a.txt"))
 }
 
-// Failure cases 23, 24, 33 and 34.
+// An early stage of a pipeline can fail while the last one exits 0.
 func TestOneTruncatedSampleFailsByName(t *testing.T) {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)

@@ -76,7 +76,6 @@ func TestLargeInputIsReadFromDiskOnlyByItsTask(t *testing.T) {
 	require.InEpsilon(t, size, nodeReadBytes+parseReadBytes(t, output), 0.2)
 }
 
-// Failure case 36.
 func TestCancelledJobReleasesItsSpace(t *testing.T) {
 	const outputSize = 3_000_001
 	c := startClusterWithObjects(t, devcluster.Options{}, map[string][]byte{"in/a": nil, "in/b": nil})

@@ -53,12 +53,12 @@ func TestCorrectHistoriesPass(t *testing.T) {
 			b.addOperation(Get, keyA, 1, 5.1, 5.9)
 			b.addOperation(Get, keyA, 3, 5.2, 5.3)
 		},
-		"an unknown put lands late": func(b *builder) {
+		"an unknown put is applied late": func(b *builder) {
 			b.addOperation(Put, keyA, 5, 10, 11).setUnavailable()
 			b.addOperation(Put, keyA, 6, 12, 13)
 			b.addOperation(Get, keyA, 5, 14, 15)
 		},
-		"an unknown delete lands late": func(b *builder) {
+		"an unknown delete is applied late": func(b *builder) {
 			b.addOperation(Delete, keyA, Absent, 10, 11).setUnavailable()
 			b.addOperation(Put, keyA, 5, 12, 13)
 			b.addOperation(Get, keyA, Absent, 14, 15)

@@ -107,7 +107,7 @@ func testObjectListings(t *testing.T, f *fixture) {
 	}
 }
 
-// Failure case 10: the west's replicas, which its gateway asks first, miss a deletion each.
+// The west's replicas, which its gateway asks first, miss a deletion each.
 func TestListingsAfterARejoinOmitDeletedKeys(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nodetest.New(t, nodetest.Options{}))
