@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -153,7 +154,7 @@ func (t *Target) timeReadsAndWrites(ctx context.Context, load Load, keys []strin
 }
 
 func (t *Target) waitForStatus(ctx context.Context, id string, isSatisfied func(*api.JobStatus) bool) (*api.JobStatus, error) {
-	for deadline := time.Now().Add(taskStartTimeout); ; sleepUntil(ctx, time.Now().Add(statusPollInterval)) {
+	for deadline := time.Now().Add(taskStartTimeout); ; wait.Pause(ctx, statusPollInterval) {
 		status, err := t.getClient(1).GetJobStatus(ctx, id)
 		if err != nil || isSatisfied(status) {
 			return status, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -109,7 +110,7 @@ func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, wri
 			}
 			writeErr <- err
 		}()
-		sleepUntil(ctx, time.Now().Add(writeWarmup))
+		wait.Pause(ctx, writeWarmup)
 	}
 	t.logStep("submitting")
 	start := time.Now()

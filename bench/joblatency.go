@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // backgroundCommand is a 100 ms task.
@@ -76,7 +77,7 @@ func (t *Target) startBackgroundJob(ctx context.Context, inputCount int) (stop f
 	if err != nil {
 		return nil, err
 	}
-	sleepUntil(ctx, time.Now().Add(writeWarmup))
+	wait.Pause(ctx, writeWarmup)
 	return func() error {
 		defer other.Close()
 		status, err := submitter.GetJobStatus(ctx, id)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // Config names the cluster and the run.
@@ -89,16 +90,7 @@ func (t *Target) logStep(format string, arguments ...any) {
 	fmt.Fprintf(t.config.Progress, time.Now().Format("15:04:05.000 ")+format+"\n", arguments...)
 }
 
-func (t *Target) waitForStart(ctx context.Context) { sleepUntil(ctx, t.config.StartTime) }
-
-func sleepUntil(ctx context.Context, deadline time.Time) {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-}
+func (t *Target) waitForStart(ctx context.Context) { wait.Pause(ctx, time.Until(t.config.StartTime)) }
 
 // setupConcurrency is the number of requests in flight while data is loaded or verified.
 const setupConcurrency = 512

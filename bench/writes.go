@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -109,7 +110,7 @@ func (m *writeMix) runLoad(ctx context.Context, stop <-chan struct{}, report *Re
 
 // submitJobs starts after the warmup, so that the hot directory has keys.
 func (m *writeMix) submitJobs(ctx context.Context, stop <-chan struct{}, report *Report) {
-	sleepUntil(ctx, time.Now().Add(m.options.Warmup))
+	wait.Pause(ctx, m.options.Warmup)
 	spec := m.target.newJobSpec("true", client.FormatURL(m.target.bucket, "writes/hot/"))
 	load := Load{Rate: m.options.JobRate, Duration: m.options.Duration}
 	// The only error is that of ctx, which the writes report.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -155,7 +156,7 @@ func (s *Store) compactSegment(ctx context.Context, g *segment, throttle bool) e
 		}
 		entries = entries[count:]
 		if throttle {
-			sleep(ctx, time.Since(startTime))
+			wait.Pause(ctx, time.Since(startTime))
 		}
 	}
 	if s.removeSegmentIfEmpty(g) {
@@ -185,12 +186,4 @@ func (s *Store) relocateRecords(g *segment, entries []entry) error {
 		writeError = cmp.Or(writeError, <-results)
 	}
 	return cmp.Or(writeError, readError)
-}
-
-// sleep returns after duration or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // consolidationDelayPasses gives a composed copy's sources time to be deleted, so that removing a part frees its space.
@@ -24,7 +25,7 @@ func (s *Store) consolidateNextCopy() bool {
 	for done := false; err == nil && !done && !c.deleted.Load(); {
 		startTime := time.Now()
 		if done, err = c.advanceConsolidation(s.ctx); err == nil {
-			sleep(s.ctx, time.Since(startTime))
+			wait.Pause(s.ctx, time.Since(startTime))
 		}
 	}
 	if rpc.IsTransient(err) && s.ctx.Err() == nil {

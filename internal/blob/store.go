@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // MaxSmallSize is the size of the largest blob that is sent in one message and stored in a segment.
@@ -120,9 +121,9 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 
 // runPeriodically calls pass until Close, and pauses whenever pass reports that no work remains.
 func (s *Store) runPeriodically(pass func() bool) {
-	for sleep(s.ctx, s.tuning.maintenanceInterval); s.ctx.Err() == nil; {
+	for wait.Pause(s.ctx, s.tuning.maintenanceInterval); s.ctx.Err() == nil; {
 		if !pass() {
-			sleep(s.ctx, s.tuning.maintenanceInterval)
+			wait.Pause(s.ctx, s.tuning.maintenanceInterval)
 		}
 	}
 }

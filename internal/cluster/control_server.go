@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 var (
@@ -164,8 +165,8 @@ func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor 
 
 // handleWatch is a member's long poll. It answers from local state and needs no quorum.
 func (s *ControlServer) handleWatch(ctx context.Context, _ rpc.NodeID, request *clusterpb.WatchRequest) (*clusterpb.WatchResponse, error) {
-	wait := time.Duration(request.WaitMilliseconds) * time.Millisecond
-	delta := s.waitForDelta(ctx, wait, s.tracker.merged, request.Liveness, request.UrgentOnly, func() bool {
+	timeout := time.Duration(request.WaitMilliseconds) * time.Millisecond
+	delta := s.waitForDelta(ctx, timeout, s.tracker.merged, request.Liveness, request.UrgentOnly, func() bool {
 		return s.machine.getVersion() > request.Map.GetVersion() && len(s.machine.buildDelta(request.Map).Rows) > 0
 	})
 	return &clusterpb.WatchResponse{Map: s.machine.buildDelta(request.Map), Liveness: delta}, nil
@@ -177,8 +178,8 @@ func (s *ControlServer) handleReport(ctx context.Context, _ rpc.NodeID, cursor *
 }
 
 // waitForDelta returns the changes of table after an urgent one, after wait, or when isMapChanged holds.
-func (s *ControlServer) waitForDelta(ctx context.Context, wait time.Duration, table *livenessTable, cursor *clusterpb.LivenessCursor, urgentOnly bool, isMapChanged func() bool) *clusterpb.LivenessDelta {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+func (s *ControlServer) waitForDelta(ctx context.Context, timeout time.Duration, table *livenessTable, cursor *clusterpb.LivenessCursor, urgentOnly bool, isMapChanged func() bool) *clusterpb.LivenessDelta {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s.changed.waitUntil(ctx, func() bool {
 		s.trackerMutex.Lock()
@@ -232,7 +233,7 @@ func (s *ControlServer) runTracker(ctx context.Context) {
 				delete(followed, peer)
 			}
 		}
-		sleep(ctx, trackerTickInterval)
+		wait.Pause(ctx, trackerTickInterval)
 		s.updateTracker(func(now time.Time) { s.tracker.advanceTick(current.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED), now) })
 	}
 }
@@ -242,7 +243,7 @@ func (s *ControlServer) followReports(ctx context.Context, peer rpc.NodeID) {
 	for ctx.Err() == nil {
 		delta, err := reportMethod.Call(ctx, s.member.transport, peer, cursor)
 		if err != nil {
-			sleep(ctx, retryInterval)
+			wait.Pause(ctx, retryInterval)
 			continue
 		}
 		cursor = delta.GetCursor()

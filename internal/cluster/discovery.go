@@ -17,6 +17,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -114,7 +115,7 @@ func (m *Member) saveTopology(topology *Map) error {
 
 func (m *Member) runDiscovery() {
 	var savedVersion uint64
-	for sleep(m.ctx, m.computeAlignedDelay(discoveryInterval)); m.ctx.Err() == nil; sleep(m.ctx, m.computeAlignedDelay(discoveryInterval)) {
+	for wait.Pause(m.ctx, m.computeAlignedDelay(discoveryInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(discoveryInterval)) {
 		topology := m.GetTopology()
 		if m.topologyPath != "" && topology.topologyVersion > savedVersion {
 			if err := m.saveTopology(topology); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -54,7 +55,7 @@ func (m *Member) AddStatusSource(fill func(*clusterpb.NodeStatus)) {
 	m.heartbeats.sendMutex.Lock()
 	defer m.heartbeats.sendMutex.Unlock()
 	m.heartbeats.statusSources = append(m.heartbeats.statusSources, fill)
-	notify(m.heartbeats.wake)
+	wait.Notify(m.heartbeats.wake)
 }
 
 // Leave announces a shutdown, so that the node stops being live without a timeout. The member keeps following the map.
@@ -198,7 +199,7 @@ func (m *Member) runWatch() {
 			}
 			response, err := watchMethod.Call(ctx, m.transport, source, request)
 			if err != nil {
-				sleep(ctx, retryInterval)
+				wait.Pause(ctx, retryInterval)
 				continue
 			}
 			if cursor = response.Liveness.GetCursor(); !request.UrgentOnly {
@@ -207,7 +208,7 @@ func (m *Member) runWatch() {
 				counterCursor, counterTime = cursor, time.Now().Add(interval+rand.N(interval/4))
 			}
 			m.applyDeltas(response.Map, response.Liveness)
-			sleep(ctx, timing.spacing*factor)
+			wait.Pause(ctx, timing.spacing*factor)
 		}
 		cancel()
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // MemberConfig configures a Member.
@@ -236,15 +237,7 @@ func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID
 	next.placement = buildPlacement(previous.placement, clusterMap, nodes, m.self)
 	m.view.Store(next)
 	if m.isIdentityRegistered(clusterMap) && !m.isIdentityRegistered(previous.clusterMap) {
-		notify(m.heartbeats.wake)
-	}
-}
-
-// notify wakes the goroutine that receives from a channel of capacity 1.
-func notify(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
+		wait.Notify(m.heartbeats.wake)
 	}
 }
 
@@ -284,12 +277,12 @@ func (m *Member) runRegistration() {
 			return
 		case err != nil:
 			m.logger.Debug("node registration failed", "error", err)
-			sleep(m.ctx, retryInterval)
+			wait.Pause(m.ctx, retryInterval)
 		default:
 			markRegistered()
 			if m.changed.waitUntil(m.ctx, func() bool { return !m.isRowCurrent() }) {
 				m.logger.Warn("the node's row has changed: it was removed, or another process uses its name", "row", m.GetMap().GetNode(m.id))
-				sleep(m.ctx, reregistrationInterval)
+				wait.Pause(m.ctx, reregistrationInterval)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // A writer sends the first copy of a small blob to a window of its site's nodes, and the second to one of a
@@ -324,7 +325,7 @@ func (m *Member) connectTargets(p *placement, indexes []int32) {
 // A shard's leader sends deletions to every storage node, so the metadata nodes of the data sites connect likewise.
 func (m *Member) runConnectionWarming() {
 	var warmedCount int
-	for sleep(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; sleep(m.ctx, m.computeAlignedDelay(warmingInterval)) {
+	for wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)) {
 		p := m.view.Load().placement
 		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
 			m.connectTargets(p, p.listWindowTargets(m.placementCount.Load()/placementsPerWindowStep, windowSize+windowLookahead))

@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // refreshTimeout bounds one read of the map, so that its callers learn the cause of a long outage.
@@ -39,7 +40,7 @@ func (q *refreshQueue) joinNext() *refresh {
 	defer q.mutex.Unlock()
 	if q.next == nil {
 		q.next = &refresh{done: make(chan struct{})}
-		notify(q.wake)
+		wait.Notify(q.wake)
 	}
 	return q.next
 }
@@ -86,7 +87,7 @@ func (m *Member) GetMapAge() time.Duration {
 // runCredentialRefreshes keeps GetMapAge low. The watch proves nothing, since its replica may be cut off itself.
 func (m *Member) runCredentialRefreshes() {
 	for m.withCredentials && m.ctx.Err() == nil {
-		sleep(m.ctx, credentialRefreshInterval)
+		wait.Pause(m.ctx, credentialRefreshInterval)
 		_, _ = m.RefreshMap(m.ctx) // GetMapAge exposes a failure.
 	}
 }

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // signal wakes any number of waiters. The zero value is ready to use.
@@ -43,13 +42,5 @@ func (s *signal) waitUntil(ctx context.Context, condition func() bool) bool {
 		case <-ctx.Done():
 			return false
 		}
-	}
-}
-
-// sleep returns after duration, or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }

@@ -1,6 +1,10 @@
 package consensus
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/mobula-store/mobula/internal/wait"
+)
 
 // queue has many producers and one consumer. push never blocks; the producers bound its length.
 type queue[Item any] struct {
@@ -20,10 +24,7 @@ func (q *queue[Item]) push(item Item) {
 	first := len(q.items) == 1
 	q.mutex.Unlock()
 	if first {
-		select {
-		case q.ready <- struct{}{}:
-		default:
-		}
+		wait.Notify(q.ready)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -128,10 +130,8 @@ func waitUntil(ctx context.Context, check func() error) error {
 		if _, exited := errors.AsType[*exitedError](err); err == nil || exited {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -130,14 +129,4 @@ func DescribeSiteOutage(member *cluster.Member) string {
 		}
 	}
 	return ""
-}
-
-// Sleep waits for duration, or returns the error of ctx when it ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -96,20 +97,20 @@ func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string
 		if !time.Now().Before(deadline) {
 			return s.countProgress(ctx, user, id)
 		}
-		if err := Sleep(ctx, schedulerRetryInterval); err != nil {
+		if err := wait.Sleep(ctx, schedulerRetryInterval); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (s *Service) queryScheduler(ctx context.Context, record *jobpb.Record, wait time.Duration) (*jobpb.Record, error) {
+func (s *Service) queryScheduler(ctx context.Context, record *jobpb.Record, holdTime time.Duration) (*jobpb.Record, error) {
 	scheduler := rpc.NodeID(record.Scheduler)
 	if scheduler == 0 || !s.objects.Member.IsLive(scheduler) {
 		return nil, rpc.Errorf(rpc.Unreachable, "job %s has no live scheduler", record.Plan.Id)
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait+schedulerResponseTimeout)
+	ctx, cancel := context.WithTimeout(ctx, holdTime+schedulerResponseTimeout)
 	defer cancel()
-	return StatusMethod.Call(ctx, s.objects.Member.GetTransport(), scheduler, &jobpb.StatusRequest{JobId: record.Plan.Id, WaitMs: wait.Milliseconds()})
+	return StatusMethod.Call(ctx, s.objects.Member.GetTransport(), scheduler, &jobpb.StatusRequest{JobId: record.Plan.Id, WaitMs: holdTime.Milliseconds()})
 }
 
 // countProgress derives from the shards the status of a job whose scheduler does not answer.

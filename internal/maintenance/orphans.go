@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -137,7 +138,7 @@ func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*bl
 	if ids, err = w.selectUnregistered(ctx, ids); err != nil || len(ids) == 0 {
 		return false, err
 	}
-	sleep(ctx, registrationDelay)
+	wait.Pause(ctx, registrationDelay)
 	if ids, err = w.selectUnregistered(ctx, ids); err != nil {
 		return false, err
 	}

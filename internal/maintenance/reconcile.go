@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 
 func (w *storageWorker) requestReconciliation() {
 	w.needsReconciliation.Store(true)
-	notify(w.wakeReconciliation)
+	wait.Notify(w.wakeReconciliation)
 }
 
 func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
@@ -56,7 +57,7 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 	w.hasReconciled.Store(true)
 	w.reconciliation.postpone(minReconciliationInterval, w.config.ScrubInterval)
 	if w.needsReconciliation.Load() {
-		sleep(ctx, minReconciliationInterval) // A queue has overflowed, and would again.
+		wait.Pause(ctx, minReconciliationInterval) // A queue has overflowed, and would again.
 	}
 	return nil
 }

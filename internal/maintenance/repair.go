@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -50,7 +51,7 @@ func (q *repairQueue) findOrAdd(id *blobpb.WriteID) *repair {
 			q.repairs = map[copyKey]*repair{}
 		}
 		q.repairs[key] = &repair{id: id}
-		notify(q.wake)
+		wait.Notify(q.wake)
 	}
 	return q.repairs[key]
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // The defaults of Config.
@@ -132,7 +133,7 @@ func (s *Service) runOnDemand(task string, wake <-chan struct{}, getInterval fun
 			// The jitter keeps nodes that start together from calling the shards together.
 			case <-time.After(time.Duration(float64(getInterval()) * (0.75 + rand.Float64()/2))):
 			case <-wake:
-				sleep(s.ctx, pollInterval)
+				wait.Pause(s.ctx, pollInterval)
 			case <-s.ctx.Done():
 			}
 			if s.ctx.Err() != nil {
@@ -158,14 +159,6 @@ func (s *Service) scaleInterval(base time.Duration) func() time.Duration {
 
 // computeDelay returns the pause before a task that is due at dueTime.
 func computeDelay(dueTime time.Time) time.Duration { return max(time.Until(dueTime), pollInterval) }
-
-// notify wakes the goroutine that receives from a channel of capacity 1.
-func notify(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
 
 func fixInterval(interval time.Duration) func() time.Duration {
 	return func() time.Duration { return interval }

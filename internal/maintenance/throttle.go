@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -22,17 +24,6 @@ const (
 	// backoffFactor multiplies the interval of a backoff.
 	backoffFactor = 8
 )
-
-// sleep reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
-}
 
 func withTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, 3*requestTimeout+time.Duration(size/minTransferRate)*time.Second)
@@ -65,7 +56,7 @@ func (p *pacer) waitForTurn(ctx context.Context, cost int64, costPerSecond float
 	}
 	p.nextTime = startTime.Add(time.Duration(float64(cost) / costPerSecond * float64(time.Second)))
 	p.mutex.Unlock()
-	sleep(ctx, time.Until(startTime))
+	wait.Pause(ctx, time.Until(startTime))
 	return ctx.Err()
 }
 

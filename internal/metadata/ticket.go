@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // Ticket is an open write. Until Close, the shard does not treat copies named ID as orphans.
@@ -33,10 +34,7 @@ func (c *Client) OpenTicket(shard uint32) *Ticket {
 	w.open = append(w.open, w.lastSequence)
 	ticket.id.Shard, ticket.id.Writer, ticket.id.Sequence = shard, w.id, w.lastSequence
 	if c.isReporterIdle.Load() {
-		select {
-		case c.wakeReporter <- struct{}{}:
-		default:
-		}
+		wait.Notify(c.wakeReporter)
 	}
 	return ticket
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -108,10 +109,7 @@ func (s *Service) StartUsagePolling() (stop func()) {
 	polling.Go(func() {
 		for ctx.Err() == nil && s.Member.WaitUntil(ctx, func() bool { return s.Member.GetMap().HasQuotas() }) {
 			_ = s.RefreshUsage(ctx) // A write that finds old counters reads them itself, and reports the error.
-			select {
-			case <-time.After(usagePollInterval):
-			case <-ctx.Done():
-			}
+			wait.Pause(ctx, usagePollInterval)
 		}
 	})
 	return func() { cancel(); polling.Wait() }

@@ -25,6 +25,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -74,10 +75,5 @@ func (s *Service) RefreshMap(ctx context.Context) (*cluster.Map, error) {
 
 // waitForRetry sleeps for retryInterval and reports whether ctx is still active.
 func waitForRetry(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryInterval):
-		return true
-	}
+	return wait.Sleep(ctx, retryInterval) == nil
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // Silence is counted in monitor ticks and not by the clock, so a process that
@@ -51,7 +53,7 @@ func (c *outboundConnection) noteSend(oneWay bool) {
 	}
 }
 
-func (t *Transport) wakeMonitor() { signal(t.monitorWakeups) }
+func (t *Transport) wakeMonitor() { wait.Notify(t.monitorWakeups) }
 
 // monitorConnections sleeps until a connection needs a check or sends.
 func (t *Transport) monitorConnections() {

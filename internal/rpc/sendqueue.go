@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -55,13 +57,6 @@ func newSendQueue(crossesSites bool) *sendQueue {
 	return &sendQueue{wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), crossesSites: crossesSites}
 }
 
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 // enqueueFrame encodes a frame without blocking on the network. Pings, pongs and
 // errors are exempt from the bound: each answers something that the peer sent.
 func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
@@ -89,12 +84,12 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 		return err
 	}
 	if q.byteCount == 0 {
-		signal(q.wake)
+		wait.Notify(q.wake)
 	}
 	q.byteCount += size
 	if isDeferrable := q.crossesSites || header.kind == oneWayFrame; !q.isUrgent && (!isDeferrable || q.byteCount >= smallBufferSize) {
 		q.isUrgent = true
-		signal(q.urgent)
+		wait.Notify(q.urgent)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -74,7 +75,7 @@ func (w *Workload) submitJob(job *Job, random *rand.Rand) bool {
 		if job.Return = o.Return; o.isAnswered() {
 			return o.Outcome == Succeeded
 		}
-		Sleep(w.stopping, failureBackoff)
+		wait.Pause(w.stopping, failureBackoff)
 	}
 	return false
 }

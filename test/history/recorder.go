@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -168,14 +169,6 @@ func (o *Operation) isRead() bool { return slices.Contains(readKinds, o.Kind) }
 // isAnswered reports whether the gateway gave a definite answer.
 func (o *Operation) isAnswered() bool { return o.Outcome == Succeeded || o.Outcome == Rejected }
 
-// Sleep waits for duration or the end of ctx.
-func Sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-}
-
 // RetryUntilSuccess repeats attempt until it returns nil or ctx ends. It prefers an error that the end of ctx did not cause.
 func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 	var previous error
@@ -188,6 +181,6 @@ func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 			return previous
 		}
 		previous = err
-		Sleep(ctx, failureBackoff)
+		wait.Pause(ctx, failureBackoff)
 	}
 }

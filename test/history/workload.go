@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -120,9 +122,9 @@ func (w *Workload) startClient(meanInterval time.Duration, step func(*rand.Rand)
 	w.clients.Go(func() {
 		for w.stopping.Err() == nil {
 			if !step(random) {
-				Sleep(w.stopping, failureBackoff)
+				wait.Pause(w.stopping, failureBackoff)
 			} else if meanInterval > 0 {
-				Sleep(w.stopping, time.Duration(random.Int64N(2*int64(meanInterval))))
+				wait.Pause(w.stopping, time.Duration(random.Int64N(2*int64(meanInterval))))
 			}
 		}
 	})
@@ -244,7 +246,7 @@ func (w *Workload) StartReadBurst(gateways []int, duration time.Duration) {
 		s := w.newSession(gateway)
 		w.clients.Go(func() {
 			random := rand.New(rand.NewPCG(w.recorder.history.Seed, uint64(s.ReadClock())))
-			for end := s.ReadClock() + duration; s.ReadClock() < end && w.stopping.Err() == nil; Sleep(w.stopping, burstInterval) {
+			for end := s.ReadClock() + duration; s.ReadClock() < end && w.stopping.Err() == nil; wait.Pause(w.stopping, burstInterval) {
 				key := w.groups[random.IntN(len(w.groups))].chooseKey(random)
 				w.clients.Go(func() { s.headObject(key) })
 			}

@@ -23,6 +23,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -230,7 +231,7 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) {
 
 // runExpiry releases what is idle, and the jobs whose end message was lost.
 func (a *Agent) runExpiry() {
-	for job.Sleep(a.ctx, expiryInterval) == nil {
+	for wait.Sleep(a.ctx, expiryInterval) == nil {
 		now := time.Now()
 		a.sandboxes.closeIdle(func(idle idleSandbox) bool { return now.Sub(idle.since) > sandboxIdleTimeout })
 		a.assets.evict(now)

@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -160,7 +161,7 @@ func (a *Agent) commitResult(t *attempt, result *jobpb.Result, writer *object.Wr
 		a.mutex.Lock()
 		t.job.waiting, t.job.waitingSince = fmt.Sprintf("node %s cannot commit an output: %v", a.self.Name, err), time.Now()
 		a.mutex.Unlock()
-		if time.Since(lastOutage) > commitTimeout || job.Sleep(t.ctx, commitRetryInterval) != nil {
+		if time.Since(lastOutage) > commitTimeout || wait.Sleep(t.ctx, commitRetryInterval) != nil {
 			return nil, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -78,10 +79,7 @@ func (r *runner) post(event func()) {
 	r.eventMutex.Lock()
 	r.events = append(r.events, event)
 	r.eventMutex.Unlock()
-	select {
-	case r.wakeup <- struct{}{}:
-	default:
-	}
+	wait.Notify(r.wakeup)
 }
 
 func (r *runner) waitFor(signal <-chan struct{}) error {
@@ -241,7 +239,7 @@ func (r *runner) retryTransient(request func() error) error {
 		if err := request(); !rpc.IsTransient(err) {
 			return err
 		}
-		if job.Sleep(r.ctx, transientRetryInterval) != nil {
+		if wait.Sleep(r.ctx, transientRetryInterval) != nil {
 			return context.Cause(r.ctx)
 		}
 	}

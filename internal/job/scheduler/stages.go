@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -83,7 +84,7 @@ func (r *runner) writeCheckpoints() error {
 	if err := r.waitFor(r.listed); err != nil {
 		return err
 	}
-	for job.Sleep(r.ctx, checkpointInterval) == nil {
+	for wait.Sleep(r.ctx, checkpointInterval) == nil {
 		progress, err := query(r, r.getProgress)
 		if err == nil {
 			_, err = r.updateRecord(func(record *jobpb.Record) {

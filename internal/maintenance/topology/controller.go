@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func StartController(member *cluster.Member, isLeader func() bool, rebuildDelay 
 	}
 	for _, step := range []func(context.Context) error{c.reconcileReplicas, c.reconcilePlacement} {
 		c.goroutines.Go(func() {
-			for waitForInterval(ctx, stepInterval) {
+			for wait.Sleep(ctx, stepInterval) == nil {
 				if err := step(ctx); err != nil && ctx.Err() == nil {
 					logger.Info("a topology step will be repeated", "error", err)
 				}
@@ -73,16 +74,6 @@ func (c *Controller) Close() {
 	c.cancel()
 	c.goroutines.Wait()
 	c.records.Close()
-}
-
-// waitForInterval reports whether ctx is still active after interval.
-func waitForInterval(ctx context.Context, interval time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(interval):
-		return true
-	}
 }
 
 func (c *Controller) reconcileReplicas(ctx context.Context) error {
@@ -165,7 +156,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		start := time.Now()
 		if restored, err := c.isShardRestored(ctx, clusterMap, c.restoredShardCount); !restored {
 			// Repeated scans take at most half of the time.
-			waitForInterval(ctx, time.Since(start))
+			wait.Pause(ctx, time.Since(start))
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -132,7 +133,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	if err != nil {
 		return nil, err
 	}
-	for len(v.listLeaderlessGroups()) > 0 && time.Now().Before(deadline) && waitForInterval(ctx, electionPollInterval) {
+	for len(v.listLeaderlessGroups()) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, electionPollInterval) == nil {
 		v = readView(ctx, a.member, a.member.GetMap(), nil)
 	}
 	plan, leaderless := newPlan(), v.listLeaderlessGroups()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/test/history"
 )
 
@@ -77,7 +78,7 @@ func (r *run) chooseNode(role string) devcluster.NodeStatus {
 }
 
 func (r *run) sleepBetween(minimum, maximum time.Duration) {
-	history.Sleep(r.ctx, minimum+time.Duration(r.random.Int64N(int64(maximum-minimum))))
+	wait.Pause(r.ctx, minimum+time.Duration(r.random.Int64N(int64(maximum-minimum))))
 }
 
 func (r *run) killNodes(targets ...string) error { return r.cluster.Kill(r.ctx, targets...) }
@@ -129,7 +130,7 @@ func (r *run) pauseMetadata(resumeAlone bool) error {
 	r.fault.Start, r.fault.ReadSites, r.fault.WriteSites = r.recorder.ReadClock(), dataSites, dataSites
 	r.sleepBetween(500*time.Millisecond-burstLead, 5*time.Second)
 	r.workload.StartReadBurst(r.recorder.ListGateways(dataSites...), 3*burstLead)
-	history.Sleep(r.ctx, burstLead)
+	wait.Pause(r.ctx, burstLead)
 	r.fault.End = r.recorder.ReadClock()
 	if !resumeAlone {
 		return errors.Join(err, r.cluster.Resume(node.Name))
@@ -140,7 +141,7 @@ func (r *run) pauseMetadata(resumeAlone bool) error {
 		}
 	}
 	err = errors.Join(err, r.cluster.Partition(r.ctx, listLinks(node.Site)...))
-	history.Sleep(r.ctx, burstLead) // The gateways hedge their reads to every replica.
+	wait.Pause(r.ctx, burstLead) // The gateways hedge their reads to every replica.
 	err = errors.Join(err, r.cluster.Resume(node.Name))
 	r.sleepBetween(time.Second, 2*time.Second)
 	return errors.Join(err, r.cluster.Resume(node.Site), r.cluster.Heal(r.ctx))
@@ -154,7 +155,7 @@ func (r *run) pauseMetadataBriefly() (err error) {
 		duration := 100*time.Millisecond + time.Duration(r.random.Int64N(int64(1400*time.Millisecond)))
 		err = errors.Join(err, r.cluster.Pause(node.Name))
 		r.workload.StartReadBurst(r.recorder.ListGateways(node.Site), duration+burstLead)
-		history.Sleep(r.ctx, duration)
+		wait.Pause(r.ctx, duration)
 		err = errors.Join(err, r.cluster.Resume(node.Name))
 		r.sleepBetween(200*time.Millisecond, time.Second)
 	}

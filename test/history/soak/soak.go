@@ -18,6 +18,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/test/history"
 )
 
@@ -142,7 +143,7 @@ func (r *run) runLoad() (hasRecovered bool) {
 	collections := make(chan struct{})
 	go func() {
 		defer close(collections)
-		for ; ctx.Err() == nil; history.Sleep(ctx, collectionInterval) {
+		for ; ctx.Err() == nil; wait.Pause(ctx, collectionInterval) {
 			_, _ = r.recorder.Failover.CollectGarbage(ctx) // A fault may prevent it. settleCluster requires one.
 		}
 	}()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/test/history"
 )
 
@@ -68,7 +69,7 @@ func newRecordCommand() *cobra.Command {
 			ctx, cancel := context.WithCancel(context.Background())
 			defer cancel()
 			workload := recorder.StartWorkload(ctx, groupCount, withJobs)
-			history.Sleep(command.Context(), duration)
+			wait.Pause(command.Context(), duration)
 			time.AfterFunc(settleTimeout, cancel)
 			workload.Stop()
 			return finishRecording(context.Background(), recorder, sites, settleTimeout, path, withJobs)
