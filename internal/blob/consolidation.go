@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -112,7 +113,7 @@ func (c *largeCopy) extendOutput(ctx context.Context) error {
 	}
 	if start == 0 {
 		// outputPart's directory entries must be durable before a manifest can name them.
-		if err := syncDirectory(s.fs, directory); err != nil {
+		if err := durable.SyncDirectory(s.fs, directory); err != nil {
 			return err
 		}
 	}
@@ -152,7 +153,7 @@ func (c *largeCopy) publishOutput() error {
 	if err := transferBlockFile(s.fs.Link, output, c.path); err != nil {
 		return err
 	}
-	if err := syncDirectory(s.fs, s.largeDirectory); err != nil {
+	if err := durable.SyncDirectory(s.fs, s.largeDirectory); err != nil {
 		return err
 	}
 	c.layoutMutex.Lock()

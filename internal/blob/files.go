@@ -13,14 +13,6 @@ import (
 
 const directoryMode = 0o755
 
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 func readFull(file vfs.File, buffer []byte, offset int64) error {
 	if count, err := file.ReadAt(buffer, offset); count < len(buffer) {
 		return err

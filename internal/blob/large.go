@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -197,7 +198,7 @@ func (s *Store) publishLargeCopy(k key, size int64, isComposed bool, install fun
 	path := s.getLargePath(e)
 	err := install(path)
 	if err == nil {
-		err = syncDirectory(s.fs, s.largeDirectory)
+		err = durable.SyncDirectory(s.fs, s.largeDirectory)
 	}
 	if err != nil {
 		s.removeLargeFiles(path)

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"strconv"
 
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -85,7 +86,7 @@ func (s *Store) writeManifest(directory string, list extents, sum uint64) error 
 	if err := replaceFile(s.fs, s.makeIncomingPath(), s.fs.PathJoin(directory, manifestName), encodeFrame(0, manifestFrame, payload)); err != nil {
 		return err
 	}
-	return syncDirectory(s.fs, directory)
+	return durable.SyncDirectory(s.fs, directory)
 }
 
 func (s *Store) readManifest(directory string, size int64) (extents, uint64, error) {

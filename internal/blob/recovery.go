@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -35,13 +36,13 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	}
 	// After a process crash, entries may exist that are not durable yet.
 	for _, subdirectory := range []string{s.segmentDirectory, s.largeDirectory, s.incomingDirectory} {
-		if err := errors.Join(s.fs.MkdirAll(subdirectory, directoryMode), syncDirectory(s.fs, subdirectory)); err != nil {
+		if err := errors.Join(s.fs.MkdirAll(subdirectory, directoryMode), durable.SyncDirectory(s.fs, subdirectory)); err != nil {
 			return err
 		}
 	}
 	for ancestor, previous := directory, "\x00"; ancestor != previous; ancestor, previous = s.fs.PathDir(ancestor), ancestor {
 		// An ancestor that MkdirAll did not create may be unreadable, or on a file system without fsync.
-		if err := syncDirectory(s.fs, ancestor); err != nil && ancestor == directory {
+		if err := durable.SyncDirectory(s.fs, ancestor); err != nil && ancestor == directory {
 			return err
 		}
 	}
@@ -125,7 +126,7 @@ func (s *Store) recoverSegment(g *segment) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		// If the file became readable again, its deletions could contradict this recovery's choice among duplicates.
 		s.logger.Warn("removing an unreadable index file", "error", err)
-		if err := errors.Join(s.fs.Remove(g.path+indexSuffix), syncDirectory(s.fs, s.segmentDirectory)); err != nil {
+		if err := errors.Join(s.fs.Remove(g.path+indexSuffix), durable.SyncDirectory(s.fs, s.segmentDirectory)); err != nil {
 			return err
 		}
 		indexContent = nil

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -57,7 +58,7 @@ func (s *Store) createSegment() (*segment, error) {
 	if g.file, err = s.fs.Create(g.path+segmentSuffix, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
-	if err := syncDirectory(s.fs, s.segmentDirectory); err != nil {
+	if err := durable.SyncDirectory(s.fs, s.segmentDirectory); err != nil {
 		g.release()
 		s.removePaths(g.path + segmentSuffix)
 		return nil, err

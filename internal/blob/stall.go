@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -31,7 +32,7 @@ func (s *Store) runUnlessStalled(ctx context.Context, write func(context.Context
 		synced = make(chan struct{})
 		go func(done chan struct{}) {
 			// No write relies on this directory's entries, so an error that the probe consumes hides no loss.
-			_ = syncDirectory(s.fs, s.incomingDirectory)
+			_ = durable.SyncDirectory(s.fs, s.incomingDirectory)
 			close(done)
 		}(synced)
 	}

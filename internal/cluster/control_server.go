@@ -177,7 +177,7 @@ func (s *ControlServer) handleReport(ctx context.Context, _ rpc.NodeID, cursor *
 	return s.waitForDelta(ctx, reportInterval, s.tracker.direct, cursor, false, func() bool { return false }), nil
 }
 
-// waitForDelta returns the changes of table after an urgent one, after wait, or when isMapChanged holds.
+// waitForDelta returns the changes of table after an urgent one, after timeout, or when isMapChanged holds.
 func (s *ControlServer) waitForDelta(ctx context.Context, timeout time.Duration, table *livenessTable, cursor *clusterpb.LivenessCursor, urgentOnly bool, isMapChanged func() bool) *clusterpb.LivenessDelta {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

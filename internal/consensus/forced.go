@@ -27,7 +27,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
-	"github.com/mobula-store/mobula/internal/consensus/wal"
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -196,7 +196,7 @@ func (h *Host) ResetGroup(id GroupID) error {
 		if err := errors.Join(fs.RemoveAll(directory+supersededSuffix), fs.Rename(directory, directory+supersededSuffix)); err != nil {
 			return err
 		}
-		if err := wal.SyncDirectory(fs, h.config.Directory); err != nil {
+		if err := durable.SyncDirectory(fs, h.config.Directory); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/consensus/wal"
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -92,7 +93,7 @@ func OpenHost(config Config) (*Host, error) {
 	config.FS = disk
 
 	logDirectory := config.FS.PathJoin(config.Directory, "log")
-	if err := wal.CreateDirectory(config.FS, logDirectory); err != nil {
+	if err := durable.CreateDirectory(config.FS, logDirectory); err != nil {
 		return nil, fmt.Errorf("create Raft directory: %w", err)
 	}
 	directoryLock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, "LOCK"))
@@ -183,7 +184,7 @@ func (h *Host) RemoveGroup(id GroupID) error {
 	if err := h.config.FS.RemoveAll(h.getGroupDirectory(id)); err != nil {
 		return err
 	}
-	return wal.SyncDirectory(h.config.FS, h.config.Directory)
+	return durable.SyncDirectory(h.config.FS, h.config.Directory)
 }
 
 func (h *Host) stopGroup(id GroupID) error {

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
-	"github.com/mobula-store/mobula/internal/consensus/wal"
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -112,7 +112,7 @@ func NewDatabaseOptions() *pebble.Options {
 }
 
 func (s *store) openDatabase(name string) (*database, error) {
-	if err := wal.CreateDirectory(s.fs, s.getPath(name)); err != nil {
+	if err := durable.CreateDirectory(s.fs, s.getPath(name)); err != nil {
 		return nil, err
 	}
 	d := &database{onDamage: func() { s.group.applier.tasks.push(applyTask{}) }}
@@ -230,7 +230,7 @@ func (s *store) replaceLocked(discardReason error) (appliedState, error) {
 		err = s.fs.Rename(s.getPath(incomingDirectory), s.getPath(stateDirectory))
 	}
 	if err == nil {
-		err = wal.SyncDirectory(s.fs, s.directory)
+		err = durable.SyncDirectory(s.fs, s.directory)
 	}
 	if err != nil {
 		return appliedState{}, err

@@ -26,6 +26,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/durable"
 )
 
 const (
@@ -201,7 +203,7 @@ func (l *Log) installSegment(header segmentHeader, contents []byte) error {
 		err = l.fs.Rename(temporaryPath, l.getPath(header.number, segmentSuffix))
 	}
 	if err == nil {
-		err = SyncDirectory(l.fs, l.directory)
+		err = durable.SyncDirectory(l.fs, l.directory)
 	}
 	if err == nil {
 		err = l.Close()
@@ -251,7 +253,7 @@ func (l *Log) Truncate(firstSegment uint64) error {
 			return err
 		}
 		// A sync for each segment keeps the numbers contiguous after a crash.
-		err = SyncDirectory(l.fs, l.directory)
+		err = durable.SyncDirectory(l.fs, l.directory)
 		l.mutex.Lock()
 		l.segments = l.segments[1:]
 		if recycle && err == nil {
@@ -292,27 +294,4 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 	data := make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
 	return data, err
-}
-
-// SyncDirectory makes the creations, renames and removals in directory durable.
-func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// CreateDirectory durably creates directory and its missing parents.
-func CreateDirectory(fs vfs.FS, directory string) error {
-	parent := fs.PathDir(directory)
-	if _, err := fs.Stat(parent); err != nil && parent != directory {
-		if err := CreateDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return SyncDirectory(fs, parent)
 }

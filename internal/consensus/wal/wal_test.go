@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/durable"
 )
 
 const (
@@ -32,7 +34,7 @@ func buildPayload(number int) bytesPayload {
 
 func openLog(t *testing.T, fs vfs.FS) (log *Log, numbers []int, damage []string) {
 	t.Helper()
-	require.NoError(t, CreateDirectory(fs, testDirectory))
+	require.NoError(t, durable.CreateDirectory(fs, testDirectory))
 	log, damage, err := Open(fs, testDirectory, testSegmentBytes, func(payload []byte) error {
 		number := int(binary.LittleEndian.Uint32(payload))
 		require.True(t, bytes.Equal(buildPayload(number), payload), "payload %d", number)

@@ -1,0 +1,31 @@
+// Package durable makes changes to directories survive a power loss.
+package durable
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// SyncDirectory makes the creations, renames and removals in directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// CreateDirectory durably creates directory and its missing parents.
+func CreateDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(directory)
+	if _, err := fs.Stat(parent); err != nil && parent != directory {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, parent)
+}
