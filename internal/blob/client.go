@@ -108,7 +108,7 @@ func (c *Client) CheckCopies(ctx context.Context, node rpc.NodeID, ids []*blobpb
 	}
 	results := make([]error, len(response.Results))
 	for i, result := range response.Results {
-		if results[i] = decodeResultError(result); results[i] != nil && !isDamage(results[i]) {
+		if results[i] = decodeResultError(result); results[i] != nil && !IsDamage(results[i]) {
 			return nil, results[i]
 		}
 	}
@@ -121,7 +121,8 @@ func (c *Client) DeleteCopies(ctx context.Context, node rpc.NodeID, ids []*blobp
 	return err
 }
 
-func isDamage(err error) bool {
+// IsDamage reports whether err says that a copy is absent or corrupt, as opposed to unreachable.
+func IsDamage(err error) bool {
 	code := rpc.GetCode(err)
 	return code == rpc.Absent || code == rpc.Corrupt
 }

@@ -77,7 +77,7 @@ func (m *model) checkStore(store *Store) error {
 	defer m.mutex.Unlock()
 	for sequence, expected := range m.contents {
 		actual, err := loadData(store, sequence)
-		if err != nil && (m.acknowledged[sequence] || !isDamage(err)) {
+		if err != nil && (m.acknowledged[sequence] || !IsDamage(err)) {
 			return fmt.Errorf("copy %d: %w", sequence, err)
 		}
 		if err == nil && !bytes.Equal(expected, actual) {
@@ -95,7 +95,7 @@ func (m *model) checkRecovery(fileSystem vfs.FS) error {
 	}
 	defer store.Close()
 	for k := range maps.Clone(store.consolidationTimes) {
-		if err := consolidateCopy(store, int(k.sequence)); err != nil && !isDamage(err) {
+		if err := consolidateCopy(store, int(k.sequence)); err != nil && !IsDamage(err) {
 			return err
 		}
 	}

@@ -130,7 +130,7 @@ func (r *reader) sendRequest(f *fetch, sourceIndex int) {
 		if err != nil {
 			s.hasFailed.Store(true)
 		}
-		if handler := r.client.damageHandler.Load(); handler != nil && isDamage(err) && !s.isReported.Swap(true) {
+		if handler := r.client.damageHandler.Load(); handler != nil && IsDamage(err) && !s.isReported.Swap(true) {
 			(*handler)(r.blob, s.copy)
 		}
 		f.replies <- fetchReply{sourceIndex, response.GetData(), err}
@@ -185,7 +185,7 @@ func (r *reader) combineFailures(f *fetch, failures []fetchReply) error {
 	code := rpc.Absent
 	messages := make([]string, len(failures))
 	for i, failure := range failures {
-		if !isDamage(failure.err) || code == rpc.Absent {
+		if !IsDamage(failure.err) || code == rpc.Absent {
 			code = rpc.GetCode(failure.err)
 		}
 		messages[i] = fmt.Sprintf("node %v: %v", r.client.getNodeName(rpc.NodeID(r.sources[failure.sourceIndex].copy.Node)), failure.err)

@@ -62,7 +62,7 @@ func (s *server) handleProbe(ctx context.Context, _ rpc.NodeID, request *blobpb.
 		return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_REFUSED}, nil
 	}
 	err := s.store.CheckCopy(ctx, request.Id, true)
-	if isDamage(err) {
+	if IsDamage(err) {
 		return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_MISSING}, nil
 	}
 	return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_DURABLE}, err

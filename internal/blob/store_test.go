@@ -135,7 +135,7 @@ func TestDamageToOneFile(t *testing.T) {
 				if actual, err := loadData(damaged, sequence); err == nil {
 					requireSameBytes(t, expected, actual, path, trial)
 				} else {
-					require.True(t, isDamage(err), "%s, trial %d: %v", path, trial, err)
+					require.True(t, IsDamage(err), "%s, trial %d: %v", path, trial, err)
 					lostCount++
 				}
 			}

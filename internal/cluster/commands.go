@@ -154,7 +154,7 @@ func setReplicas(m *Map, request *clusterpb.Group) ([]*clusterpb.Row, error) {
 			return nil, rpc.Errorf(rpc.Invalid, "group %d would have no replica in data site %q", request.Id, site)
 		}
 	}
-	group := &clusterpb.Group{Id: request.Id, InitialVoters: convertIDs[uint32](existing.initialVoters), Replicas: request.Replicas}
+	group := &clusterpb.Group{Id: request.Id, InitialVoters: rpc.ConvertIDs[uint32](existing.initialVoters), Replicas: request.Replicas}
 	return []*clusterpb.Row{newGroupRow(group)}, nil
 }
 

@@ -41,7 +41,7 @@ func (m *Map) buildTopologyDelta() *clusterpb.MapDelta {
 	rows := []*clusterpb.Row{newSettingsRow(m.settings)}
 	for id, group := range m.groups {
 		rows = append(rows, newGroupRow(&clusterpb.Group{
-			Id: uint32(id), InitialVoters: convertIDs[uint32](group.initialVoters), Replicas: convertIDs[uint32](group.replicas),
+			Id: uint32(id), InitialVoters: rpc.ConvertIDs[uint32](group.initialVoters), Replicas: rpc.ConvertIDs[uint32](group.replicas),
 		}))
 	}
 	for _, node := range m.ListNodes(clusterpb.Role_ROLE_METADATA) {

@@ -150,7 +150,7 @@ func (m *Map) applyRows(version uint64, rows []*clusterpb.Row) *Map {
 		case *clusterpb.Row_Settings:
 			next.settings = value.Settings
 		case *clusterpb.Row_Group:
-			members := groupMembers{convertIDs[rpc.NodeID](value.Group.InitialVoters), convertIDs[rpc.NodeID](value.Group.Replicas)}
+			members := groupMembers{rpc.ConvertIDs[rpc.NodeID](value.Group.InitialVoters), rpc.ConvertIDs[rpc.NodeID](value.Group.Replicas)}
 			groups.write(consensus.GroupID(value.Group.Id), members, row.Deleted)
 		case *clusterpb.Row_Node:
 			nodes.write(rpc.NodeID(value.Node.Id), value.Node, row.Deleted)
@@ -197,12 +197,4 @@ func indexNodesByRole(nodes map[rpc.NodeID]*clusterpb.Node) map[clusterpb.Role][
 		index[role] = slices.Clip(list)
 	}
 	return index
-}
-
-func convertIDs[To, From ~uint32](ids []From) []To {
-	converted := make([]To, len(ids))
-	for index, id := range ids {
-		converted[index] = To(id)
-	}
-	return converted
 }

@@ -117,7 +117,7 @@ func (m *Member) SetNodeState(ctx context.Context, id rpc.NodeID, state clusterp
 
 // SetReplicas assigns a group to metadata nodes, at least one in each data site. It changes the map only.
 func (m *Member) SetReplicas(ctx context.Context, id consensus.GroupID, replicas []rpc.NodeID) error {
-	group := &clusterpb.Group{Id: uint32(id), Replicas: convertIDs[uint32](replicas)}
+	group := &clusterpb.Group{Id: uint32(id), Replicas: rpc.ConvertIDs[uint32](replicas)}
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetReplicas{SetReplicas: group}})
 }
 

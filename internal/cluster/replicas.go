@@ -88,7 +88,7 @@ func (m *Member) isExcludedByLeader(ctx context.Context, id consensus.GroupID) b
 func (m *Member) InspectHosts(ctx context.Context, nodes []rpc.NodeID, suspended []consensus.GroupID) map[rpc.NodeID]*clusterpb.HostReport {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	request, reports := &clusterpb.InspectRequest{SuspendedGroups: convertIDs[uint32](suspended)}, map[rpc.NodeID]*clusterpb.HostReport{}
+	request, reports := &clusterpb.InspectRequest{SuspendedGroups: rpc.ConvertIDs[uint32](suspended)}, map[rpc.NodeID]*clusterpb.HostReport{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range nodes {
@@ -116,7 +116,7 @@ func (m *Member) serveHost(host *consensus.Host) {
 		return &rpc.Empty{}, host.PromoteReplica(ctx, consensus.GroupID(request.Group), request.HighestTerm)
 	})
 	inspectMethod.Handle(m.transport, func(ctx context.Context, _ rpc.NodeID, request *clusterpb.InspectRequest) (*clusterpb.HostReport, error) {
-		inspections, err := host.InspectGroups(ctx, convertIDs[consensus.GroupID](request.SuspendedGroups))
+		inspections, err := host.InspectGroups(ctx, rpc.ConvertIDs[consensus.GroupID](request.SuspendedGroups))
 		topology := m.GetTopology()
 		report := &clusterpb.HostReport{TopologyVersion: topology.topologyVersion, DataSites: topology.GetDataSites()}
 		for _, inspection := range inspections {
@@ -139,7 +139,7 @@ func buildReplicaReport(state *consensus.Inspection) *clusterpb.ReplicaReport {
 	report := &clusterpb.ReplicaReport{
 		Group: uint32(state.Group), Leader: uint32(state.Leader), Term: state.Term, AppliedIndex: state.AppliedIndex,
 		LastTerm: state.LastTerm, LastIndex: state.LastIndex, Recovering: state.Recovering, NeedsSnapshot: state.NeedsSnapshot,
-		Voters: convertIDs[uint32](state.Voters), Learners: convertIDs[uint32](state.Learners), SilentSite: state.SilentSite,
+		Voters: rpc.ConvertIDs[uint32](state.Voters), Learners: rpc.ConvertIDs[uint32](state.Learners), SilentSite: state.SilentSite,
 		HashMismatch: state.HashMismatchIndex != 0 && state.HashMismatchIndex == state.StateHashIndex,
 		DiscardCount: uint32(state.DiscardCount), DiscardReason: state.DiscardReason,
 	}

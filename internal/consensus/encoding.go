@@ -107,11 +107,3 @@ func decodeMessage(encoded *consensuspb.Message, from, to rpc.NodeID) *raftpb.Me
 	message.Entries = decodeEntries(encoded.Index, encoded.Entries)
 	return message
 }
-
-func convertIDs[To, From rpc.NodeID | uint64](ids []From) []To {
-	converted := make([]To, len(ids))
-	for i, id := range ids {
-		converted[i] = To(id)
-	}
-	return converted
-}

@@ -296,7 +296,7 @@ func (g *Group) getDesiredVoters() []uint64 {
 	if g.config.GetReplicas == nil {
 		return nil
 	}
-	voters := convertIDs[uint64](g.config.GetReplicas())
+	voters := rpc.ConvertIDs[uint64](g.config.GetReplicas())
 	slices.Sort(voters)
 	return slices.Compact(voters)
 }

@@ -160,7 +160,7 @@ func (r *replica) tickRecovery() {
 
 func (r *replica) sendSurveyRequests() {
 	_, _, membership := r.survey.summarize(r.buildSurveyReply())
-	known := convertIDs[uint64](slices.Collect(maps.Keys(r.peers)))
+	known := rpc.ConvertIDs[uint64](slices.Collect(maps.Keys(r.peers)))
 	for _, id := range slices.Concat(membership.Voters, r.group.getDesiredVoters(), known) {
 		if rpc.NodeID(id) != r.self {
 			r.getPeer(rpc.NodeID(id)).getEnvelope().Survey = true

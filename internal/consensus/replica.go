@@ -392,7 +392,7 @@ func (r *replica) finishReplacement(generation uint64, state appliedState) {
 
 func (r *replica) setMembership(membership *consensuspb.Membership) {
 	r.membership = membership
-	r.status.Voters, r.status.Learners = convertIDs[rpc.NodeID](membership.Voters), convertIDs[rpc.NodeID](membership.Learners)
+	r.status.Voters, r.status.Learners = rpc.ConvertIDs[rpc.NodeID](membership.Voters), rpc.ConvertIDs[rpc.NodeID](membership.Learners)
 }
 
 // compactLog releases the applied entries that no replica needs, and those beyond the retention limit.

@@ -176,7 +176,7 @@ func (s *store) load() (appliedState, error) {
 func (s *store) readAppliedState(reader pebble.Reader) (appliedState, error) {
 	value, closer, err := reader.Get(appliedStateKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		voters := convertIDs[uint64](s.group.config.InitialVoters)
+		voters := rpc.ConvertIDs[uint64](s.group.config.InitialVoters)
 		slices.Sort(voters)
 		return appliedState{entryID: initialEntry, membership: &consensuspb.Membership{Index: initialEntry.index, Voters: voters}}, nil
 	}

@@ -46,14 +46,10 @@ type Source interface {
 	LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error)
 }
 
-func isSameWrite(first, second *blobpb.WriteID) bool {
-	return first.GetShard() == second.GetShard() && first.GetWriter() == second.GetWriter() && first.GetSequence() == second.GetSequence()
-}
-
 // HaveSameCopies reports whether two records of a blob list the same copies.
 func HaveSameCopies(first, second *blobpb.Blob) bool {
 	return slices.EqualFunc(first.GetCopies(), second.GetCopies(), func(first, second *blobpb.Copy) bool {
-		return first.Node == second.Node && isSameWrite(first.Id, second.Id)
+		return first.Node == second.Node && blobpb.IsSameWrite(first.Id, second.Id)
 	})
 }
 
@@ -93,12 +89,12 @@ func CopyExtent(ctx context.Context, objects *object.Service, extent Extent, out
 			err = io.ErrUnexpectedEOF
 		}
 		current, locateErr := extent.Source.LocateBlob(ctx, objects)
-		switch code := rpc.GetCode(err); {
+		switch {
 		case locateErr != nil:
 			return locateErr
 		case !HaveSameCopies(current, extent.Blob):
 			extent.Blob = current
-		case code == rpc.Absent || code == rpc.Corrupt:
+		case blob.IsDamage(err):
 			return fmt.Errorf("%w: every copy of %s is absent or corrupt: %w", ErrUnavailable, extent.Source, err)
 		default:
 			return fmt.Errorf("read %s: %w", extent.Source, err)

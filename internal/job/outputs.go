@@ -34,7 +34,7 @@ func (s pinnedSource) LocateBlob(ctx context.Context, objects *object.Service) (
 	if err != nil {
 		return nil, err
 	}
-	if !isSameWrite(current.Object.GetBlob().GetId(), s.pinned.Object.Blob.GetId()) {
+	if !blobpb.IsSameWrite(current.Object.GetBlob().GetId(), s.pinned.Object.Blob.GetId()) {
 		return nil, fmt.Errorf("snapshot %s returned another version of %s", s.plan.SnapshotId, s)
 	}
 	return current.Object.Blob, nil
@@ -63,7 +63,7 @@ func (s outputSource) LocateBlob(ctx context.Context, objects *object.Service) (
 		bucket = intermediateBucket
 	}
 	current, err := objects.GetObject(ctx, bucket, s.row.OutputKey)
-	if errors.Is(err, metadata.ErrNoSuchKey) || IsBucketDeleted(err) || err == nil && !isSameWrite(current.Blob.GetId(), s.row.OutputBlobId) {
+	if errors.Is(err, metadata.ErrNoSuchKey) || IsBucketDeleted(err) || err == nil && !blobpb.IsSameWrite(current.Blob.GetId(), s.row.OutputBlobId) {
 		return nil, s.newChangedError()
 	}
 	return current.GetBlob(), err

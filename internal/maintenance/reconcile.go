@@ -9,7 +9,6 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -73,7 +72,7 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 	err = scanCopies(ctx, w.objects, shardID, w.self, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {
 			delete(unreferenced, makeCopyKey(record.Copy.Id))
-			if !isDamage(w.store.CheckCopy(ctx, record.Copy.Id, false)) {
+			if !blob.IsDamage(w.store.CheckCopy(ctx, record.Copy.Id, false)) {
 				continue
 			}
 			missingCount++
@@ -96,11 +95,6 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 	}
 	w.deferCopies(candidates)
 	return missingCount, nil
-}
-
-func isDamage(err error) bool {
-	code := rpc.GetCode(err)
-	return code == rpc.Absent || code == rpc.Corrupt
 }
 
 // scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs.
@@ -130,7 +124,7 @@ func (w *storageWorker) scrubIfDue(ctx context.Context) error {
 			if err := reads.waitForTurn(ctx, max(stored.Size, minCopyCost), rate); err != nil {
 				return err
 			}
-			if err := w.store.CheckCopy(ctx, stored.ID, true); !isDamage(err) {
+			if err := w.store.CheckCopy(ctx, stored.ID, true); !blob.IsDamage(err) {
 				readErr = cmp.Or(readErr, err)
 			}
 		}

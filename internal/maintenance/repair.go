@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -82,7 +83,7 @@ func (q *repairQueue) claimDueCopies() (ids []*blobpb.WriteID) {
 // finishRepair ends a claim, and returns err. A large blob whose sources are all damaged is retried rarely.
 func (q *repairQueue) finishRepair(id *blobpb.WriteID, size int64, err error) error {
 	maxInterval := maxRepairRetryInterval
-	if isDamage(err) {
+	if blob.IsDamage(err) {
 		maxInterval += time.Duration(size/minTransferRate) * time.Second
 	}
 	q.mutex.Lock()

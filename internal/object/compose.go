@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -105,7 +106,4 @@ func (c *copySet) rehomeSources(ctx context.Context, node rpc.NodeID, sources []
 }
 
 // isSourceGone reports whether composeBlob failed in a way that newer records may explain.
-func isSourceGone(err error) bool {
-	code := rpc.GetCode(err)
-	return code == rpc.Absent || code == rpc.Corrupt
-}
+func isSourceGone(err error) bool { return blob.IsDamage(err) }

@@ -32,6 +32,15 @@ func ComputeNodeID(name string) NodeID {
 	return NodeID(max(binary.BigEndian.Uint32(digest[:]), 1))
 }
 
+// ConvertIDs converts node or group IDs between their own type and the integers of protobuf and Raft.
+func ConvertIDs[To, From ~uint32 | ~uint64](ids []From) []To {
+	converted := make([]To, len(ids))
+	for index, id := range ids {
+		converted[index] = To(id)
+	}
+	return converted
+}
+
 // Peer is a node's identity and address.
 type Peer struct {
 	ID      NodeID

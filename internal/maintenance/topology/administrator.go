@@ -62,7 +62,7 @@ func (v view) describeChange(change *clusterpb.TopologyChange) (lines []string) 
 	}
 	for _, group := range change.Groups {
 		id := consensus.GroupID(group.Id)
-		current, planned := v.GetReplicas(id), convertIDs[rpc.NodeID](group.Replicas)
+		current, planned := v.GetReplicas(id), rpc.ConvertIDs[rpc.NodeID](group.Replicas)
 		switch removed, added := listMissing(current, planned), listMissing(planned, current); {
 		case added == "":
 			appendFormatted(&lines, "remove the replicas of %s on %s", formatGroup(id), removed)

@@ -75,7 +75,7 @@ func (v view) describePromotions(plan *api.ChangePlan, survivingSite string) {
 		}
 		appendFormatted(&plan.Actions, "recover %s without a quorum from %s (index %d)", formatGroup(group), v.getName(chosen.node), chosen.LastIndex)
 		// The chosen replica may not have applied the latest change of its group's voters.
-		for _, id := range slices.Concat(convertIDs[rpc.NodeID](chosen.Voters), v.GetReplicas(group)) {
+		for _, id := range slices.Concat(rpc.ConvertIDs[rpc.NodeID](chosen.Voters), v.GetReplicas(group)) {
 			switch replica := v.reports[id].FindReplica(uint32(group)); {
 			case v.GetNode(id).GetSite() != survivingSite:
 			case replica.GetLastIndex() <= emptyLogIndex:

@@ -38,7 +38,7 @@ func TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites(t *testing.T)
 			}
 			for _, group := range clusterMap.ListGroups() {
 				voters := slices.DeleteFunc(slices.Clone(clusterMap.GetReplicas(group)), func(id rpc.NodeID) bool { return test.isVoterUnknown && id == secondID })
-				addReplica(rpc.ComputeNodeID(first), &clusterpb.ReplicaReport{Group: uint32(group), LastTerm: 2, LastIndex: 100, Voters: convertIDs[uint32](voters)})
+				addReplica(rpc.ComputeNodeID(first), &clusterpb.ReplicaReport{Group: uint32(group), LastTerm: 2, LastIndex: 100, Voters: rpc.ConvertIDs[uint32](voters)})
 				if state := test.secondReplica; state != nil {
 					addReplica(secondID, &clusterpb.ReplicaReport{Group: uint32(group), LastTerm: state.LastTerm, LastIndex: state.LastIndex, Recovering: state.Recovering})
 				}

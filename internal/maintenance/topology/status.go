@@ -105,7 +105,7 @@ func (v view) describeGroup(group consensus.GroupID) api.GroupStatus {
 	if leader != nil {
 		status.Leader = v.getName(rpc.NodeID(leader.Leader))
 	}
-	assigned, voters := v.GetReplicas(group), convertIDs[rpc.NodeID](leader.GetVoters())
+	assigned, voters := v.GetReplicas(group), rpc.ConvertIDs[rpc.NodeID](leader.GetVoters())
 	members := slices.Compact(slices.Sorted(slices.Values(slices.Concat(assigned, voters))))
 	var highestTerm uint64
 	for _, id := range members {

@@ -55,7 +55,7 @@ func (v view) listLeaderlessGroups() []consensus.GroupID {
 func (v view) isSettled() bool {
 	for _, group := range v.ListGroups() {
 		replicas := v.GetReplicas(group)
-		if !isSameSet(convertIDs[rpc.NodeID](v.findLeader(group).GetVoters()), replicas) ||
+		if !isSameSet(rpc.ConvertIDs[rpc.NodeID](v.findLeader(group).GetVoters()), replicas) ||
 			slices.ContainsFunc(replicas, func(id rpc.NodeID) bool { return !v.isHealthy(id) }) {
 			return false
 		}
@@ -88,7 +88,7 @@ func (v view) buildChange(planned [][]rpc.NodeID) *clusterpb.TopologyChange {
 	change := &clusterpb.TopologyChange{BaseTopologyVersion: v.GetTopologyVersion(), DataSites: v.GetDataSites(), JoiningSite: v.GetJoiningSite()}
 	for group, replicas := range planned {
 		if !isSameSet(replicas, v.GetReplicas(consensus.GroupID(group))) {
-			change.Groups = append(change.Groups, &clusterpb.Group{Id: uint32(group), Replicas: convertIDs[uint32](replicas)})
+			change.Groups = append(change.Groups, &clusterpb.Group{Id: uint32(group), Replicas: rpc.ConvertIDs[uint32](replicas)})
 		}
 	}
 	return change
@@ -119,11 +119,4 @@ func formatGroup(group consensus.GroupID) string {
 		return "control"
 	}
 	return fmt.Sprintf("shard-%d", group-cluster.GetShardGroup(0))
-}
-
-func convertIDs[To, From ~uint32](ids []From) (converted []To) {
-	for _, id := range ids {
-		converted = append(converted, To(id))
-	}
-	return converted
 }

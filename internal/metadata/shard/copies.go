@@ -8,13 +8,9 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-func isSameWrite(first, second *blobpb.WriteID) bool {
-	return first.GetWriter() == second.GetWriter() && first.GetSequence() == second.GetSequence() && first.GetShard() == second.GetShard()
-}
-
 func findCopy(copies []*blobpb.Copy, target *blobpb.Copy) int {
 	return slices.IndexFunc(copies, func(blobCopy *blobpb.Copy) bool {
-		return blobCopy.Node == target.Node && isSameWrite(blobCopy.Id, target.Id)
+		return blobCopy.Node == target.Node && blobpb.IsSameWrite(blobCopy.Id, target.Id)
 	})
 }
 
@@ -107,7 +103,7 @@ func (m *Machine) changeCopy(request *metadatapb.ChangeCopy, added []*blobpb.Cop
 
 // planCopies returns the copies that stored has after request, if its conditions hold.
 func planCopies(stored *blobpb.Blob, request *metadatapb.ChangeCopy, added []*blobpb.Copy) (copies []*blobpb.Copy, valid bool) {
-	if stored == nil || !isSameWrite(stored.Id, request.Blob.Id) {
+	if stored == nil || !blobpb.IsSameWrite(stored.Id, request.Blob.Id) {
 		return nil, false
 	}
 	// Without this check, two planners could each remove the copy that the other intends to keep.

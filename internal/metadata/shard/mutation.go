@@ -191,11 +191,11 @@ func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
 }
 
 func validateNewBlob(blob *blobpb.Blob, ticketID *blobpb.WriteID) error {
-	if !isSameWrite(blob.GetId(), ticketID) {
+	if !blobpb.IsSameWrite(blob.GetId(), ticketID) {
 		return fmt.Errorf("blob ID {%v} is not the ticket's ID", blob.GetId())
 	}
 	for position, blobCopy := range blob.Copies {
-		if !isSameWrite(blobCopy.Id, ticketID) {
+		if !blobpb.IsSameWrite(blobCopy.Id, ticketID) {
 			return fmt.Errorf("copy ID {%v} is not the ticket's ID", blobCopy.Id)
 		}
 		if hasCopyOnNode(blob.Copies[:position], blobCopy.Node) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -95,7 +96,7 @@ func (q *queryRun) scanResults(request *metadatapb.ScanResults) {
 			result := decodeRow[metadatapb.TaskResult](&q.rowReader, key, value)
 			if request.WithOutputs && result.OutputBlobId != nil {
 				output := q.seekObject(objects, makeKey(tableObject, result.OutputBucketId, result.OutputKey))
-				if isSameWrite(output.GetBlob().GetId(), result.OutputBlobId) {
+				if blobpb.IsSameWrite(output.GetBlob().GetId(), result.OutputBlobId) {
 					result.Output = output
 					q.pageSize += output.SizeVT()
 				}

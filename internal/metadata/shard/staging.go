@@ -114,7 +114,7 @@ func (m *Machine) abortStaged(write *pendingWrite) {
 func (m *Machine) discardReplacements(write *pendingWrite, copies ...*blobpb.Copy) {
 	blobID := write.Mutation.GetPutObject().Object.Blob.Id
 	m.queueGarbage(slices.DeleteFunc(slices.Clone(copies), func(blobCopy *blobpb.Copy) bool {
-		return blobCopy == nil || isSameWrite(blobCopy.Id, blobID)
+		return blobCopy == nil || blobpb.IsSameWrite(blobCopy.Id, blobID)
 	}))
 }
 

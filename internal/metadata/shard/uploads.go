@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -85,7 +86,7 @@ func (m *Machine) completeUpload(bucket *metadatapb.BucketRef, request *metadata
 	}
 	for _, expected := range request.Parts {
 		part := getRow[metadatapb.Part](&m.rowReader, makePartKey(bucketID, object.Key, request.UploadId, expected.Number))
-		if part == nil || !isSameWrite(part.Blob.GetId(), expected.BlobId) {
+		if part == nil || !blobpb.IsSameWrite(part.Blob.GetId(), expected.BlobId) {
 			return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
 		}
 	}
