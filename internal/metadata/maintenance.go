@@ -73,11 +73,6 @@ func (c *Client) ReplaceCopy(ctx context.Context, ticket *Ticket, blob *blobpb.B
 	return err
 }
 
-// AddCopy is ReplaceCopy without a copy to replace.
-func (c *Client) AddCopy(ctx context.Context, ticket *Ticket, blob *blobpb.Blob, node rpc.NodeID) error {
-	return c.ReplaceCopy(ctx, ticket, blob, nil, node)
-}
-
 // RemoveCopy queues the deletion of a surplus copy. It fails with ErrBlobChanged
 // unless every copy in blob is still linked, and it never removes the last one.
 // It fails with ErrStalePlacement if placementEpoch, that of the map by which the copy is surplus, is fenced.

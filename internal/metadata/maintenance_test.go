@@ -117,7 +117,7 @@ func TestRepairCoversEveryKindOfOwner(t *testing.T) {
 func TestTwoPlannersCannotBothRemoveACopy(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, 0)
-	require.NoError(t, f.east.AddCopy(f.ctx, f.east.OpenTicket(0), f.putObject("key", 1).Blob, thirdNode))
+	require.NoError(t, f.east.ReplaceCopy(f.ctx, f.east.OpenTicket(0), f.putObject("key", 1).Blob, nil, thirdNode))
 	blob := f.collectCopies(thirdNode, nil)[0].Blob
 	require.NoError(t, f.east.RemoveCopy(f.ctx, 0, blob, blob.Copies[0]))
 	require.ErrorIs(t, f.west.RemoveCopy(f.ctx, 0, blob, blob.Copies[2]), ErrBlobChanged)

@@ -29,12 +29,6 @@ func (c *Client) DeleteObject(ctx context.Context, bucket *metadatapb.BucketRef,
 	return err
 }
 
-// SetObjectTags replaces the tags of the key's current version, or fails with ErrNoSuchKey.
-func (c *Client) SetObjectTags(ctx context.Context, bucket *metadatapb.BucketRef, key string, tags []*metadatapb.Pair) error {
-	_, err := c.SetVersionTags(ctx, bucket, &metadatapb.SetTags{Key: key, Tags: tags})
-	return err
-}
-
 func (c *Client) applyWithoutBlob(ctx context.Context, key string, mutation *metadatapb.Mutation) error {
 	_, err := c.applyToShard(ctx, c.ComputeShard(mutation.Bucket.GetId(), key), mutation, batched)
 	return err

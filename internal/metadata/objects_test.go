@@ -31,7 +31,8 @@ func TestObjectLifecycle(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoSuchKey)
 	require.Len(t, f.listGarbage(secondNode), 3)
 
-	require.NoError(t, f.east.SetObjectTags(f.ctx, testBucket, "key", []*metadatapb.Pair{{Name: "study", Value: "12"}}))
+	_, tagErr := f.east.SetVersionTags(f.ctx, testBucket, &metadatapb.SetTags{Key: "key", Tags: []*metadatapb.Pair{{Name: "study", Value: "12"}}})
+	require.NoError(t, tagErr)
 	tagged, err := f.west.GetObject(f.ctx, testBucket, "key")
 	require.NoError(t, err)
 	require.Equal(t, "12", tagged.Attributes.Tags[0].Value)

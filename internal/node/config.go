@@ -25,7 +25,7 @@ const DefaultHTTPListenAddress = "127.0.0.1:9000"
 
 // Config configures one node.
 type Config struct {
-	// ConfigDirectory holds the files that InitCluster wrote.
+	// ConfigDirectory holds the files that WriteClusterFiles wrote.
 	ConfigDirectory string
 	Name, Site      string
 	Roles           []clusterpb.Role
@@ -130,17 +130,8 @@ func (c *Config) buildDialer() (func(context.Context, rpc.Peer) (net.Conn, error
 	}, nil
 }
 
-// InitCluster writes a new cluster's configuration, certificates and first administrator key to
-// directory, which must be absent or empty. The data sites are the nodes' sites other than witnessSite.
-func InitCluster(directory string, metadataNodes []cluster.MetadataNode, witnessSite string, shardCount uint32) (*cluster.Config, error) {
-	config, err := cluster.NewConfig(metadataNodes, witnessSite, shardCount)
-	if err != nil {
-		return nil, err
-	}
-	return config, WriteClusterFiles(directory, config)
-}
-
-// WriteClusterFiles is InitCluster for an existing Config.
+// WriteClusterFiles writes a new cluster's configuration, certificates and first administrator key to
+// directory, which must be absent or empty.
 func WriteClusterFiles(directory string, config *cluster.Config) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/consensus"
@@ -151,10 +152,10 @@ func TestTaskResourcesAndCapacityAreAdvertised(t *testing.T) {
 func TestClusterFilesAreNeverOverwritten(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "config")
 	nodes := clustertest.NewConfig(t, 1, func(name string) string { return name + ".invalid:1" }).MetadataNodes
-	_, err := node.InitCluster(directory, nodes, "witness", 4)
+	config, err := cluster.NewConfig(nodes, "witness", 4)
 	require.NoError(t, err)
+	require.NoError(t, node.WriteClusterFiles(directory, config))
 	require.NoError(t, os.Remove(filepath.Join(directory, "cluster.toml")))
-	_, err = node.InitCluster(directory, nodes, "witness", 4)
-	require.ErrorContains(t, err, "is not empty")
+	require.ErrorContains(t, node.WriteClusterFiles(directory, config), "is not empty")
 	require.NoFileExists(t, filepath.Join(directory, "cluster.toml"))
 }

@@ -5,8 +5,6 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 )
 
 // Resources is an amount of CPU, memory and scratch disk.
@@ -30,11 +28,6 @@ func DetectResources(directory string) (Resources, error) {
 		MemoryBytes: system.Totalram * uint64(system.Unit) / 4 * 3,
 		DiskBytes:   fileSystem.Blocks * uint64(fileSystem.Bsize) / 2,
 	}, nil
-}
-
-// FillNode sets the task resources of the node's row.
-func (r Resources) FillNode(node *clusterpb.Node) {
-	node.TaskMillicores, node.TaskMemoryBytes, node.TaskDiskBytes = r.Millicores, r.MemoryBytes, r.DiskBytes
 }
 
 func (r Resources) add(other Resources) Resources {
