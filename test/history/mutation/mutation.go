@@ -20,6 +20,13 @@ const modulePath = "github.com/mobula-store/mobula"
 // Edit replaces the only occurrence of Old in a source file, whose path is relative to the module.
 type Edit struct{ Path, Old, New string }
 
+func (e Edit) apply(source string) (string, error) {
+	if count := strings.Count(source, e.Old); count != 1 {
+		return "", fmt.Errorf("%s contains %q %d times, expected once; update the edit in test/history/mutation", e.Path, e.Old, count)
+	}
+	return strings.Replace(source, e.Old, e.New, 1), nil
+}
+
 // Mutant is a deliberate bug, the faults that expose it, and the checks of which one must fail.
 type Mutant struct {
 	Name   string
@@ -56,11 +63,12 @@ func BuildBinary(path string, edits ...Edit) error {
 		if err != nil {
 			return err
 		}
-		if count := strings.Count(string(text), edit.Old); count != 1 {
-			return fmt.Errorf("%s contains %q %d times, expected once; update the edit in test/history/mutation", edit.Path, edit.Old, count)
+		edited, err := edit.apply(string(text))
+		if err != nil {
+			return err
 		}
 		replacements[original] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		if err := os.WriteFile(replacements[original], []byte(strings.Replace(string(text), edit.Old, edit.New, 1)), 0o644); err != nil {
+		if err := os.WriteFile(replacements[original], []byte(edited), 0o644); err != nil {
 			return err
 		}
 	}
