@@ -2,7 +2,7 @@ package consensus
 
 // A replica that the log cannot bring up to date pulls a copy of a peer's database, from its own
 // site if it can. Any replica is a valid source, because applied state is committed. The copy is
-// written as finished tables in a separate directory, and renamed into place.
+// built in a separate directory, flushed, and renamed into place.
 
 import (
 	"cmp"
@@ -209,22 +209,21 @@ func (g *Group) downloadSnapshot(source rpc.NodeID, minimumIndex uint64) (index 
 	if err != nil {
 		return 0, err
 	}
-	tables := newTableBuilder(d.DB, g.store.fs, g.store.getPath(incomingDirectory))
-	defer func() { err = errors.Join(err, tables.closeTable(), d.Close()) }()
+	defer func() { err = errors.Join(err, d.Close()) }()
 	for !chunk.Last {
 		// One chunk is written while the next is in transit.
 		written := make(chan error, 1)
-		go func(rows []byte) { written <- tables.addRows(g.ctx, rows) }(chunk.Rows)
+		go func(rows []byte) { written <- writeRows(d, rows) }(chunk.Rows)
 		request.ChunkNumber++
 		chunk, err = g.requestChunk(source, request)
 		if err = errors.Join(err, <-written); err != nil {
 			return 0, err
 		}
 	}
-	if err := tables.addRows(g.ctx, chunk.Rows); err != nil {
+	if err := writeRows(d, chunk.Rows); err != nil {
 		return 0, err
 	}
-	if err := tables.ingestTable(g.ctx); err != nil {
+	if err := d.flush(); err != nil {
 		return 0, err
 	}
 	state, err := g.store.readAppliedState(d)
@@ -239,4 +238,23 @@ func (g *Group) requestChunk(source rpc.NodeID, request *consensuspb.SnapshotReq
 		return nil, fmt.Errorf("received chunk %d, expected %d", chunk.ChunkNumber, request.ChunkNumber)
 	}
 	return chunk, err
+}
+
+func writeRows(d *database, rows []byte) error {
+	batch := d.NewBatchWithSize(len(rows))
+	defer batch.Close()
+	for len(rows) > 0 {
+		key, rest, err := cutField(rows)
+		if err != nil {
+			return err
+		}
+		var value []byte
+		if value, rows, err = cutField(rest); err != nil {
+			return err
+		}
+		if err := batch.Set(key, value, nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
 }
