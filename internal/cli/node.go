@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"math"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -36,6 +37,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, under which BUCKET.NAME addresses a bucket (may repeat)")
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
+	cacheSize := flags.String("metadata-cache", "0", "block cache of a metadata node, such as 4GiB (0: a sixteenth of the memory, from 512MiB to 2GiB)")
 	flags.BoolVar(&config.DisableParallelCommit, "no-parallel-commit", false, "commit a small PUT's record after its copies, in a second round trip")
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
@@ -69,6 +71,9 @@ func newNodeCommand() *cobra.Command {
 		}
 		if config.StorageCapacityBytes, err = humanize.ParseBytes(*capacity); err != nil {
 			return usageErrorf("--storage-capacity is %q, expected a size such as 8TB", *capacity)
+		}
+		if config.MetadataCacheBytes, err = humanize.ParseBytes(*cacheSize); err != nil || config.MetadataCacheBytes > math.MaxInt64 {
+			return usageErrorf("--metadata-cache is %q, expected a size such as 4GiB", *cacheSize)
 		}
 		if err := readMaintenanceFlags(); err != nil {
 			return err

@@ -36,6 +36,8 @@ type Config struct {
 	// AdvertiseAddress is the address that other nodes dial. The default is the node's
 	// address in the cluster configuration if it has one, and otherwise the listener's.
 	AdvertiseAddress string
+	// MetadataCacheBytes is the block cache and memtables of all replicas. Zero selects a size by the machine's memory.
+	MetadataCacheBytes uint64
 	// ProxyAddress, if set, is a SOCKS5 proxy for the connections to other sites.
 	ProxyAddress string
 

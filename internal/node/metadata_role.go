@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -21,6 +23,10 @@ const (
 	// metadataStartTimeout is how long the other roles wait for the metadata role, which then starts in the background.
 	metadataStartTimeout  = 3 * time.Second
 	metadataRetryInterval = 5 * time.Second
+	// The default cache is a share of the machine's memory, within bounds. See journal/scale.md.
+	memoryPerCacheByte    = 16
+	minMetadataCacheBytes = 512 << 20
+	maxMetadataCacheBytes = 2 << 30
 	// metadataStopTimeout bounds a shutdown's wait for a full or failed disk. The log makes the final flush optional.
 	metadataStopTimeout = 8 * time.Second
 )
@@ -96,11 +102,19 @@ func (n *Node) runMetadataRole(ctx context.Context, report func(error)) error {
 	}
 }
 
+// computeMetadataCacheBytes leaves most memory to the page cache, because the heap grows to three times the block cache.
+func computeMetadataCacheBytes() uint64 {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system) // It fails only for a bad pointer.
+	return min(max(system.Totalram*uint64(system.Unit)/memoryPerCacheByte, minMetadataCacheBytes), maxMetadataCacheBytes)
+}
+
 func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 	role = &metadataRole{}
 	role.host, err = consensus.OpenHost(consensus.Config{
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger,
+		CacheBytes:           int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),
 		DisableCommitNotices: n.config.DisableCommitNotices, DisableReadLeases: n.config.DisableReadLeases,
 	})
 	if err != nil {
