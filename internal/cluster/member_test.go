@@ -207,8 +207,8 @@ func TestControlReplicaMovesToANewNode(t *testing.T) {
 func BenchmarkJoinAndDetection(b *testing.B) {
 	c := clustertest.New(b, clustertest.Options{GatewaysPerSite: 1, RoundTrip: 20 * time.Millisecond})
 	start := time.Now()
-	// In one site they have no partners, whose connections would exceed one process's limit of open files.
-	for index := range 1200 {
+	// One site of a large installation. The connections of both would exceed one process's limit of open files.
+	for index := range 600 {
 		c.AddNode(fmt.Sprint("west-storage-", index), "west", clusterpb.Role_ROLE_STORAGE)
 	}
 	c.WaitReady()
