@@ -3,6 +3,7 @@ package cli
 import (
 	"log/slog"
 	"math"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -19,7 +20,7 @@ func newNodeCommand() *cobra.Command {
 		Example: "  mobula node --config /etc/mobula --name east-storage-7 --site east --roles storage \\\n    --listen 10.0.0.17:7400 --data-dir /var/lib/mobula",
 		Args:    cobra.NoArgs,
 	}
-	var config node.Config
+	config := node.Config{TaskStopTimeout: 2 * time.Second}
 	var logLevel slog.Level
 	flags := command.Flags()
 	flags.SortFlags = false

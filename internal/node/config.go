@@ -56,6 +56,9 @@ type Config struct {
 	// DrainTimeout is how long requests in progress, or a storage node's uploads, may then delay the stop.
 	// The default is DefaultDrainTimeout.
 	DrainTimeout time.Duration
+	// TaskStopTimeout, if set, bounds each wait of Close for killed tasks. They have the lowest priority, so they exit
+	// slowly on a machine with no idle CPU. Set it only if the process exits after Close.
+	TaskStopTimeout time.Duration
 	// MetricsListenAddress, if set, serves Prometheus metrics and the probes without authentication.
 	MetricsListenAddress string
 	// PprofListenAddress, if set, serves net/http/pprof without authentication.

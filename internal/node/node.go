@@ -98,6 +98,26 @@ func (n *Node) addCloser(closer func()) {
 	n.closers = append(n.closers, func() error { closer(); return nil })
 }
 
+// addTaskCloser adds a closer that waits for the processes of tasks. The next start removes what they leave.
+func (n *Node) addTaskCloser(closer func()) {
+	n.addCloser(func() {
+		var timeout <-chan time.Time
+		if n.config.TaskStopTimeout > 0 {
+			timeout = time.After(n.config.TaskStopTimeout)
+		}
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			closer()
+		}()
+		select {
+		case <-done:
+		case <-timeout:
+			n.logger.Warn("killed tasks have not exited, and the node stops without them", "timeout", n.config.TaskStopTimeout)
+		}
+	})
+}
+
 // runListener runs serve in the background. Its error stops the node.
 func (n *Node) runListener(name string, serve func() error) {
 	go func() {
@@ -201,7 +221,7 @@ func (n *Node) openSandboxes() error {
 		return nil
 	}
 	n.Sandboxes = manager
-	n.addCloser(manager.Close)
+	n.addTaskCloser(manager.Close)
 	n.taskResources, err = agent.DetectResources(n.config.DataDirectory)
 	if n.config.TaskSlots > 0 {
 		n.taskResources.Millicores = uint64(n.config.TaskSlots) * 1000
@@ -267,7 +287,7 @@ func (n *Node) startStorage() error {
 		return fmt.Errorf("start the task agent: %w", err)
 	}
 	n.taskAgent = taskAgent
-	n.addCloser(taskAgent.Close)
+	n.addTaskCloser(taskAgent.Close)
 	return nil
 }
 

@@ -73,14 +73,31 @@ func (t *cgroupTree) create() error {
 		if err := t.addDirectory(parent, name, cgroupControllers...); err != nil {
 			return err
 		}
-		return errors.Join(enableControllers(t.directories["cpu"]), writeCgroupFile(t.directories["cpu"], "cpu.weight", 1))
+		return errors.Join(enableControllers(t.directories["cpu"]), t.setCPUWeight(minimumCPUWeight))
 	}
 	for _, controller := range cgroupControllers {
 		if err := t.addDirectory(findOwnCgroup(string(membership), controller), name, controller); err != nil {
 			return err
 		}
 	}
-	return writeCgroupFile(t.directories["cpu"], "cpu.shares", 2)
+	return t.setCPUWeight(minimumCPUWeight)
+}
+
+// cpuWeight is one weight in the units of cgroup v2 and v1.
+type cpuWeight struct{ weight, shares int }
+
+var minimumCPUWeight, defaultCPUWeight = cpuWeight{1, 2}, cpuWeight{100, 1024}
+
+// setCPUWeight accepts a nil tree.
+func (t *cgroupTree) setCPUWeight(value cpuWeight) error {
+	switch {
+	case t == nil:
+		return nil
+	case t.isUnified:
+		return writeCgroupFile(t.directories["cpu"], "cpu.weight", value.weight)
+	default:
+		return writeCgroupFile(t.directories["cpu"], "cpu.shares", value.shares)
+	}
 }
 
 // findOwnCgroup returns the directory of a controller's line in /proc/self/cgroup. The empty controller selects cgroup v2.

@@ -36,7 +36,7 @@ func confineThread(setup *sandboxpb.Setup, cgroupJoinFiles []int) error {
 			return fmt.Errorf("join cgroup: %w", err)
 		}
 	}
-	if len(cgroupJoinFiles) == 0 {
+	if len(cgroupJoinFiles) == 0 && !setup.KeepsPriority {
 		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil {
 			return fmt.Errorf("set SCHED_IDLE: %w", err)
 		}

@@ -91,6 +91,7 @@ func (s *Sandbox) setUpRunner() (err error) {
 		ReserveBytes:       config.ReserveBytes,
 		Assets:             s.assetNames,
 		HasInit:            s.spec.Init != "",
+		KeepsPriority:      s.spec.keepsPriority,
 		HasTerminal:        s.spec.HasTerminal,
 		ToolDirectories:    toAbsolutePaths(config.ToolDirectories),
 		PrivatePaths:       toAbsolutePaths(append([]string{config.Directory}, config.PrivatePaths...)),

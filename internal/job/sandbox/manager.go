@@ -116,9 +116,14 @@ func lockDirectory(path string, flags int) (*os.File, error) {
 	return directory, nil
 }
 
-func (m *Manager) runTrialTask() error {
+// runTrialTask uses the normal priority, because the node's start waits for it, also on a machine with no idle CPU.
+func (m *Manager) runTrialTask() (err error) {
+	if err := m.cgroups.setCPUWeight(defaultCPUWeight); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, m.cgroups.setCPUWeight(minimumCPUWeight)) }()
 	ctx := context.Background()
-	sandbox, err := m.NewSandbox(ctx, Spec{Limits: Limits{CPU: 1, MemoryBytes: 256 << 20, DiskBytes: 1 << 20, Timeout: time.Hour}})
+	sandbox, err := m.NewSandbox(ctx, Spec{keepsPriority: true, Limits: Limits{CPU: 1, MemoryBytes: 256 << 20, DiskBytes: 1 << 20, Timeout: time.Hour}})
 	if err != nil {
 		return err
 	}

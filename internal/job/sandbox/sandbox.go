@@ -45,6 +45,8 @@ type Spec struct {
 	Init string
 	// HasTerminal adds /dev/tty, for a Shell with a terminal.
 	HasTerminal bool
+	// keepsPriority omits SCHED_IDLE.
+	keepsPriority bool
 }
 
 // Task is one run of a command.

@@ -38,8 +38,10 @@ type Setup struct {
 	ToolDirectories    [][]byte               `protobuf:"bytes,9,rep,name=tool_directories,json=toolDirectories,proto3" json:"tool_directories,omitempty"`
 	PrivatePaths       [][]byte               `protobuf:"bytes,10,rep,name=private_paths,json=privatePaths,proto3" json:"private_paths,omitempty"`
 	HasTerminal        bool                   `protobuf:"varint,11,opt,name=has_terminal,json=hasTerminal,proto3" json:"has_terminal,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// keeps_priority is set for the trial task only.
+	KeepsPriority bool `protobuf:"varint,12,opt,name=keeps_priority,json=keepsPriority,proto3" json:"keeps_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Setup) Reset() {
@@ -145,6 +147,13 @@ func (x *Setup) GetPrivatePaths() [][]byte {
 func (x *Setup) GetHasTerminal() bool {
 	if x != nil {
 		return x.HasTerminal
+	}
+	return false
+}
+
+func (x *Setup) GetKeepsPriority() bool {
+	if x != nil {
+		return x.KeepsPriority
 	}
 	return false
 }
@@ -478,7 +487,7 @@ var File_internal_job_sandbox_sandboxpb_sandbox_proto protoreflect.FileDescripto
 
 const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\n" +
-	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\x8f\x03\n" +
+	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\xb6\x03\n" +
 	"\x05Setup\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tcpu_limit\x18\x02 \x01(\x01R\bcpuLimit\x12,\n" +
@@ -491,7 +500,8 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x10tool_directories\x18\t \x03(\fR\x0ftoolDirectories\x12#\n" +
 	"\rprivate_paths\x18\n" +
 	" \x03(\fR\fprivatePaths\x12!\n" +
-	"\fhas_terminal\x18\v \x01(\bR\vhasTerminal\"\xd1\x01\n" +
+	"\fhas_terminal\x18\v \x01(\bR\vhasTerminal\x12%\n" +
+	"\x0ekeeps_priority\x18\f \x01(\bR\rkeepsPriority\"\xd1\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
