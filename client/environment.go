@@ -28,8 +28,8 @@ func NewFromEnvironment() (*Client, error) {
 // profile. It reads local files only: there is no default endpoint and no remote credential source.
 func LoadConfig() (Config, error) {
 	endpoints := cmp.Or(os.Getenv("MOBULA_ENDPOINTS"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
-	settings := Config{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
-	bundlePath := os.Getenv("AWS_CA_BUNDLE")
+	settings := Config{AccessKey: getSetting("AWS_ACCESS_KEY_ID"), SecretKey: getSetting("AWS_SECRET_ACCESS_KEY")}
+	bundlePath := getSetting("AWS_CA_BUNDLE")
 	if endpoints == "" || settings.AccessKey == "" {
 		profile, err := loadProfile()
 		if err != nil {
@@ -54,6 +54,9 @@ func LoadConfig() (Config, error) {
 	settings.TLS, err = LoadCABundle(bundlePath)
 	return settings, err
 }
+
+// getSetting returns an environment variable without surrounding white space, such as the CR that a sourced CRLF file leaves.
+func getSetting(name string) string { return strings.TrimSpace(os.Getenv(name)) }
 
 // LoadCABundle returns a value for Config.TLS that trusts only the PEM certificates in path, or nil if path is empty.
 func LoadCABundle(path string) (*tls.Config, error) {

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -43,11 +45,27 @@ func TestLoadConfig(t *testing.T) {
 	t.Setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:2")
 	checkConfig(client.Config{Endpoints: []string{"http://127.0.0.1:2"}, AccessKey: "A", SecretKey: "B"})
 	t.Setenv("MOBULA_ENDPOINTS", "http://127.0.0.1:3, http://127.0.0.1:4,")
-	t.Setenv("AWS_ACCESS_KEY_ID", "C")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "D")
+	t.Setenv("AWS_ACCESS_KEY_ID", "C\r")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "D\r")
 	checkConfig(client.Config{Endpoints: []string{"http://127.0.0.1:3", "http://127.0.0.1:4"}, AccessKey: "C", SecretKey: "D"})
 
 	t.Setenv("MOBULA_ENDPOINTS", "127.0.0.1:3")
 	_, err = client.NewFromEnvironment()
 	assert.ErrorContains(t, err, "is not of the form http://")
+}
+
+func TestWrongSchemeIsNamedAndNotRetried(t *testing.T) {
+	plainServer, tlsServer := httptest.NewServer(http.NotFoundHandler()), httptest.NewTLSServer(http.NotFoundHandler())
+	defer plainServer.Close()
+	defer tlsServer.Close()
+	for endpoint, expected := range map[string]string{
+		"https://" + plainServer.Listener.Addr().String(): "serves plain HTTP",
+		"http://" + tlsServer.Listener.Addr().String():    "serves HTTPS",
+	} {
+		connection, err := client.New(client.Config{Endpoints: []string{endpoint}, AccessKey: "A", SecretKey: "B"})
+		require.NoError(t, err)
+		_, err = connection.ListJobs(t.Context())
+		assert.ErrorContains(t, err, expected)
+		assert.False(t, client.IsTransient(err), endpoint)
+	}
 }

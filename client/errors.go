@@ -12,7 +12,11 @@ import (
 	"github.com/mobula-store/mobula/api"
 )
 
-const maxErrorBytes = 64 << 10
+const (
+	maxErrorBytes = 64 << 10
+	// plainHTTPRefusal is the reply of net/http to a request that arrives at a TLS listener without TLS.
+	plainHTTPRefusal = "Client sent an HTTP request to an HTTPS server"
+)
 
 var (
 	// ErrChecksum means that received bytes do not match their checksum.
@@ -106,6 +110,8 @@ func decodeError(status int, body []byte) *Error {
 	var wire api.Error
 	if bytes.HasPrefix(body, []byte("{")) {
 		_ = json.Unmarshal(body, &wire)
+	} else if bytes.HasPrefix(body, []byte(plainHTTPRefusal)) {
+		wire.Message = "the gateway serves HTTPS, but the endpoint's scheme is http"
 	} else {
 		_ = xml.Unmarshal(body, &wire)
 	}

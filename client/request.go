@@ -83,6 +83,9 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 	if certificate, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return fmt.Errorf("gateway %s: %w; set AWS_CA_BUNDLE to the cluster's certificate authority", r.endpoint.host, certificate)
 	}
+	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == "HTTP/" {
+		return fmt.Errorf("gateway %s serves plain HTTP, but the endpoint's scheme is https", r.endpoint.host)
+	}
 	if reply.Status == http.StatusInternalServerError {
 		if r.internalErrorCount++; r.internalErrorCount >= maxInternalErrorCount {
 			return err
