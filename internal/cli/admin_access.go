@@ -42,8 +42,13 @@ func printCredentials(in *invocation, credentials *api.UserCredentials, asJSON b
 	if asJSON {
 		return printJSON(in.stdout, credentials)
 	}
-	_, err := fmt.Fprintf(in.stdout, "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", credentials.AccessKey, credentials.SecretKey)
+	_, err := fmt.Fprint(in.stdout, formatKeyExports(credentials.AccessKey, credentials.SecretKey))
 	return err
+}
+
+// formatKeyExports returns the shell commands that select an access key.
+func formatKeyExports(accessKey, secretKey string) string {
+	return fmt.Sprintf("export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", accessKey, secretKey)
 }
 
 func newUserRemoveCommand() *cobra.Command {

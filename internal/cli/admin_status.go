@@ -59,8 +59,12 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 		if node.DownSeconds > 0 {
 			live += fmt.Sprintf(" (%v)", time.Duration(node.DownSeconds)*time.Second)
 		}
-		if node.CapacityBytes > 0 {
-			storage = []any{formatCapacity(node.FreeBytes, node.CapacityBytes), node.CopyCount, node.RunningTaskCount}
+		// The figures are those of the last heartbeat. Of a dead node, only the copies remain true.
+		if node.CapacityBytes > 0 && node.State != api.StateRemoved {
+			storage[1] = node.CopyCount
+			if node.Live {
+				storage[0], storage[2] = formatCapacity(node.FreeBytes, node.CapacityBytes), node.RunningTaskCount
+			}
 		}
 		printRow(table, append([]any{node.Name, node.Site, strings.Join(node.Roles, ","), node.State, live, node.ReplicaCount}, storage...)...)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/pki"
 )
+
+// administratorExportsFileName holds the first administrator's key for a shell. No node reads it.
+const administratorExportsFileName = "administrator.env"
 
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -48,6 +52,10 @@ func newInitCommand() *cobra.Command {
 		if err := node.WriteClusterFiles(*directory, config); err != nil {
 			return err
 		}
+		exportsPath := filepath.Join(*directory, administratorExportsFileName)
+		if err := os.WriteFile(exportsPath, []byte(formatKeyExports(config.Administrator.AccessKey, config.Administrator.SecretKey)), 0o600); err != nil {
+			return err
+		}
 		gatewayAdvice := "A gateway on a non-loopback address needs a certificate: see 'mobula admin cert issue-gateway --help'."
 		if len(*gatewayHosts) > 0 {
 			if err := pki.IssueGateway(*directory, *gatewayHosts); err != nil {
@@ -57,8 +65,9 @@ func newInitCommand() *cobra.Command {
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"Wrote the configuration of cluster %s to %s.\nCopy %s, ca.crt, node.crt and node.key to every node.\n"+
-				"The administrator's key is in %s; the metadata nodes need it at their first start.\n%s\n",
-			config.ClusterID, *directory, cluster.ConfigFileName, filepath.Join(*directory, cluster.AdministratorFileName), gatewayAdvice)
+				"Copy %s to the metadata nodes, which need it at their first start.\n%s\n"+
+				"Once the nodes run, source %s, set MOBULA_ENDPOINTS to a gateway's URL and run 'mobula admin status'.\n",
+			config.ClusterID, *directory, cluster.ConfigFileName, cluster.AdministratorFileName, gatewayAdvice, exportsPath)
 		return err
 	}
 	return command

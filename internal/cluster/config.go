@@ -217,8 +217,11 @@ func validateIdentity(node *clusterpb.Node, settings *clusterpb.Settings) error 
 // node runs its replicas before it registers, so it must be refused here if it claims another identity.
 func (c *Config) ValidateIdentity(name, site string, roles []clusterpb.Role) error {
 	for _, node := range c.MetadataNodes {
-		if rpc.ComputeNodeID(node.Name) == rpc.ComputeNodeID(name) && (node.Name != name || node.Site != site) {
-			return rpc.Errorf(rpc.Conflict, "node %q of site %q has the same ID as metadata node %q of site %q", name, site, node.Name, node.Site)
+		if node.Name == name && node.Site != site {
+			return rpc.Errorf(rpc.Conflict, "node %q has site %q, but %s lists it in site %q", name, site, ConfigFileName, node.Site)
+		}
+		if node.Name != name && rpc.ComputeNodeID(node.Name) == rpc.ComputeNodeID(name) {
+			return rpc.Errorf(rpc.Conflict, "node name %q has the same ID as metadata node %q; choose another name", name, node.Name)
 		}
 	}
 	return validateIdentity(&clusterpb.Node{Name: name, Site: site, Roles: roles}, c.buildSettings())

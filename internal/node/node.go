@@ -167,7 +167,15 @@ func (n *Node) openListeners() (err error) {
 	if n.config.HTTPListener, err = n.openListener(n.config.HTTPListener, n.config.HTTPListenAddress); err != nil {
 		return fmt.Errorf("HTTP listener: %w", err)
 	}
-	return n.secureHTTPListener()
+	plainListener, scheme := n.config.HTTPListener, "https"
+	if err := n.secureHTTPListener(); err != nil {
+		return err
+	}
+	if n.config.HTTPListener == plainListener {
+		scheme = "http"
+	}
+	n.logger.Info("gateway listening", "endpoint", scheme+"://"+plainListener.Addr().String())
+	return nil
 }
 
 // openListener listens on address unless listener is set. The result is closed with the node.

@@ -179,6 +179,8 @@ func judgeHealth(status *api.ClusterStatus) {
 			degraded.add("unreachable site", site.Name)
 		case !site.Reachable:
 			readOnly.add("unreachable site", site.Name)
+		case !site.Witness && site.CapacityBytes == 0:
+			readOnly.add("no live storage node in site", site.Name)
 		case !site.Witness && site.FreeBytes == 0:
 			readOnly.add("no free space on a live storage node in site", site.Name)
 		}
