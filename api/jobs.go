@@ -61,6 +61,8 @@ type SubmitRequest struct {
 type RetryRequest struct {
 	Token  string `json:"token"`
 	Limits Limits `json:"limits"`
+	// AllowPartial sets JobSpec.AllowPartial. False keeps its value.
+	AllowPartial bool `json:"allow_partial,omitempty"`
 }
 
 // DryRun describes the inputs that a job would have.

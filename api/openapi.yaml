@@ -551,6 +551,7 @@ components:
       properties:
         token: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}
+        allow_partial: {type: boolean, description: Run the reduce phases even if inputs fail again. False keeps the job's setting.}
     JobSpec:
       type: object
       required: [phases]

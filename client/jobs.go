@@ -80,10 +80,11 @@ func (c *Client) DryRunJob(ctx context.Context, spec *api.JobSpec) (*api.DryRun,
 	return callAPI[api.DryRun](ctx, c, request{method: http.MethodPost, path: "dry-run", holdTime: longHoldTime}, spec)
 }
 
-// RetryJob starts a job that reuses the pinned inputs and intact outputs of an ended one. Zero limits keep their values.
-func (c *Client) RetryJob(ctx context.Context, id string, limits api.Limits) (newID string, err error) {
+// RetryJob starts a job that reuses the pinned inputs and intact outputs of an ended one. An empty token is replaced by a random one.
+func (c *Client) RetryJob(ctx context.Context, id string, retry api.RetryRequest) (newID string, err error) {
+	retry.Token = cmp.Or(retry.Token, rand.Text())
 	r := request{method: http.MethodPost, path: "/retry", holdTime: longHoldTime}
-	return getJobID(callJob[api.JobReference](ctx, c, id, r, api.RetryRequest{Token: rand.Text(), Limits: limits}))
+	return getJobID(callJob[api.JobReference](ctx, c, id, r, retry))
 }
 
 // GetJobStatus returns a job's current status.

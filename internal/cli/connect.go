@@ -49,6 +49,9 @@ func addAdvice(err error) error {
 		advice = "'mobula ls' lists your buckets, and 'mobula mb' creates one."
 	case api.CodeNoSuchKey:
 		advice = "'mobula ls' lists a prefix. A key is literal: it has no wildcards or percent-encoding."
+		if strings.Contains(err.Error(), "is a delete marker") {
+			advice = "The key was deleted in a versioned bucket. 'mobula restore' undoes that."
+		}
 	case "QuotaExceeded":
 		advice = "'mobula usage' shows what counts against your own quota."
 	case "BucketNotEmpty":

@@ -58,23 +58,6 @@ func newJobWaitCommand() *cobra.Command {
 	return command
 }
 
-func newJobRetryCommand() *cobra.Command {
-	var limits api.Limits
-	var asJSON *bool
-	command := newJobIDCommand("retry", "Run a job's failed inputs again and print the new job's ID", func(in *invocation, id string) error {
-		newID, err := in.client.RetryJob(in.ctx, id, limits)
-		if err != nil {
-			return err
-		}
-		return printJobID(in, newID, *asJSON)
-	})
-	command.Long = "Start a job over the same pinned inputs, and print its ID. It reuses the intact outputs,\nruns the other inputs and reduces over all. A limit that is not given keeps its value."
-	command.Example = `  mobula job wait "$(mobula job retry --memory 8GiB $id)"`
-	addLimitFlags(command, &limits)
-	asJSON = addJSONFlag(command)
-	return command
-}
-
 func newJobStatusCommand() *cobra.Command {
 	var asJSON *bool
 	command := newJobIDCommand("status", "Show a job's state and counts", func(in *invocation, id string) error {
@@ -131,6 +114,7 @@ func newJobResultsCommand() *cobra.Command {
 		})
 		return cmp.Or(err, output.Flush())
 	})
+	command.SuggestFor = []string{"log", "logs", "errors"}
 	command.Example = "  mobula job results --failed --json $id | jq -r .input"
 	asJSON = addJSONFlag(command)
 	failedOnly = command.Flags().Bool("failed", false, "print only the failures")

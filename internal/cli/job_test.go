@@ -84,6 +84,33 @@ func TestJobCommands(t *testing.T) {
 		assert.Equal(t, "bad\n", requireSuccess(t, "job", "cat", retryID))
 	})
 
+	t.Run("retry after a failed input was replaced", func(t *testing.T) {
+		putObject(t, "s3://runs/retry/a", "A\n")
+		putObject(t, "s3://runs/retry/b", "bad\n")
+		id := requireSubmit(t, "--map", "awk '/bad/ {exit 1} 1'", "--reduce", "cat", "s3://runs/retry/")
+		assert.Contains(t, requireFailure(t, exitJobFailed, "job", "wait", id), "--allow-partial")
+		_, stderr := runCommand(t, exitSuccess, "", "job", "retry", id)
+		assert.Empty(t, stderr)
+
+		putObject(t, "s3://runs/retry/b", "B\n")
+		retryID, stderr := runCommand(t, exitSuccess, "", "job", "retry", "--allow-partial", id)
+		assert.Contains(t, stderr, "s3://runs/retry/b has changed since it was pinned")
+		stdout, _ := runCommand(t, exitJobFailed, "", "job", "cat", strings.TrimSpace(retryID))
+		assert.Equal(t, "A\n", stdout)
+	})
+
+	t.Run("common mistakes are named", func(t *testing.T) {
+		stderr := requireFailure(t, exitJobFailed, "run", "--map", "cat", "s3://runs/in")
+		assert.Contains(t, stderr, "unless it ends in /")
+		assert.NotContains(t, stderr, "job retry")
+		assert.Contains(t, requireFailure(t, exitFailure, "run", "--map", "cat", "s3://runs/*.txt"), "does not match a slash")
+		assets := writeTree(t, map[string]string{"crlf": "A\r\n", "lf": "A\n", "binary": "\x89PNG\r\n"})
+		for name, expectsWarning := range map[string]bool{"crlf": true, "lf": false, "binary": false} {
+			_, stderr = runCommand(t, exitSuccess, "", "run", "--dry-run", "--asset", assets+"/"+name, inputs)
+			assert.Equal(t, expectsWarning, strings.Contains(stderr, "CRLF line endings"), name)
+		}
+	})
+
 	t.Run("cancel and remove", func(t *testing.T) {
 		arguments := []string{"--map", "sleep 1000", "--token", "once", inputs}
 		id := requireSubmit(t, arguments...)

@@ -81,9 +81,19 @@ func reportOutcome(in *invocation, status *api.JobStatus) error {
 	if status.FailedCount == 0 {
 		cause = "every input succeeded, but a later phase did not"
 	}
-	return &exitError{status: exitJobFailed, err: fmt.Errorf(
-		"job %[1]s %[2]s: %[3]s\nList the failures with 'mobula job results --failed %[1]s', or run them again with 'mobula job retry %[1]s'",
-		status.ID, status.State, cmp.Or(status.Error, cause))}
+	return &exitError{status: exitJobFailed, err: fmt.Errorf("job %s %s: %s\n%s",
+		status.ID, status.State, cmp.Or(status.Error, cause), summary.getAdvice(status))}
+}
+
+// getAdvice names the commands that can help with these failures.
+func (s failureSummary) getAdvice(status *api.JobStatus) string {
+	advice := fmt.Sprintf("List the failures with 'mobula job results --failed %s'.", status.ID)
+	if missing := s[failureCause{code: api.InputNotFound}]; missing != nil && int64(missing.count) == status.FailedCount {
+		// A retry reads the same snapshot, in which these inputs are absent.
+		return advice + " An input names one object, unless it ends in / or is a glob."
+	}
+	return advice + fmt.Sprintf(" 'mobula shell INPUT' opens a task's sandbox.\n"+
+		"'mobula job retry %s' runs them again with the same commands and input versions, optionally with other limits.", status.ID)
 }
 
 // failureCause leaves out the message and stderr, which often name the input and would make each failure its own group.

@@ -58,7 +58,7 @@ func newRestoreCommand() *cobra.Command {
 }
 
 func parsePastTime(text string) (time.Time, error) {
-	if age, err := time.ParseDuration(text); err == nil && age > 0 {
+	if age, err := parseDuration(text); err == nil && age > 0 {
 		return time.Now().Add(-age), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {
@@ -66,7 +66,7 @@ func parsePastTime(text string) (time.Time, error) {
 			return instant, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("expected a time such as %q or %q, or a duration such as 90m", time.DateTime, time.RFC3339)
+	return time.Time{}, fmt.Errorf("expected a time such as %q or %q, or a duration such as 90m or 2d", time.DateTime, time.RFC3339)
 }
 
 // isSelected reports whether version decides its key's outcome, given that no newer one has.

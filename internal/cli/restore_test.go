@@ -32,7 +32,7 @@ func TestRestoreUndoesDeletesAndOverwrites(t *testing.T) {
 	require.Empty(t, requireSuccess(t, "ls", "s3://undo/"))
 	requireSuccess(t, "restore", "-r", "s3://undo/run")
 	require.Equal(t, "a1c2", requireSuccess(t, "cat", "s3://undo/run/a +b", "s3://undo/run/c"))
-	requireFailure(t, 1, "cat", "s3://undo/run2")
+	require.Contains(t, requireFailure(t, 1, "cat", "s3://undo/run2"), "mobula restore")
 	requireFailure(t, 1, "restore", "-r", "s3://undo/run")
 
 	requireSuccess(t, "restore", "--version-id", versions[2].VersionID, "s3://undo/run/c")

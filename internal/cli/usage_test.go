@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
@@ -18,6 +19,7 @@ func TestUsageErrors(t *testing.T) {
 	for line, expected := range map[string]string{
 		"jobs":                              `did you mean "job"`,
 		"job stats x":                       `did you mean "status"`,
+		"job logs x":                        `did you mean "results"`,
 		"job wait":                          "accepts 1 arg",
 		"ls --absent":                       "unknown flag",
 		"ls runs":                           "s3://BUCKET",
@@ -54,6 +56,16 @@ func TestJobFlagsKeepPhaseOrder(t *testing.T) {
 		Sidecars: []string{".a,b", "1=2"},
 		Limits:   api.Limits{CPU: 0.1, MemoryBytes: 128 << 20, DiskBytes: 2e9, TimeoutSeconds: 90},
 	}, flags.spec)
+}
+
+func TestParseDurationAcceptsDays(t *testing.T) {
+	duration, err := parseDuration("2d")
+	require.NoError(t, err)
+	assert.Equal(t, 48*time.Hour, duration)
+	for _, text := range []string{"d", "-1d", "1h2d", "999999d"} {
+		_, err = parseDuration(text)
+		assert.Error(t, err, text)
+	}
 }
 
 func TestParseInputList(t *testing.T) {

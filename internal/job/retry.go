@@ -30,7 +30,7 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	if err != nil {
 		return "", err
 	}
-	digest, err := computeRequestDigest(id, request.Limits)
+	digest, err := computeRequestDigest(id, request.Limits, request.AllowPartial)
 	if err != nil {
 		return "", err
 	}
@@ -63,6 +63,7 @@ func (s *Service) planRetry(ctx context.Context, user *clusterpb.User, previous 
 		return nil, rpc.Errorf(rpc.Conflict, "job %s is %s; only a failed or cancelled job can be retried", previous.Plan.Id, stateNames[previous.State])
 	}
 	plan = proto.CloneOf(previous.Plan)
+	plan.AllowPartial = plan.AllowPartial || request.AllowPartial
 	if plan.Id, err = computeJobID(user, request.Token); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -131,7 +132,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	}
 	plan.SnapshotId, plan.SnapshotIndexes = snapshot.ID, snapshot.Indexes
 	if index := slices.Index(snapshot.SelectorMatched[:len(resolved.selectorURLs)], false); index >= 0 {
-		err = rpc.Errorf(rpc.Invalid, "input %s matches no object", resolved.selectorURLs[index])
+		err = newNoMatchError(resolved.selectorURLs[index])
 	} else {
 		err = s.checkAssetsExist(ctx, plan)
 	}
@@ -252,4 +253,11 @@ func listMissingObjects(plan *jobpb.Plan, task *jobpb.Task) (urls []string) {
 		}
 	}
 	return urls
+}
+
+func newNoMatchError(selectorURL string) error {
+	if strings.Contains(selectorURL, "*") && !strings.Contains(selectorURL, "**") {
+		return rpc.Errorf(rpc.Invalid, "input %s matches no object; * does not match a slash, but **/ matches any depth", selectorURL)
+	}
+	return rpc.Errorf(rpc.Invalid, "input %s matches no object", selectorURL)
 }

@@ -126,7 +126,7 @@ func (r *runner) runStages() error {
 		case stage > 0:
 			upstreamFailure = job.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)
 		case !plan.AllowPartial:
-			upstreamFailure = job.NewFailure(api.UpstreamFailed, "%d inputs failed; allow partial results to reduce over the others", failedCount)
+			upstreamFailure = job.NewFailure(api.UpstreamFailed, "not run, because %d of the inputs failed; --allow-partial reduces over the others", failedCount)
 		}
 	}
 	return r.endJob()
