@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -114,7 +115,7 @@ func newGroupCommand(name, summary string, children ...*cobra.Command) *cobra.Co
 				return command.Help()
 			}
 			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
-				return usageErrorf("unknown command %q; did you mean %q?", arguments[0], suggestions[0])
+				return usageErrorf("unknown command %q; did you mean \"%s\"?", arguments[0], strings.Join(suggestions, `" or "`))
 			}
 			return usageErrorf("unknown command %q", arguments[0])
 		},

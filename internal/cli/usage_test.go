@@ -19,7 +19,7 @@ func TestUsageErrors(t *testing.T) {
 	for line, expected := range map[string]string{
 		"jobs":                              `did you mean "job"`,
 		"job stats x":                       `did you mean "status"`,
-		"job logs x":                        `did you mean "results"`,
+		"job logs x":                        `did you mean "ls" or "results"`,
 		"job wait":                          "accepts 1 arg",
 		"ls --absent":                       "unknown flag",
 		"ls runs":                           "s3://BUCKET",
