@@ -22,7 +22,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Write a new cluster's configuration, certificates and first administrator key",
 		Long: "Write a new cluster's configuration, certificates and first administrator key.\n" +
 			"List at least two metadata nodes in each of two data sites, and one in the witness site.",
-		Example: `  mobula init --dir /etc/mobula --gateway-host s3.example.org \
+		Example: `  mobula init --dir mobula-config --gateway-host s3.example.org \
     --metadata-node east-1=east=10.0.0.1:7400 --metadata-node east-2=east=10.0.0.2:7400 \
     --metadata-node west-1=west=10.1.0.1:7400 --metadata-node west-2=west=10.1.0.2:7400 \
     --metadata-node witness-1=witness=10.2.0.1:7400`,
