@@ -10,7 +10,11 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
+
+// maxInspectionCount bounds the inspections of one request. One slow reply or sync of a live node is no reason for a refusal.
+const maxInspectionCount = 3
 
 // departure describes a node that is to be drained or removed.
 type departure struct {
@@ -51,11 +55,19 @@ func (a *Administrator) inspectDeparture(ctx context.Context, name string) (*dep
 		d.plan.FreeBytes += a.member.GetNodeStatus(target).GetFreeBytes()
 	}
 	if node.HasRole(clusterpb.Role_ROLE_METADATA) {
-		d.view = readView(ctx, a.member, d.Map, nil)
-		l := d.buildLayout(func(id rpc.NodeID) bool { return id == d.id })
-		planned := planReplicas(l)
-		d.change, d.plan.ReplicaCount = d.buildChange(planned), l.countReplicas()[d.id]
-		d.strandedCount = (&layout{replicas: planned}).countReplicas()[d.id]
+		for count := 1; ; count++ {
+			d.view = readView(ctx, a.member, d.Map, nil)
+			l := d.buildLayout(func(id rpc.NodeID) bool { return id == d.id })
+			planned := planReplicas(l)
+			d.change, d.plan.ReplicaCount = d.buildChange(planned), l.countReplicas()[d.id]
+			d.strandedCount = (&layout{replicas: planned}).countReplicas()[d.id]
+			mayRecover := slices.ContainsFunc(l.nodes, func(other metadataNode) bool {
+				return other.site == node.Site && !other.leaving && !other.healthy && a.member.IsLive(other.id)
+			})
+			if d.strandedCount == 0 || !mayRecover || count == maxInspectionCount || wait.Sleep(ctx, stepInterval) != nil {
+				break
+			}
+		}
 	}
 	return d, nil
 }
