@@ -1,4 +1,5 @@
-package acceptance
+// Package commands runs the demo, the benchmarks and the README's first job with real processes.
+package commands
 
 import (
 	"encoding/json"
@@ -16,6 +17,8 @@ import (
 )
 
 const fastqDirectory = "/usr/share/doc/bowtie2/examples/reads"
+
+func TestMain(m *testing.M) { harness.Main(m) }
 
 func TestDemoPrintsResult(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), harness.Binary, "demo", "--inputs", "100").CombinedOutput()
