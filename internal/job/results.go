@@ -1,0 +1,108 @@
+package job
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// ScanResults visits the inputs' results in input order and then the reduce tasks'. For
+// a running job it visits the results that have been committed.
+func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id string, failedOnly bool, visit func(*api.TaskResult) error) error {
+	record, err := s.getVisibleRecord(ctx, user, id)
+	if err != nil {
+		return err
+	}
+	for stage := range uint32(len(record.Plan.Stages)) {
+		var rowCount int64
+		err := scanRows(ctx, s.objects.Metadata, id, stage, false, func(rows []*metadatapb.TaskResult) error {
+			rowCount += int64(len(rows))
+			for _, row := range rows {
+				if failedOnly && !row.Failed {
+					continue
+				}
+				result, err := formatResult(record.Plan, row)
+				if err == nil {
+					err = visit(result)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if expected := CountTasks(record, stage); HasEnded(record) && rowCount != expected {
+			return rpc.Errorf(rpc.Conflict, "stage %d of job %s has %d results, expected %d; the job may have been removed", stage, id, rowCount, expected)
+		}
+	}
+	return nil
+}
+
+// CountTasks returns the number of tasks in a stage of a job whose inputs have been listed.
+func CountTasks(record *jobpb.Record, stage uint32) int64 {
+	if stage == 0 {
+		return record.Progress.GetInputCount()
+	}
+	return int64(record.Plan.Stages[stage].ReducerCount)
+}
+
+func formatFailure(failure *jobpb.Failure) *api.TaskError {
+	if failure == nil {
+		return nil
+	}
+	return &api.TaskError{Code: api.TaskErrorCode(failure.Code), ExitCode: int(failure.ExitCode), Message: failure.Message, Stderr: failure.Stderr}
+}
+
+func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult, error) {
+	body, err := DecodeResult(row)
+	if err != nil {
+		return nil, err
+	}
+	result := &api.TaskResult{InputETag: body.InputEtag, Node: body.NodeName, Status: string(api.JobSucceeded)}
+	if row.Phase == 0 {
+		result.Input = parseInputRowKey(row.Task).String()
+	} else {
+		result.Phase, result.Reducer = new(int(plan.Stages[row.Phase].FirstPhase)), new(int(binary.BigEndian.Uint32(row.Task)))
+	}
+	if result.Error = formatFailure(body.Failure); result.Error != nil {
+		result.Status = string(api.JobFailed)
+	} else if IsFinalStage(plan, row.Phase) {
+		result.Output = location{plan.OutputBucket.Name, row.OutputKey}.String()
+	}
+	return result, nil
+}
+
+// WriteOutputs writes the ended job's final outputs in order, starting at byte offset of their
+// concatenation. It fails with Conflict if an output has been overwritten, deleted or lost.
+func (s *Service) WriteOutputs(ctx context.Context, user *clusterpb.User, id string, offset int64, output io.Writer) error {
+	record, err := s.getVisibleRecord(ctx, user, id)
+	switch {
+	case err != nil:
+		return err
+	case offset < 0:
+		return rpc.Errorf(rpc.Invalid, "offset %d is negative", offset)
+	case !HasEnded(record):
+		return rpc.Errorf(rpc.Conflict, "job %s is still running", id)
+	}
+	plan := record.Plan
+	if err := s.objects.Authorize(ctx, user, plan.OutputBucket, getOutputRoot(plan), cluster.PermissionRead); err != nil {
+		return err
+	}
+	stage := uint32(len(plan.Stages) - 1)
+	err = CopyStageOutputs(ctx, s.objects, StageRange{Plan: plan, Stage: stage, RowCount: CountTasks(record, stage), Offset: offset}, output)
+	if errors.Is(err, ErrUnavailable) {
+		return rpc.Errorf(rpc.Conflict, "%w", err)
+	}
+	return err
+}

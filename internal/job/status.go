@@ -1,0 +1,149 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+var stateNames = map[jobpb.State]api.JobState{
+	jobpb.State_STATE_RUNNING:   api.JobRunning,
+	jobpb.State_STATE_SUCCEEDED: api.JobSucceeded,
+	jobpb.State_STATE_FAILED:    api.JobFailed,
+	jobpb.State_STATE_CANCELLED: api.JobCancelled,
+}
+
+// GetStatus returns as soon as the job has ended, or after waitMilliseconds.
+func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string, waitMilliseconds int) (*api.JobStatus, error) {
+	deadline := time.Now().Add(time.Duration(waitMilliseconds) * time.Millisecond)
+	for {
+		record, err := s.getVisibleRecord(ctx, user, id)
+		if err != nil {
+			return nil, err
+		}
+		if HasEnded(record) {
+			return s.formatStatus(record), nil
+		}
+		current, err := s.queryScheduler(ctx, record, max(0, time.Until(deadline)))
+		if err == nil {
+			return s.formatStatus(current), nil
+		}
+		go s.notifyScheduler(context.WithoutCancel(ctx), record) //nolint:errcheck // The schedulers' periodic scan finds the job otherwise.
+		if !time.Now().Before(deadline) {
+			return s.countProgress(ctx, user, id)
+		}
+		if err := wait.Sleep(ctx, schedulerRetryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Service) queryScheduler(ctx context.Context, record *jobpb.Record, holdTime time.Duration) (*jobpb.Record, error) {
+	scheduler := rpc.NodeID(record.Scheduler)
+	if scheduler == 0 || !s.objects.Member.IsLive(scheduler) {
+		return nil, rpc.Errorf(rpc.Unreachable, "job %s has no live scheduler", record.Plan.Id)
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdTime+schedulerResponseTimeout)
+	defer cancel()
+	return StatusMethod.Call(ctx, s.objects.Member.GetTransport(), scheduler, &jobpb.StatusRequest{JobId: record.Plan.Id, WaitMs: holdTime.Milliseconds()})
+}
+
+// countProgress derives from the shards the status of a job whose scheduler does not answer.
+func (s *Service) countProgress(ctx context.Context, user *clusterpb.User, id string) (*api.JobStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout-schedulerResponseTimeout)
+	defer cancel()
+	record, err := s.getVisibleRecord(ctx, user, id)
+	if err != nil {
+		return nil, err
+	}
+	if HasEnded(record) {
+		return s.formatStatus(record), nil
+	}
+	counts, err := s.objects.Metadata.CountResults(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	status := s.formatStatus(record)
+	status.SucceededCount, status.FailedCount = counts[0].Succeeded, counts[0].Failed
+	status.Waiting = cmp.Or(DescribeSiteOutage(s.objects.Member), "a scheduler is taking over the job")
+	if status.InputCount == 0 {
+		inputs, err := s.describeInputs(ctx, record.Plan)
+		if err != nil {
+			// The job may have ended and released its snapshot.
+			return nil, rpc.Errorf(rpc.NotReady, "count the inputs of job %s: %w", id, err)
+		}
+		status.InputCount = inputs.InputCount
+	}
+	return status, nil
+}
+
+func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
+	plan, progress := record.Plan, record.Progress
+	status := &api.JobStatus{
+		ID:               plan.Id,
+		State:            stateNames[record.State],
+		InputCount:       progress.GetInputCount(),
+		SucceededCount:   progress.GetSucceededCount(),
+		FailedCount:      progress.GetFailedCount(),
+		RunningCount:     progress.GetRunningCount(),
+		RetryCount:       progress.GetRetryCount(),
+		RemoteInputCount: progress.GetRemoteInputCount(),
+		Waiting:          progress.GetWaiting(),
+		Error:            record.Error,
+		RetryOf:          record.RetryOfId,
+		Owner:            record.OwnerName,
+		Phases:           listPhases(plan.Stages),
+		CurrentPhase:     int(plan.Stages[progress.GetStage()].FirstPhase),
+		Output:           location{plan.OutputBucket.Name, getOutputRoot(plan)}.String(),
+		Scheduler:        s.objects.Member.GetMap().GetNode(rpc.NodeID(record.Scheduler)).GetName(),
+		SubmittedAt:      time.UnixMilli(record.SubmittedUnixMs).UTC(),
+	}
+	if HasEnded(record) {
+		status.EndedAt = time.UnixMilli(record.EndedUnixMs).UTC()
+	}
+	return status
+}
+
+// ListJobs returns the user's jobs, or all jobs for an administrator, oldest first.
+func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User) ([]*api.JobStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	ownerID := user.Id
+	if user.Administrator {
+		ownerID = 0
+	}
+	records, err := ListRecords(ctx, s.objects.Metadata, ownerID, false)
+	if err != nil {
+		return nil, err
+	}
+	records = slices.DeleteFunc(records, func(record *jobpb.Record) bool { return !isVisible(record, user) })
+	slices.SortFunc(records, func(first, second *jobpb.Record) int {
+		return cmp.Or(cmp.Compare(first.SubmittedUnixMs, second.SubmittedUnixMs), cmp.Compare(first.Plan.Id, second.Plan.Id))
+	})
+	statuses := make([]*api.JobStatus, len(records))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentStatusCount)
+	for index, record := range records {
+		statuses[index] = s.formatStatus(record)
+		if !HasEnded(record) {
+			group.Go(func() error {
+				if current, err := s.queryScheduler(ctx, record, 0); err == nil {
+					statuses[index] = s.formatStatus(current)
+				} else {
+					statuses[index].Waiting = "the job's scheduler does not answer, and the counts are its last checkpoint"
+				}
+				return nil
+			})
+		}
+	}
+	return statuses, group.Wait()
+}
