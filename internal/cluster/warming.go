@@ -1,0 +1,52 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+// listWindowTargets returns count nodes of the writer's site from windowStart, and their window partners.
+func (p *placement) listWindowTargets(windowStart uint64, count int) []int32 {
+	sets := p.getCopysets()
+	targets := appendWindow(nil, sets.sites[p.getFirstSite()].nodes, windowStart, count)
+	for _, node := range slices.Clone(targets) {
+		targets = p.appendWindowPartners(targets, sets, node, windowStart)
+	}
+	return targets
+}
+
+func (m *Member) connectTargets(p *placement, indexes []int32) {
+	targets := p.getTargets()
+	for _, index := range indexes {
+		if target := targets[index]; target.live && target.id != m.id {
+			m.transport.Connect(target.id, rpc.Data)
+		}
+	}
+}
+
+// runConnectionWarming keeps a storage node connected to its partners, and a gateway to its window and then to every
+// storage node: a busy window passes all of them within seconds, and the first packet to a new peer can take as long.
+// A shard's leader sends deletions to every storage node, so the metadata nodes of the data sites connect likewise.
+func (m *Member) runConnectionWarming() {
+	var warmedCount int
+	for wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)) {
+		p := m.view.Load().placement
+		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
+			m.connectTargets(p, p.listWindowTargets(m.placementCount.Load()/placementsPerWindowStep, windowSize+windowLookahead))
+		}
+		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) || m.self.HasRole(clusterpb.Role_ROLE_METADATA) && slices.Contains(p.clusterMap.GetDataSites(), m.self.Site) {
+			for _, site := range p.getCopysets().sites {
+				m.connectTargets(p, appendWindow(nil, site.nodes, uint64(m.id)+uint64(warmedCount), warmingBatchSize))
+			}
+			warmedCount += warmingBatchSize
+		}
+		if m.self.HasRole(clusterpb.Role_ROLE_STORAGE) {
+			if index, isActive := p.getCopysets().index[m.id]; isActive {
+				m.connectTargets(p, p.getCopysets().partners[index])
+			}
+		}
+	}
+}
