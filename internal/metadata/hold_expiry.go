@@ -1,0 +1,58 @@
+package metadata
+
+import (
+	"context"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+)
+
+// expireHolds ends the holds of barriers that have stalled. Every replica times a hold from when
+// it first sees it, which is after the client sent it; PinSnapshot relies on that lower bound.
+func (s *Server) expireHolds(ctx context.Context, local *replica) {
+	firstSeen := map[shard.Hold]time.Time{}
+	for ctx.Err() == nil {
+		published := local.machine.GetPublished()
+		previous := firstSeen
+		firstSeen = map[shard.Hold]time.Time{}
+		var expired []shard.Hold
+		for _, hold := range published.Holds {
+			seen, found := previous[hold]
+			if !found {
+				seen = time.Now()
+			}
+			if firstSeen[hold] = seen; time.Since(seen) > hold.Timeout {
+				expired = append(expired, hold)
+			}
+		}
+		if len(expired) > 0 && local.group.GetStatus().Leader == s.self {
+			if err := local.proposeExpiry(ctx, expired); err != nil {
+				s.logger.Warn("snapshot holds did not expire", "error", err)
+			}
+		}
+		var nextCheck <-chan time.Time
+		if len(published.Holds) > 0 {
+			nextCheck = time.After(holdCheckInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-published.HoldsChanged:
+		case <-nextCheck:
+		}
+	}
+}
+
+func (r *replica) proposeExpiry(ctx context.Context, holds []shard.Hold) error {
+	command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli()}
+	for _, hold := range holds {
+		encoded, err := newEndHold(hold.SnapshotID, hold.Attempt, true).MarshalVT()
+		if err != nil {
+			return err
+		}
+		command.Mutations = append(command.Mutations, encoded)
+	}
+	_, err := r.proposeCommand(ctx, command, consensus.Majority)
+	return err
+}
