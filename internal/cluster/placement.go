@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -24,10 +23,6 @@ const (
 	windowPartnerCount = 2
 	// maxWindowedSize is the size above which a new connection costs little beside the transfer.
 	maxWindowedSize = 1 << 20
-	// warmingInterval is the period at which the connections to write targets are reopened.
-	warmingInterval = 2 * time.Second
-	// warmingBatchSize is the number of each site's nodes to which a gateway or metadata node connects in one warmingInterval.
-	warmingBatchSize = 64
 	// saturatedTasksPerCore is the load at which a node's weight reaches its minimum, one half.
 	saturatedTasksPerCore = 4
 	// A storage node keeps its own writes while it is within ownCopyTolerance of its site's average. Below

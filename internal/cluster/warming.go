@@ -2,10 +2,18 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	// warmingInterval is the period at which the connections to write targets are reopened.
+	warmingInterval = 2 * time.Second
+	// warmingBatchSize is the number of each site's nodes to which a gateway or metadata node connects in one warmingInterval.
+	warmingBatchSize = 64
 )
 
 // listWindowTargets returns count nodes of the writer's site from windowStart, and their window partners.

@@ -26,12 +26,6 @@ import (
 const (
 	// requestTimeout bounds a request's wait for the cluster.
 	requestTimeout = 9 * time.Second
-	// schedulerRetryInterval separates attempts to reach a job's scheduler.
-	schedulerRetryInterval = 200 * time.Millisecond
-	// schedulerResponseTimeout is how long a scheduler may take to answer, beyond the requested wait.
-	schedulerResponseTimeout = 4 * time.Second
-	// maxConcurrentStatusCount bounds the calls to schedulers of one listing.
-	maxConcurrentStatusCount = 64
 )
 
 // Service is the gateways' interface to jobs. It enforces the user's rights. Errors carry

@@ -15,6 +15,15 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
+const (
+	// schedulerRetryInterval separates attempts to reach a job's scheduler.
+	schedulerRetryInterval = 200 * time.Millisecond
+	// schedulerResponseTimeout is how long a scheduler may take to answer, beyond the requested wait.
+	schedulerResponseTimeout = 4 * time.Second
+	// maxConcurrentStatusCount bounds the calls to schedulers of one listing.
+	maxConcurrentStatusCount = 64
+)
+
 var stateNames = map[jobpb.State]api.JobState{
 	jobpb.State_STATE_RUNNING:   api.JobRunning,
 	jobpb.State_STATE_SUCCEEDED: api.JobSucceeded,

@@ -19,8 +19,6 @@ const (
 	poolWeight        = 64 << 20
 	minTransferWeight = poolWeight / 256
 	maxTransferWeight = poolWeight / 4
-	// minTransferRate is the rate in bytes per second below which a transfer or verification times out.
-	minTransferRate = 1 << 20
 	// backoffFactor multiplies the interval of a backoff.
 	backoffFactor = 8
 )

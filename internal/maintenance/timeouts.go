@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// minTransferRate is the rate in bytes per second below which a transfer or verification times out.
+const minTransferRate = 1 << 20
+
 func withTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, 3*requestTimeout+time.Duration(size/minTransferRate)*time.Second)
 }

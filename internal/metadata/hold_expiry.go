@@ -9,6 +9,9 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 )
 
+// holdCheckInterval separates the checks for expired holds while there are holds.
+const holdCheckInterval = 50 * time.Millisecond
+
 // expireHolds ends the holds of barriers that have stalled. Every replica times a hold from when
 // it first sees it, which is after the client sent it; PinSnapshot relies on that lower bound.
 func (s *Server) expireHolds(ctx context.Context, local *replica) {

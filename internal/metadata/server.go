@@ -35,8 +35,6 @@ const (
 	copyScanTimeout = blockedResolutionDelay + probeTimeout + replacementTimeout
 	// minVoterCount is the number of replicas below which a write would not survive the loss of a node.
 	minVoterCount = 2
-	// holdCheckInterval separates the checks for expired holds while there are holds.
-	holdCheckInterval = 50 * time.Millisecond
 )
 
 // Server runs the shard replicas that the cluster map assigns to this node.
