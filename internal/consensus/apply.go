@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -40,23 +41,23 @@ type applyReport struct {
 // applier runs the state machine. Raft bounds its queue by maxApplyingBytes.
 type applier struct {
 	group       *Group
-	tasks       *queue[applyTask]
+	tasks       *wait.Queue[applyTask]
 	generation  uint64
 	state       appliedState
 	lastDiscard time.Time
 }
 
-func newApplier(g *Group) *applier { return &applier{group: g, tasks: newQueue[applyTask]()} }
+func newApplier(g *Group) *applier { return &applier{group: g, tasks: wait.NewQueue[applyTask]()} }
 
 func (a *applier) run() {
 	var tasks []applyTask
 	for {
 		select {
-		case <-a.tasks.ready:
+		case <-a.tasks.Ready:
 		case <-a.group.ctx.Done():
 			return
 		}
-		tasks = a.tasks.drain(tasks)
+		tasks = a.tasks.Drain(tasks)
 		if err := a.handleTasks(tasks); err != nil {
 			a.group.logger.Error("replica is out of service until the node restarts", "error", err)
 			failure := rpc.Errorf(rpc.NotReady, "database of group %d on node %s failed: %w", a.group.config.ID, a.group.host.self.Name, err)

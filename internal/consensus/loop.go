@@ -8,6 +8,7 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/consensus/wal"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packe
 // eventLoop drives all replicas of a host. Other goroutines use only post, call and receivePacket.
 type eventLoop struct {
 	host          *Host
-	events        *queue[func()]
+	events        *wait.Queue[func()]
 	queuedPackets atomic.Int64
 	stopping      chan struct{}
 	goroutines    sync.WaitGroup
@@ -62,13 +63,13 @@ const (
 
 func newEventLoop(host *Host) *eventLoop {
 	return &eventLoop{
-		host: host, events: newQueue[func()](), stopping: make(chan struct{}),
+		host: host, events: wait.NewQueue[func()](), stopping: make(chan struct{}),
 		replicas: map[GroupID]*replica{}, logs: map[GroupID]*memoryLog{}, outboxes: map[rpc.NodeID]*outbox{},
 	}
 }
 
 func (l *eventLoop) start(log *wal.Log) {
-	l.wal, l.writeRequests = log, newQueue[writeRequest]()
+	l.wal, l.writeRequests = log, wait.NewQueue[writeRequest]()
 	l.goroutines.Go(l.runLogWriter)
 	l.goroutines.Go(l.run)
 }
@@ -80,7 +81,7 @@ func (l *eventLoop) stop() error {
 }
 
 // post runs event on the loop.
-func (l *eventLoop) post(event func()) { l.events.push(event) }
+func (l *eventLoop) post(event func()) { l.events.Push(event) }
 
 // call runs event on the loop, which must be running, and waits for it.
 func (l *eventLoop) call(event func()) {
@@ -99,13 +100,13 @@ func (l *eventLoop) run() {
 	for {
 		ticked := false
 		select {
-		case <-l.events.ready:
+		case <-l.events.Ready:
 		case <-ticker.C:
 			ticked = true
 		case <-l.stopping:
 			return
 		}
-		events = l.events.drain(events)
+		events = l.events.Drain(events)
 		l.clock, l.dataSites = readBootClock(), l.host.config.DataSites()
 		for _, event := range events {
 			event()

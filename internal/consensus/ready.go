@@ -18,7 +18,7 @@ func (r *replica) handleReady() {
 				r.appendToLog(message)
 			case raft.LocalApplyThread:
 				if !r.needsSnapshot() {
-					r.group.applier.tasks.push(applyTask{generation: r.generation, entries: message.Entries})
+					r.group.applier.tasks.Push(applyTask{generation: r.generation, entries: message.Entries})
 				}
 			default:
 				r.sendMessage(message)

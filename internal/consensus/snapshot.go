@@ -180,7 +180,7 @@ func (g *Group) fetchSnapshot(sources []rpc.NodeID, minimumIndex uint64) error {
 			continue
 		}
 		installed := make(chan struct{})
-		g.applier.tasks.push(applyTask{snapshotIndex: index, installed: installed})
+		g.applier.tasks.Push(applyTask{snapshotIndex: index, installed: installed})
 		select {
 		case <-installed:
 		case <-g.ctx.Done():

@@ -115,7 +115,7 @@ func (s *store) openDatabase(name string) (*database, error) {
 	if err := durable.CreateDirectory(s.fs, s.getPath(name)); err != nil {
 		return nil, err
 	}
-	d := &database{onDamage: func() { s.group.applier.tasks.push(applyTask{}) }}
+	d := &database{onDamage: func() { s.group.applier.tasks.Push(applyTask{}) }}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	options := NewDatabaseOptions()
 	options.FS, options.Cache, options.Logger = s.fs, s.group.host.cache, databaseLogger{libraryLogger{s.group.logger}, s.group.host}

@@ -7,6 +7,7 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/consensus/wal"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // diskStallTimeout is the duration of one log write after which the host gives up leadership.
@@ -23,7 +24,7 @@ type writeRequest struct {
 // logWriter is the event loop's state for group commit and checkpoints.
 type logWriter struct {
 	wal           *wal.Log
-	writeRequests *queue[writeRequest]
+	writeRequests *wait.Queue[writeRequest]
 	// nextWrite collects the writes of this iteration.
 	nextWrite         writeRequest
 	pendingWriteCount int
@@ -77,7 +78,7 @@ func (l *eventLoop) submitWrites() {
 		l.lastWriteProgress = l.now
 	}
 	l.pendingWriteCount += len(l.nextWrite.callbacks)
-	l.writeRequests.push(l.nextWrite)
+	l.writeRequests.Push(l.nextWrite)
 	l.nextWrite = writeRequest{}
 }
 
@@ -91,11 +92,11 @@ func (l *eventLoop) runLogWriter() {
 	var frame consensuspb.LogFrame
 	for {
 		select {
-		case <-l.writeRequests.ready:
+		case <-l.writeRequests.Ready:
 		case <-l.stopping:
 			return
 		}
-		requests = l.writeRequests.drain(requests)
+		requests = l.writeRequests.Drain(requests)
 		var callbacks []writeCallback
 		for _, request := range requests {
 			frame.Records, callbacks = append(frame.Records, request.records...), append(callbacks, request.callbacks...)

@@ -47,9 +47,7 @@ type runner struct {
 	recordMutex sync.Mutex
 	record      *jobpb.Record
 
-	eventMutex sync.Mutex
-	events     []func()
-	wakeup     chan struct{}
+	events *wait.Queue[func()]
 
 	machine   *machine
 	isClaimed bool
@@ -64,7 +62,7 @@ type runner struct {
 func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record) *runner {
 	r := &runner{
 		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
-		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), wakeup: make(chan struct{}, 1),
+		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](),
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.machine.retryCount = claim.Progress.GetRetryCount()
@@ -75,12 +73,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 }
 
 // post queues event for the loop. It never blocks.
-func (r *runner) post(event func()) {
-	r.eventMutex.Lock()
-	r.events = append(r.events, event)
-	r.eventMutex.Unlock()
-	wait.Notify(r.wakeup)
-}
+func (r *runner) post(event func()) { r.events.Push(event) }
 
 func (r *runner) waitFor(signal <-chan struct{}) error {
 	select {
@@ -119,7 +112,7 @@ func (r *runner) runLoop() {
 	for previous := time.Now(); ; {
 		isTick := false
 		select {
-		case <-r.wakeup:
+		case <-r.events.Ready:
 		case <-ticker.C:
 			isTick = true
 		case <-r.ctx.Done():
@@ -128,9 +121,7 @@ func (r *runner) runLoop() {
 		now := time.Now()
 		r.machine.now += min(now.Sub(previous), maxClockStep)
 		previous = now
-		r.eventMutex.Lock()
-		events, r.events = r.events, events[:0]
-		r.eventMutex.Unlock()
+		events = r.events.Drain(events)
 		r.acquireBudget()
 		for _, event := range events {
 			event()
