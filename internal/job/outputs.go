@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -76,15 +75,9 @@ func IsBucketDeleted(err error) bool {
 
 // scanRows is metadata.Client.ScanResults with a timeout for each page. visit may take any time.
 func scanRows(ctx context.Context, records *metadata.Client, jobID string, stage uint32, withOutputs bool, visit func([]*metadatapb.TaskResult) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timeout := time.AfterFunc(requestTimeout, cancel)
-	defer timeout.Stop()
-	return records.ScanResults(ctx, jobID, stage, withOutputs, func(rows []*metadatapb.TaskResult) error {
-		timeout.Stop()
-		defer timeout.Reset(requestTimeout)
-		return visit(rows)
-	})
+	return metadata.ScanWithTimeout(ctx, requestTimeout, func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error {
+		return records.ScanResults(ctx, jobID, stage, withOutputs, visit)
+	}, visit)
 }
 
 // StageRange selects bytes of a stage's committed outputs, concatenated in task order. Failed tasks contribute nothing.

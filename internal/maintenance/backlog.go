@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -73,7 +74,7 @@ func CountReferences(ctx context.Context, objects *object.Service, node rpc.Node
 }
 
 func scanCopies(ctx context.Context, objects *object.Service, shardID uint32, node rpc.NodeID, visit pageVisitor) error {
-	return scanWithTimeout(ctx, func(ctx context.Context, visit pageVisitor) error {
+	return metadata.ScanWithTimeout(ctx, requestTimeout, func(ctx context.Context, visit pageVisitor) error {
 		return objects.Metadata.ScanCopies(ctx, shardID, node, nil, visit)
 	}, visit)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -44,7 +45,7 @@ func (c *Checker) CheckRecords(ctx context.Context) error {
 			scanRecords := func(ctx context.Context, visit pageVisitor) error {
 				return c.Objects.Metadata.ScanRecords(ctx, shardID, visit)
 			}
-			return scanWithTimeout(ctx, scanRecords, func(page []*metadatapb.BlobRecord) error { return c.checkPage(ctx, page) })
+			return metadata.ScanWithTimeout(ctx, requestTimeout, scanRecords, func(page []*metadatapb.BlobRecord) error { return c.checkPage(ctx, page) })
 		})
 	}
 	return group.Wait()

@@ -50,7 +50,7 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 	scanQueue := func(ctx context.Context, visit func([]*blobpb.Copy) error) error {
 		return objects.Metadata.ScanGarbage(ctx, shardID, nodes, visit)
 	}
-	err = scanWithTimeout(ctx, scanQueue, func(page []*blobpb.Copy) error {
+	err = metadata.ScanWithTimeout(ctx, requestTimeout, scanQueue, func(page []*blobpb.Copy) error {
 		idsByNode := map[rpc.NodeID][]*blobpb.WriteID{}
 		for _, queued := range page {
 			if node := rpc.NodeID(queued.Node); failures[node] == nil && !isRemoved(node) {

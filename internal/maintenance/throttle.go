@@ -23,6 +23,13 @@ const (
 	backoffFactor = 8
 )
 
+// minTransferRate is the rate in bytes per second below which a transfer or verification times out.
+const minTransferRate = 1 << 20
+
+func withTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, 3*requestTimeout+time.Duration(size/minTransferRate)*time.Second)
+}
+
 // pacer spaces operations to an average rate. An operation's cost delays the next one. It is safe for concurrent use.
 type pacer struct {
 	mutex    sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -194,4 +195,17 @@ func (m *merger[Row]) mergeBuffered(rows []Row, count int) []Row {
 	}
 	m.sources = append(m.sources, drained...)
 	return rows
+}
+
+// ScanWithTimeout fails a scan that waits longer than timeout for a page. The time in visit does not count.
+func ScanWithTimeout[Row any](ctx context.Context, timeout time.Duration, scan func(context.Context, func([]Row) error) error, visit func([]Row) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
+	return scan(ctx, func(page []Row) error {
+		timer.Stop()
+		defer timer.Reset(timeout)
+		return visit(page)
+	})
 }
