@@ -11,7 +11,7 @@ import (
 	"github.com/mobula-store/mobula/client"
 )
 
-func check(err error) {
+func checkError(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -20,8 +20,8 @@ func check(err error) {
 // connect reads MOBULA_ENDPOINTS, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and creates a bucket.
 func connect(ctx context.Context, bucket string) *client.Client {
 	c, err := client.NewFromEnvironment()
-	check(err)
-	check(c.CreateBucket(ctx, bucket))
+	checkError(err)
+	checkError(c.CreateBucket(ctx, bucket))
 	return c
 }
 
@@ -31,11 +31,11 @@ func Example() {
 	defer c.Close()
 
 	_, err := c.PutObject(ctx, "notes", "2027/a.txt", []byte("GATTACA"), client.PutOptions{})
-	check(err)
+	checkError(err)
 	for object, err := range c.ListObjects(ctx, "notes", client.ListOptions{Prefix: "2027/"}) {
-		check(err)
+		checkError(err)
 		data, _, err := c.GetObject(ctx, "notes", object.Key)
-		check(err)
+		checkError(err)
 		fmt.Println(object.Key, object.Size, string(data))
 	}
 	// Output: 2027/a.txt 7 GATTACA
@@ -47,9 +47,9 @@ func ExampleClient_UploadStream() {
 	defer c.Close()
 
 	_, err := c.UploadStream(ctx, "streams", "reads.fq", strings.NewReader("@read1\n"), client.UploadOptions{})
-	check(err)
+	checkError(err)
 	status, err := c.StatObject(ctx, "streams", "reads.fq")
-	check(err)
+	checkError(err)
 	fmt.Println(status.Size, "bytes in", len(status.Copies), "copies")
 	// Output: 7 bytes in 2 copies
 }
@@ -60,18 +60,18 @@ func ExampleClient_SubmitJob() {
 	defer c.Close()
 	for _, key := range []string{"a.txt", "b.txt"} {
 		_, err := c.PutObject(ctx, "runs", key, []byte("GATTACA\nACGT\n"), client.PutOptions{})
-		check(err)
+		checkError(err)
 	}
 
 	id, err := c.SubmitJob(ctx, &api.JobSpec{
 		Inputs: []string{"s3://runs/*.txt"},
 		Phases: []api.Phase{{Type: api.Map, Command: "grep GATTACA"}, {Type: api.Reduce, Command: "wc -l"}},
 	})
-	check(err)
+	checkError(err)
 	status, err := c.WaitJob(ctx, id, client.WaitOptions{})
-	check(err)
+	checkError(err)
 	fmt.Println(status.State)
-	check(c.WriteJobOutputs(ctx, id, os.Stdout))
+	checkError(c.WriteJobOutputs(ctx, id, os.Stdout))
 	// Output:
 	// succeeded
 	// 2

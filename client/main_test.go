@@ -34,7 +34,7 @@ func (s *mainScope) Errorf(format string, arguments ...any) {
 
 func (s *mainScope) TempDir() string {
 	directory, err := os.MkdirTemp("", "mobula-client-test")
-	check(err)
+	checkError(err)
 	s.Cleanup(func() { os.RemoveAll(directory) })
 	return directory
 }
@@ -43,9 +43,9 @@ func TestMain(m *testing.M) {
 	sandbox.RunChildIfRequested()
 	scope := &mainScope{}
 	testCluster = nodetest.New(scope, nodetest.Options{Jobs: true})
-	check(os.Setenv("MOBULA_ENDPOINTS", fmt.Sprintf("%s,%s", testCluster.EastURL, testCluster.WestURL)))
-	check(os.Setenv("AWS_ACCESS_KEY_ID", testCluster.AccessKey))
-	check(os.Setenv("AWS_SECRET_ACCESS_KEY", testCluster.SecretKey))
+	checkError(os.Setenv("MOBULA_ENDPOINTS", fmt.Sprintf("%s,%s", testCluster.EastURL, testCluster.WestURL)))
+	checkError(os.Setenv("AWS_ACCESS_KEY_ID", testCluster.AccessKey))
+	checkError(os.Setenv("AWS_SECRET_ACCESS_KEY", testCluster.SecretKey))
 	status := m.Run()
 	for _, cleanup := range slices.Backward(scope.cleanups) {
 		cleanup()

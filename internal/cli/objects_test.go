@@ -136,12 +136,12 @@ func TestObjectCommands(t *testing.T) {
 		for _, key := range []string{"good", "../outside", "/absolute", "a//b", "link/outside", "..", "file"} {
 			putObject(t, "s3://data/paths/"+key, "new")
 		}
-		parent := writeTree(t, map[string]string{"target/existing": "old", "victim": "old"})
+		parent := writeTree(t, map[string]string{"target/existing": "old", "outside": "old"})
 		require.NoError(t, os.Symlink("..", parent+"/target/link"))
-		require.NoError(t, os.Symlink("../victim", parent+"/target/file"))
+		require.NoError(t, os.Symlink("../outside", parent+"/target/file"))
 		assert.Contains(t, requireFailure(t, exitFailure, "cp", "-r", "s3://data/paths/", parent+"/target"), "5 of 7 files were not copied")
 		requireFailure(t, exitFailure, "cp", "s3://data/paths/..", parent+"/target")
-		assert.Equal(t, map[string]string{"target/existing": "old", "target/good": "new", "target/file": "new", "victim": "old"}, readTree(t, parent))
+		assert.Equal(t, map[string]string{"target/existing": "old", "target/good": "new", "target/file": "new", "outside": "old"}, readTree(t, parent))
 	})
 
 	t.Run("failed download keeps the old file", func(t *testing.T) {

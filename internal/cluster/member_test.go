@@ -135,14 +135,14 @@ func TestLivenessWorksWithoutMajority(t *testing.T) {
 	for _, name := range []string{"east-metadata-1", "east-metadata-2", "witness-metadata-1"} {
 		c.KillNode(name)
 	}
-	victim := c.GetNode("east-storage-1")
-	c.KillNode(victim.Name)
+	killedNode := c.GetNode("east-storage-1")
+	c.KillNode(killedNode.Name)
 	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool {
-		return !member.IsLive(victim.ID) && member.GetDownDuration(victim.ID) > 0 && member.IsLive(c.GetNode("east-storage-2").ID)
+		return !member.IsLive(killedNode.ID) && member.GetDownDuration(killedNode.ID) > 0 && member.IsLive(c.GetNode("east-storage-2").ID)
 	})
-	restarted := c.RestartNodeWithDisk(victim.Name, vfs.NewCrashableMem()).Member
+	restarted := c.RestartNodeWithDisk(killedNode.Name, vfs.NewCrashableMem()).Member
 	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool {
-		return member.IsLive(victim.ID) && member.GetNodeStatus(victim.ID).Incarnation == restarted.GetIncarnation()
+		return member.IsLive(killedNode.ID) && member.GetNodeStatus(killedNode.ID).Incarnation == restarted.GetIncarnation()
 	})
 	require.Equal(t, version, restarted.GetMap().GetVersion())
 }

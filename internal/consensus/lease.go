@@ -87,7 +87,7 @@ type peerLease struct {
 
 func (r *replica) isHolder() bool { return slices.Contains(r.holders, uint32(r.self)) }
 
-func (r *replica) wantsLease() bool {
+func (r *replica) shouldHoldLease() bool {
 	return !r.group.host.config.DisableReadLeases && r.canLead() && r.isVoter(r.self)
 }
 
@@ -151,12 +151,12 @@ func (r *replica) receiveLeaseOffer(p *peer, offer *consensuspb.LeaseOffer, isCu
 	}
 	r.setHolders(offer.Holders)
 	reply := &consensuspb.LeaseReply{Term: offer.Term, EchoedClock: offer.Clock}
-	if !r.isHolder() || !r.wantsLease() {
+	if !r.isHolder() || !r.shouldHoldLease() {
 		r.dropLease()
 	} else if isCurrentEpoch && bootTime(offer.RequestClock) > r.releaseClock {
 		r.pendingGrant = offer
 	}
-	if reply.ReleaseClock = int64(r.releaseClock); r.wantsLease() {
+	if reply.ReleaseClock = int64(r.releaseClock); r.shouldHoldLease() {
 		// The request must be later than the release that accompanies it.
 		reply.RequestClock = int64(r.loop.clock) + 1
 	}

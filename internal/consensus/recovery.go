@@ -68,7 +68,7 @@ func (s survey) summarize(own *consensuspb.SurveyReply) (term uint64, best entry
 	return term, best, membership
 }
 
-// evaluate judges the survey of replica self, whose own state is own.
+// evaluate returns the outcome of the survey of replica self, whose own state is own.
 func (s survey) evaluate(self rpc.NodeID, own *consensuspb.SurveyReply, desiredVoters []uint64) surveyProgress {
 	for _, reply := range s {
 		if reply.LeaderConfirmed {

@@ -100,7 +100,7 @@ func TestExistingObjectsFollowCopiesPerSite(t *testing.T) {
 	}
 	require.NoError(t, f.objects.Member.SetCopiesPerSite(f.ctx, f.bucket.Id, 1))
 	f.waitForCopies(oneCopyPerSite)
-	f.settle()
+	f.restartAndCheckCopies()
 }
 
 func TestCopiesFollowTheDataSites(t *testing.T) {
@@ -115,7 +115,7 @@ func TestCopiesFollowTheDataSites(t *testing.T) {
 	require.NoError(t, f.objects.Member.SetDataSites(f.ctx, []string{"east", "west"}))
 	f.waitForCopies(oneCopyPerSite)
 	f.WaitReady()
-	f.settle()
+	f.restartAndCheckCopies()
 }
 
 func TestRemovalPlannedUnderAnOldMapIsRefused(t *testing.T) {

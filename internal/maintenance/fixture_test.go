@@ -203,8 +203,8 @@ func (f *fixture) listStorageNodes() (names []string) {
 	return names
 }
 
-// settle collects garbage, restarts the storage nodes and checks every copy.
-func (f *fixture) settle() {
+// restartAndCheckCopies collects garbage, restarts the storage nodes and checks every copy.
+func (f *fixture) restartAndCheckCopies() {
 	f.collectGarbage()
 	for _, name := range f.listStorageNodes() {
 		f.StopNode(name)

@@ -122,7 +122,7 @@ func TestWriteOfUnknownOutcomeIsAbsentOrWhole(t *testing.T) {
 		}
 	}
 	require.Positive(t, committedCount)
-	f.settle()
+	f.restartAndCheckCopies()
 	require.EqualValues(t, 2*committedCount, f.countStoredCopies())
 }
 
@@ -146,7 +146,7 @@ func TestSweepNeverTakesAWriteInFlight(t *testing.T) {
 	require.ErrorIs(t, superseded.PutObject(f.ctx, late, reference, lateRecord, nil), metadata.ErrTicketExpired)
 	require.NoError(t, f.objects.Metadata.PutObject(f.ctx, paused, reference, pausedRecord, nil))
 	f.expected["paused"] = generateBytes(1, 3000)
-	f.settle()
+	f.restartAndCheckCopies()
 	require.EqualValues(t, 2, f.countStoredCopies())
 }
 
@@ -235,7 +235,7 @@ func TestCompletionRacesLeaveTheObjectIntact(t *testing.T) {
 			_, _ = west.CompleteMultipartUpload(f.ctx, upload, []client.Part{part}, client.PutOptions{})
 		}
 	}
-	f.settle()
+	f.restartAndCheckCopies()
 	f.collectGarbage()
 	require.EqualValues(t, 2*len(f.expected), f.countStoredCopies())
 }
@@ -300,7 +300,7 @@ func TestFullDiskRefusesWritesUntilDeletesReturnSpace(t *testing.T) {
 		_, err := f.client.PutObject(f.ctx, bucketName, "later", generateBytes(1, 1<<20), client.PutOptions{})
 		assert.NoError(c, err)
 	})
-	f.settle()
+	f.restartAndCheckCopies()
 }
 
 // The writer outlives the shard's state, as when every metadata node starts without its volume.

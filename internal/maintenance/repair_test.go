@@ -30,7 +30,7 @@ func (f *fixture) waitForReconciliation() {
 }
 
 func TestNodeRecoversFromABadDisk(t *testing.T) {
-	const victim = "east-storage-1"
+	const damagedNode = "east-storage-1"
 	damages := map[string]func(f *fixture, directory, backup string){
 		"empty": func(f *fixture, directory, _ string) { require.NoError(f.t, os.RemoveAll(directory)) },
 		"rolled back": func(f *fixture, directory, backup string) {
@@ -38,14 +38,14 @@ func TestNodeRecoversFromABadDisk(t *testing.T) {
 			require.NoError(f.t, os.Rename(backup, directory))
 		},
 		"bit flips": func(f *fixture, _, _ string) {
-			for path := range f.listBlobFiles(victim) {
+			for path := range f.listBlobFiles(damagedNode) {
 				for _, offset := range []int64{3, 5000, 20_000} {
 					f.flipBit(path, offset)
 				}
 			}
 		},
 		"truncated": func(f *fixture, _, _ string) {
-			for path := range f.listBlobFiles(victim) {
+			for path := range f.listBlobFiles(damagedNode) {
 				require.NoError(f.t, os.Chmod(path, 0o600))
 				require.NoError(f.t, os.Truncate(path, 9000))
 			}
@@ -54,23 +54,23 @@ func TestNodeRecoversFromABadDisk(t *testing.T) {
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, nodetest.Options{StorageNodesPerSite: 1}, maintenance.Config{})
-			directory, backup := f.GetConfig(victim).DataDirectory, filepath.Join(t.TempDir(), "backup")
+			directory, backup := f.GetConfig(damagedNode).DataDirectory, filepath.Join(t.TempDir(), "backup")
 			f.putObjects("key", 60)
-			f.StopNode(victim)
+			f.StopNode(damagedNode)
 			require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
-			f.StartNode(victim)
+			f.StartNode(damagedNode)
 			f.WaitReady()
 			f.putObjects("key", 30)
 			f.putObjects("later", 30)
 			f.collectGarbage()
-			f.StopNode(victim)
+			f.StopNode(damagedNode)
 			damage(f, directory, backup)
-			f.StartNode(victim)
+			f.StartNode(damagedNode)
 
 			// The files are compared without the store, so that no read of this test can trigger the repair.
 			f.waitUntil(func(c *assert.CollectT) {
 				var stored []string
-				for path := range f.listBlobFiles(victim) {
+				for path := range f.listBlobFiles(damagedNode) {
 					content, _ := os.ReadFile(path)
 					stored = append(stored, string(content))
 				}
@@ -80,9 +80,9 @@ func TestNodeRecoversFromABadDisk(t *testing.T) {
 			})
 			f.waitForCopies(oneCopyPerSite)
 			f.waitUntil(func(c *assert.CollectT) {
-				assert.Equal(c, f.GetNode("west-storage-1").Store.GetUsage().CopyCount, f.GetNode(victim).Store.GetUsage().CopyCount)
+				assert.Equal(c, f.GetNode("west-storage-1").Store.GetUsage().CopyCount, f.GetNode(damagedNode).Store.GetUsage().CopyCount)
 			})
-			f.settle()
+			f.restartAndCheckCopies()
 		})
 	}
 }

@@ -56,7 +56,7 @@ func TestEveryOperationForEveryPrincipal(t *testing.T) {
 	administrator := principals["administrator"].connectAPI()
 	require.NoError(t, administrator.CreateGroup(owner.ctx, "lab"))
 	for name, grant := range map[string]*api.Grant{
-		"stranger":      nil,
+		"no-grant":      nil,
 		"reader":        {Permission: "read"},
 		"writer":        {Permission: "write"},
 		"prefix-reader": {Permission: "read", Prefix: "in/"},
@@ -144,7 +144,7 @@ func TestEveryOperationForEveryPrincipal(t *testing.T) {
 	for name, principal := range principals {
 		listing, err := principal.east.ListBuckets(owner.ctx, &awss3.ListBucketsInput{})
 		require.NoError(t, err)
-		assert.Equal(t, name != "stranger" && name != "administrator", len(listing.Buckets) == 1, name)
+		assert.Equal(t, name != "no-grant" && name != "administrator", len(listing.Buckets) == 1, name)
 		for key, allowed := range map[string][]string{"in/source": grantees, "in2/source": readers, "in2/absent": readers} {
 			_, err = principal.connectAPI().StatRecord(owner.ctx, bucket, key)
 			assert.Equal(t, !slices.Contains(allowed, name), client.GetErrorCode(err) == api.CodeAccessDenied, "%s: stat %s: %v", name, key, err)
@@ -163,7 +163,7 @@ func TestEveryOperationForEveryPrincipal(t *testing.T) {
 	}
 
 	const deletion = "<Delete><Object><Key>in/source</Key></Object><Object><Key>in2/source</Key></Object></Delete>"
-	principals["stranger"].requireStatus(403, "POST", "?delete", deletion)
+	principals["no-grant"].requireStatus(403, "POST", "?delete", deletion)
 	assert.NotContains(t, principals["reader"].requireStatus(200, "POST", "?delete", deletion).body, "<Deleted>")
 	assert.Contains(t, principals["member"].requireStatus(200, "POST", "?delete", deletion).body, "<Key>in2/source</Key><Code>AccessDenied</Code>")
 	owner.requireAbsent("in/source")

@@ -44,7 +44,7 @@ func BenchmarkTasks(b *testing.B) {
 			}
 			expected[index] = formatLine(matchCount)
 			if workload.isCompressed {
-				inputs[index] = compress(inputs[index])
+				inputs[index] = compressBytes(inputs[index])
 			}
 		}
 		b.Run(workload.name+"/xargs", func(b *testing.B) { benchmarkXargs(b, workload.command, inputs) })

@@ -62,7 +62,7 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		return nil, err
 	}
 
-	failure := e.judgeStages()
+	failure := e.classifyStages()
 	usedBytes, err := e.workspace.reset(e.request.IsInit)
 	if err != nil {
 		return nil, fmt.Errorf("reset the task's directories: %w", err)
@@ -293,7 +293,7 @@ func (e *execution) drainPipes() (err error) {
 	return err
 }
 
-func (e *execution) judgeStages() *sandboxpb.Failure {
+func (e *execution) classifyStages() *sandboxpb.Failure {
 	for index, stage := range e.stages {
 		child := e.processes[index]
 		if shell.StagePassed(stage.name, child.status, index == len(e.stages)-1) {

@@ -162,7 +162,7 @@ func generateReads(seed uint64, lineCount int) []byte {
 	return reads
 }
 
-func compress(data []byte) []byte {
+func compressBytes(data []byte) []byte {
 	var compressed bytes.Buffer
 	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
 	_, _ = writer.Write(data)

@@ -15,10 +15,10 @@ import (
 // forceBash adds a statement, which makes the command too complex for direct execution.
 func forceBash(command string) string { return ":; " + command }
 
-func TestStagesAreJudgedSeparately(t *testing.T) {
+func TestStagesAreEvaluatedSeparately(t *testing.T) {
 	t.Parallel()
 	reads := generateReads(1, 20_000)
-	whole := compress(reads)
+	whole := compressBytes(reads)
 	truncated := whole[:len(whole)/2]
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	for _, test := range []struct {
@@ -133,7 +133,7 @@ func TestDirectExecutionMatchesBash(t *testing.T) {
 	const seed, caseCount = 20270108, 300
 	random := rand.New(rand.NewPCG(seed, 0))
 	reads := generateReads(seed, 200)
-	inputs := [][]byte{nil, reads, compress(reads), compress(reads)[:1000]}
+	inputs := [][]byte{nil, reads, compressBytes(reads), compressBytes(reads)[:1000]}
 	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{
 		{Name: "script", Data: []byte("#!/bin/sh\necho \"$0\" $# \"$@\"\n")},
 		{Name: "no-interpreter", Data: []byte("echo $# \"$@\"\n")},

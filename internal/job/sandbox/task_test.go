@@ -171,7 +171,7 @@ func TestInitFilesAreRestoredForEachTask(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
 	s := f.newSandbox(Spec{
-		Assets: []File{{Name: "reference.gz", Data: compress([]byte("ACGT\n"))}},
+		Assets: []File{{Name: "reference.gz", Data: compressBytes([]byte("ACGT\n"))}},
 		Init:   "mkdir index; zcat reference.gz >index/reference; echo once >>count; touch /tmp/dropped; echo ignored",
 	})
 	for _, command := range []string{"true", "touch new", "echo N >>index/reference", "rm -r index count", "touch index/new; chmod 0 index .", "mv index other"} {

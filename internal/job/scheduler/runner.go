@@ -84,8 +84,8 @@ func (r *runner) waitFor(signal <-chan struct{}) error {
 	}
 }
 
-// query runs read on the loop and returns its result.
-func query[Value any](r *runner, read func() Value) (value Value, err error) {
+// queryLoop runs read on the loop and returns its result.
+func queryLoop[Value any](r *runner, read func() Value) (value Value, err error) {
 	result := make(chan Value, 1)
 	r.post(func() { result <- read() })
 	select {

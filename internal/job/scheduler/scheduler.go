@@ -158,7 +158,7 @@ func (s *Scheduler) handleStatus(ctx context.Context, _ rpc.NodeID, request *job
 	waitUntil(r.ended, time.Duration(request.WaitMs)*time.Millisecond)
 	waitUntil(r.listed, listingTimeout)
 	isListed := isClosed(r.listed) && isClosed(r.claimed)
-	progress, err := query(r, r.getProgress)
+	progress, err := queryLoop(r, r.getProgress)
 	if isClosed(r.ended) {
 		return r.final, nil
 	}

@@ -85,7 +85,7 @@ func (r *runner) writeCheckpoints() error {
 		return err
 	}
 	for wait.Sleep(r.ctx, checkpointInterval) == nil {
-		progress, err := query(r, r.getProgress)
+		progress, err := queryLoop(r, r.getProgress)
 		if err == nil {
 			_, err = r.updateRecord(func(record *jobpb.Record) {
 				record.Progress = &jobpb.Progress{InputCount: progress.InputCount, RetryCount: progress.RetryCount, Stage: progress.Stage}
@@ -118,7 +118,7 @@ func (r *runner) runStages() error {
 		if err := r.waitForUnfinished(0); err != nil {
 			return err
 		}
-		if counts[stage], err = query(r, func() stageCounts { return r.machine.counts }); err != nil {
+		if counts[stage], err = queryLoop(r, func() stageCounts { return r.machine.counts }); err != nil {
 			return err
 		}
 		switch failedCount := counts[stage].failed; {
@@ -188,7 +188,7 @@ func (r *runner) addInputTasks(finished map[string]struct{}) error {
 			}
 			specs = append(specs, newTaskSpec(task))
 		}
-		unfinishedCount, err := query(r, func() int {
+		unfinishedCount, err := queryLoop(r, func() int {
 			r.inputCount += int64(len(tasks))
 			for _, spec := range specs {
 				r.machine.addTask(spec)
@@ -262,7 +262,7 @@ func (r *runner) endJob() error {
 	}); err != nil {
 		return err
 	}
-	progress, err := query(r, r.getProgress)
+	progress, err := queryLoop(r, r.getProgress)
 	if err != nil {
 		return err
 	}

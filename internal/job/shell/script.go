@@ -12,11 +12,11 @@ import (
 // ReportPath is the file in which the script names a stage that did not pass. See ParseReport.
 const ReportPath = "/dev/shm/.mobula-failed-stage"
 
-// prelude defines the functions that judge a pipeline. It is one line, so that bash's messages
+// prelude defines the functions that evaluate a pipeline. It is one line, so that bash's messages
 // keep the user's line numbers.
 //
 //	_mb_save     records a pipeline's $? and PIPESTATUS
-//	_mb_stage    judges the next stage, given its program
+//	_mb_stage    evaluates the next stage, given its program
 //	_mb_check    fails, and so triggers -e and an ERR trap, if a stage did not pass
 //	_mb_status   sets $? back to the recorded value
 //	_mb_suspend  turns -e off; _mb_resume restores it
@@ -83,7 +83,7 @@ func (b *scriptBuilder) insert(offset uint, text string) {
 	b.offset = offset
 }
 
-// addStatement adds the judgement of the statement's top-level pipeline, if it has one.
+// addStatement adds the status check of the statement's top-level pipeline, if it has one.
 func (b *scriptBuilder) addStatement(statement *syntax.Stmt, isLast bool) {
 	if statement.Background || statement.Coprocess {
 		return
@@ -104,13 +104,13 @@ func (b *scriptBuilder) addStatement(statement *syntax.Stmt, isLast bool) {
 		return
 	}
 	end := getEndOffset(stages[len(stages)-1])
-	judgement := b.buildJudgement(stages, isLast)
+	statusCheck := b.buildStatusCheck(stages, isLast)
 	const save = `_mb_save $? "${PIPESTATUS[@]}"; `
 
 	switch {
 	case !slices.ContainsFunc(stages, b.runsShellCode), len(stages) == 1 && b.isSearch(stages[0]):
 		b.insert(start, "{ ")
-		b.insert(end, " || { "+save+judgement+"}; }")
+		b.insert(end, " || { "+save+statusCheck+"}; }")
 	case len(stages) > 1:
 		// Left of ||, bash would ignore -e inside the stages too. Turn it off in this shell only.
 		b.insert(start, "{ _mb_suspend && :; ")
@@ -120,13 +120,13 @@ func (b *scriptBuilder) addStatement(statement *syntax.Stmt, isLast bool) {
 				b.insert(getEndOffset(stage), "; }")
 			}
 		}
-		b.insert(end, "; "+save+"_mb_resume || :; "+judgement+"}")
+		b.insert(end, "; "+save+"_mb_resume || :; "+statusCheck+"}")
 	}
 }
 
-// buildJudgement returns commands that fail if a stage did not pass,
+// buildStatusCheck returns commands that fail if a stage did not pass,
 // and otherwise leave $? and PIPESTATUS as the pipeline did.
-func (b *scriptBuilder) buildJudgement(stages []*syntax.Stmt, isLast bool) string {
+func (b *scriptBuilder) buildStatusCheck(stages []*syntax.Stmt, isLast bool) string {
 	var text strings.Builder
 	var exits []string
 	for index, stage := range stages {

@@ -1,7 +1,7 @@
 // Package shell decides how a user's command runs and whether it succeeded.
 //
 // A command behaves as under bash -e -o pipefail, except that each stage of a top-level pipeline
-// is judged separately (see StagePassed). Parse yields two equivalent forms: a script for bash,
+// is evaluated separately (see StagePassed). Parse yields two equivalent forms: a script for bash,
 // and, if the command is one simple pipeline, stages that can be executed without a shell.
 // Whatever this package cannot reproduce exactly is left to bash.
 //
@@ -85,7 +85,7 @@ func (c *Command) BashArguments() []string {
 	return []string{"bash", "-e", "-o", "pipefail", "-c", c.script}
 }
 
-// StagePassed judges one stage of a top-level pipeline by its status as bash reports it.
+// StagePassed evaluates one stage of a top-level pipeline by its status as bash reports it.
 // The prelude in script.go states the same rule in bash.
 func StagePassed(program string, status int, isLast bool) bool {
 	return status == 0 ||

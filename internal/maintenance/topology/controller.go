@@ -89,7 +89,7 @@ func (c *Controller) reconcileReplicas(ctx context.Context) error {
 	v := readView(ctx, c.member, clusterMap, nil)
 	l := c.buildLayout(v, time.Now())
 	change := v.buildChange(planReplicas(l))
-	if joining := v.GetJoiningSite(); len(change.Groups) == 0 && v.isSettled() {
+	if joining := v.GetJoiningSite(); len(change.Groups) == 0 && v.hasConverged() {
 		if joining == "" || slices.Contains(v.GetDataSites(), joining) {
 			change = v.buildChange(planRebalance(l))
 		} else if v.hasReplicasInSite(joining) && len(listStorageTargets(c.member, clusterMap, joining)) > 0 {
@@ -161,7 +161,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		}
 	}
 	v := readView(ctx, c.member, c.member.GetMap(), nil)
-	if v.GetPlacementEpoch() != c.fencedEpoch || !v.isSettled() || c.isRepairing(v.Map, site) {
+	if v.GetPlacementEpoch() != c.fencedEpoch || !v.hasConverged() || c.isRepairing(v.Map, site) {
 		return nil
 	}
 	// A leader with the older map would still confirm writes without the site.

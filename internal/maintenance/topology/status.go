@@ -51,7 +51,7 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 	for _, group := range v.ListGroups() {
 		status.Groups = append(status.Groups, v.describeGroup(group))
 	}
-	judgeHealth(status)
+	evaluateHealth(status)
 	return status
 }
 
@@ -164,8 +164,8 @@ func (f *findings) add(description, name string) {
 	}
 }
 
-// judgeHealth sets the verdict, and the problems from the most to the least severe.
-func judgeHealth(status *api.ClusterStatus) {
+// evaluateHealth sets the verdict, and the problems from the most to the least severe.
+func evaluateHealth(status *api.ClusterStatus) {
 	var unavailable, readOnly, degraded findings
 	isSiteInUse := map[string]bool{}
 	for _, site := range status.Sites {

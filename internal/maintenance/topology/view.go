@@ -51,8 +51,8 @@ func (v view) listLeaderlessGroups() []consensus.GroupID {
 	return slices.DeleteFunc(v.ListGroups(), func(group consensus.GroupID) bool { return v.findLeader(group) != nil })
 }
 
-// isSettled reports whether the voters of every group are its assigned replicas, and all of those are healthy.
-func (v view) isSettled() bool {
+// hasConverged reports whether the voters of every group are its assigned replicas, and all of those are healthy.
+func (v view) hasConverged() bool {
 	for _, group := range v.ListGroups() {
 		replicas := v.GetReplicas(group)
 		if !isSameSet(rpc.ConvertIDs[rpc.NodeID](v.findLeader(group).GetVoters()), replicas) ||

@@ -141,9 +141,9 @@ func (m *Machine) endHold(request *metadatapb.EndHold) *metadatapb.Outcome {
 		return newOutcome(metadatapb.Code_CODE_HOLD_LAPSED)
 	}
 	if pin.State == metadatapb.PinState_PIN_STATE_HELD && !request.Expired {
-		m.liftHold(pin, metadatapb.PinState_PIN_STATE_PINNED)
+		m.transitionPin(pin, metadatapb.PinState_PIN_STATE_PINNED)
 	} else if hasHold(pin) {
-		m.liftHold(pin, metadatapb.PinState_PIN_STATE_LAPSED)
+		m.transitionPin(pin, metadatapb.PinState_PIN_STATE_LAPSED)
 	}
 	if pin.State != metadatapb.PinState_PIN_STATE_PINNED {
 		return newOutcome(metadatapb.Code_CODE_HOLD_LAPSED)
@@ -151,8 +151,8 @@ func (m *Machine) endHold(request *metadatapb.EndHold) *metadatapb.Outcome {
 	return nil
 }
 
-// liftHold sets pin's state. If pin had a hold, it applies the mutations and then grants the holds that can now proceed.
-func (m *Machine) liftHold(pin *metadatapb.Pin, state metadatapb.PinState) {
+// transitionPin sets pin's state. If pin had a hold, it applies the mutations and then grants the holds that can now proceed.
+func (m *Machine) transitionPin(pin *metadatapb.Pin, state metadatapb.PinState) {
 	hadHold := hasHold(pin)
 	pin.State = state
 	m.savePin(pin)

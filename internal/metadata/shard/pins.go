@@ -55,7 +55,7 @@ func (m *Machine) resetPin(pin *metadatapb.Pin, state metadatapb.PinState) {
 		}
 	}
 	pin.Index = 0
-	m.liftHold(pin, state)
+	m.transitionPin(pin, state)
 }
 
 func (m *Machine) savePin(pin *metadatapb.Pin) { m.putRow(makeNameKey(tablePin, pin.SnapshotId), pin) }

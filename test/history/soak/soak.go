@@ -105,7 +105,7 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 		return nil, err
 	}
 	if r.runLoad() {
-		r.runStep("settling", r.settleCluster)
+		r.runStep("settling", r.verifyFinalState)
 	} else {
 		// A cluster that does not recover may also have lost data.
 		r.recorder.RunPass(ctx, "after a stall", devcluster.East, r.RecoveryTimeout)
@@ -144,7 +144,7 @@ func (r *run) runLoad() (hasRecovered bool) {
 	go func() {
 		defer close(collections)
 		for ; ctx.Err() == nil; wait.Pause(ctx, collectionInterval) {
-			_, _ = r.recorder.Failover.CollectGarbage(ctx) // A fault may prevent it. settleCluster requires one.
+			_, _ = r.recorder.Failover.CollectGarbage(ctx) // A fault may prevent it. verifyFinalState requires one.
 		}
 	}()
 	defer func() { cancel(); <-collections }()
@@ -239,8 +239,8 @@ func (r *run) checkCopies(ctx context.Context) error {
 	return err
 }
 
-// settleCluster collects all garbage, restarts every node, and reads each site's copies with the other site down.
-func (r *run) settleCluster() error {
+// verifyFinalState collects all garbage, restarts every node, and reads each site's copies with the other site down.
+func (r *run) verifyFinalState() error {
 	err := r.waitUntil(func(ctx context.Context) error {
 		report, err := r.recorder.Failover.CollectGarbage(ctx)
 		if err == nil && len(report.SkippedNodes) > 0 {
