@@ -2,7 +2,6 @@ package harness
 
 import (
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"testing"
 	"time"
@@ -35,11 +34,4 @@ func FetchText(url string) (status int, body string) {
 func WaitUntil(t *testing.T, check func(t *assert.CollectT)) {
 	t.Helper()
 	require.EventuallyWithT(t, check, RecoveryTimeout, pollInterval)
-}
-
-// GenerateBytes returns pseudorandom bytes.
-func GenerateBytes(seed, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(data)
-	return data
 }
