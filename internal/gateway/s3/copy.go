@@ -198,24 +198,6 @@ func (e *exchange) openCopySource(source *copySource, rangeText string) (version
 	return version, reader, length, err
 }
 
-// parseCopyRange is stricter than parseRange: both offsets are required, and must lie within the source.
-func parseCopyRange(text string, size int64) (byteRange, error) {
-	if text == "" {
-		return byteRange{length: size}, nil
-	}
-	specification, isBytes := strings.CutPrefix(text, "bytes=")
-	firstText, lastText, _ := strings.Cut(specification, "-")
-	first, firstValid := parseOffset(firstText)
-	last, lastValid := parseOffset(lastText)
-	if !isBytes || !firstValid || !lastValid || last < first {
-		return byteRange{}, newBadRequest("InvalidArgument", "x-amz-copy-source-range is %q; expected bytes=FIRST-LAST", text)
-	}
-	if last >= size {
-		return byteRange{}, newBadRequest("InvalidRange", "x-amz-copy-source-range is %q; the source has %d bytes", text, size)
-	}
-	return byteRange{offset: first, length: last - first + 1}, nil
-}
-
 // transferBytes copies length bytes to writer, and returns their checksum if chosen is set.
 func transferBytes(writer *object.Writer, reader io.Reader, length int64, chosen *algorithm) (*metadatapb.ClientChecksum, error) {
 	check := integrityCheck{algorithm: chosen}
@@ -232,48 +214,4 @@ func transferBytes(writer *object.Writer, reader io.Reader, length int64, chosen
 		return nil, fmt.Errorf("read %d bytes of the copy source; expected %d", digest.Size, length)
 	}
 	return check.collectChecksum(running, digest), nil
-}
-
-func (e *exchange) uploadPartCopy() error {
-	number, err := parsePartNumber(e.query)
-	if err != nil {
-		return err
-	}
-	source, err := e.authorizeCopySource()
-	if err != nil {
-		return err
-	}
-	state, err := e.getOpenUpload(false)
-	if err != nil {
-		return err
-	}
-	var part *metadatapb.Part
-	err = e.runWithKeepAlive(func() error {
-		_, reader, length, err := e.openCopySource(source, e.getHeader("X-Amz-Copy-Source-Range"))
-		if err != nil {
-			return err
-		}
-		defer reader.Close()
-		if err := e.reserveQuota(length); err != nil {
-			return err
-		}
-		writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, length)
-		defer writer.Close()
-		partChecksum, err := transferBytes(writer, reader, length, getUploadAlgorithm(state.Upload))
-		if err != nil {
-			return err
-		}
-		part, err = writer.CommitPart(number, partChecksum)
-		return err
-	})
-	if err != nil {
-		return source.convertError(err)
-	}
-	e.setVersionHeader(sourceVersionIDHeader, source.bucket, source.version)
-	result := newDocument("CopyPartResult")
-	result.addTime("LastModified", part.ModifiedUnixMs)
-	result.addETag(part.Md5, 0)
-	result.addChecksum(part.Checksum, 0)
-	e.writeDocument(http.StatusOK, result)
-	return nil
 }
