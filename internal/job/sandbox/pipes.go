@@ -1,0 +1,56 @@
+package sandbox
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+// readPipe appends what the pipe holds, up to the buffer's capacity. It is called when poll has found data,
+// but a task can open its own pipe for reading and take that data first, so it must not block.
+func readPipe(pipe int, buffer []byte) []byte {
+	if count, err := unix.Vmsplice(pipe, []unix.Iovec{newIovec(buffer[len(buffer):cap(buffer)])}, unix.SPLICE_F_NONBLOCK); err == nil {
+		return buffer[:len(buffer)+count]
+	}
+	return buffer
+}
+
+func newIovec(buffer []byte) unix.Iovec {
+	return unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}
+}
+
+func (e *execution) readStdout() error {
+	if e.stdout = readPipe(e.stdoutPipe[0], e.stdout); len(e.stdout) < cap(e.stdout) {
+		return nil
+	}
+	return e.transferStdout()
+}
+
+// transferStdout gives the pipe to the node, which reads it until the runner closes the last write end.
+func (e *execution) transferStdout() error {
+	_, _ = unix.FcntlInt(uintptr(e.stdoutPipe[0]), unix.F_SETPIPE_SZ, streamBufferBytes)
+	err := e.replies.send(&sandboxpb.Reply{Stdout: e.stdout}, e.stdoutPipe[0])
+	closeAll(e.stdoutPipe[0])
+	e.stdout, e.stdoutPipe[0] = e.stdout[:0], -1
+	return err
+}
+
+// readStderr reports whether the pipe may hold more.
+func (e *execution) readStderr() bool {
+	if excess := len(e.stderr) - stderrTailBytes; excess > 0 {
+		e.stderr = append(e.stderr[:0], e.stderr[excess:]...)
+	}
+	e.stderr = readPipe(e.stderrPipe[0], e.stderr)
+	return len(e.stderr) == cap(e.stderr)
+}
+
+// drainPipes reads what the ended processes have left, and closes the pipes.
+func (e *execution) drainPipes() (err error) {
+	if e.stdoutPipe[0] >= 0 {
+		err = e.readStdout()
+	}
+	for e.readStderr() {
+	}
+	closeAll(e.stdoutPipe[0], e.stdoutPipe[1], e.stderrPipe[0], e.stderrPipe[1])
+	return err
+}
