@@ -54,7 +54,18 @@ each sync and rename of a snapshot installation and the applies after it (77 to 
 threshold is lowered to two peers, or when the `Match` reset, the heartbeat limit or the sync is removed.
 The heartbeat test did not fail at first, and was made stricter.
 
+## Two restarts
+
+Known incarnations are kept in memory only, so a surveyed peer that restarts forgets the first restart. Storing them would
+not help, since any disk may be lost. Its own survey normally tells it again. There were two exceptions:
+
+- A answers X, restarts, and surveys B, C and the leader before X has reached any of them. X then finishes with A's old reply.
+  But B or C tells X of A's restart, so X now discards the replies of a fenced incarnation.
+- A replica listed only the incarnation that it had learned last. A restarted one can learn the new one first and the old one second, and so
+  hid the restart. It now lists all that may be live, until one echoes the current epoch, which proves it the newest.
+
+Each has a scripted test that failed before. That the two rules suffice is reasoned; the Spin model still has one restart.
+
 ## Not covered
 
-Disks of a majority lost at once; and a restart whose surveyed peer restarts too while the first replica's
-last message is still in flight, since known incarnations are kept in memory only.
+Disks of a majority lost at once, and more than 16 incarnations of one peer without a round trip to any of them.

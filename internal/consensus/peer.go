@@ -24,6 +24,8 @@ type peer struct {
 
 	// incarnation is the latest that the replica has learned of, directly or from others.
 	incarnation uint64
+	// possibleIncarnations are those that may be the live one. Incarnations have no order, so the latest learned may be an old one.
+	possibleIncarnations []uint64
 	// knownIncarnations is the list in the peer's last envelope.
 	knownIncarnations  []uint64
 	epoch, echoedEpoch uint32
@@ -57,7 +59,7 @@ type peerProgress struct {
 
 type peerSet struct {
 	peers map[rpc.NodeID]*peer
-	// knownIncarnations lists each peer's incarnation. It is replaced, never modified.
+	// knownIncarnations lists each peer's possibleIncarnations. It is replaced, never modified.
 	knownIncarnations []uint64
 	seenIncarnations  map[uint64]bool
 }

@@ -225,3 +225,36 @@ func TestLostProposalIsResentOnce(t *testing.T) {
 	require.Greater(t, batch.sequence, uint64(1))
 	require.EqualValues(t, 2, c.write(witness.name, "key", AllSites))
 }
+
+// The first peer replies and restarts. Its next incarnation may not know of this replica's restart.
+func TestSurveyDiscardsRepliesOfEndedIncarnations(t *testing.T) {
+	runScript(t, func(s scriptedPeers) {
+		deliverReply := func(peerIndex int, echoedEpoch uint32, knownIncarnations ...uint64) {
+			reply := &consensuspb.SurveyReply{Incarnation: s.group.incarnation, Term: 1, LastTerm: initialEntry.term, LastIndex: initialEntry.index}
+			s.deliver(peerIndex, &consensuspb.Envelope{SurveyReply: reply, EchoedEpoch: echoedEpoch, KnownIncarnations: knownIncarnations})
+		}
+		previousEpoch := s.getPeer(s.ids[0]).epoch
+		deliverReply(0, previousEpoch)
+		deliverReply(1, 0, s.getNextIncarnation(0))
+		deliverReply(2, 0)
+		assert.Equal(t, surveyInsufficient, s.evaluateSurvey(), "the second peer knew that the first had restarted")
+		deliverReply(0, previousEpoch)
+		assert.Equal(t, surveyInsufficient, s.evaluateSurvey(), "a delayed copy of the reply")
+		deliverReply(0, 0)
+		assert.Equal(t, surveySufficient, s.evaluateSurvey(), "a reply to a later request")
+	})
+}
+
+// A restarted replica hears of a peer's incarnations in any order, and its leader may know only the older one.
+func TestOlderIncarnationDoesNotHideARestart(t *testing.T) {
+	runScript(t, func(s scriptedPeers) {
+		older, newer := s.getNextIncarnation(0), uint64(s.ids[0])<<32
+		s.deliver(1, &consensuspb.Envelope{KnownIncarnations: []uint64{newer}})
+		s.deliver(2, &consensuspb.Envelope{KnownIncarnations: []uint64{older}})
+		assert.Contains(t, s.knownIncarnations, newer)
+		s.deliver(0, &consensuspb.Envelope{})
+		s.deliver(0, &consensuspb.Envelope{})
+		assert.Contains(t, s.knownIncarnations, newer)
+		assert.NotContains(t, s.knownIncarnations, older, "the newer one has echoed the current epoch")
+	})
+}

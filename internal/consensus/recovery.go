@@ -14,6 +14,10 @@ package consensus
 // includes a surveyed peer. Every envelope lists the incarnations that its sender knows, so the
 // leader or candidate learns of the restart no later than it receives that peer's response, and
 // fences the previous incarnation first.
+//
+// A surveyed peer may restart too, and forget the first restart. Its own survey then either tells it
+// again, or tells its peers of the second restart before they answer the first survey. So a reply
+// counts only while no other incarnation of its sender can be the live one.
 
 import (
 	"maps"
@@ -32,6 +36,8 @@ const (
 	placeholderVoter = math.MaxUint32 + 1
 	// maxSeenIncarnations bounds the remembered incarnations. Forgetting one only repeats a fence.
 	maxSeenIncarnations = 1024
+	// maxPossibleIncarnations bounds the incarnations of one peer that an envelope lists.
+	maxPossibleIncarnations = 16
 	// eagerCampaignPeriod is how long after its survey the preferred leader campaigns without an election timeout.
 	eagerCampaignPeriod = time.Second
 )
@@ -205,7 +211,7 @@ func (r *replica) confirmSurveys(readID uint64) {
 }
 
 func (r *replica) receiveSurveyReply(p *peer, reply *consensuspb.SurveyReply) {
-	if r.survey != nil && reply.Incarnation == r.group.incarnation {
+	if r.survey != nil && reply.Incarnation == r.group.incarnation && len(p.possibleIncarnations) == 1 {
 		reply.LeaderConfirmed = reply.LeaderConfirmed && r.isIsolated
 		r.survey[p.id] = reply
 		r.checkSurvey()
@@ -259,9 +265,21 @@ func (r *replica) learnIncarnations(sender *peer, envelope *consensuspb.Envelope
 	if envelope.Incarnation != sender.incarnation {
 		r.fencePeer(sender, envelope.Incarnation)
 	}
+	// The sender was alive after the last fence, so the other incarnations are older.
+	if len(sender.possibleIncarnations) > 1 && envelope.EchoedEpoch == sender.epoch {
+		sender.possibleIncarnations = []uint64{envelope.Incarnation}
+		r.updateKnownIncarnations()
+	}
 }
 
-// fencePeer discards the votes and acknowledgements that p has sent so far, received or not.
+func (r *replica) updateKnownIncarnations() {
+	r.knownIncarnations = nil
+	for _, p := range r.peers {
+		r.knownIncarnations = append(r.knownIncarnations, p.possibleIncarnations...)
+	}
+}
+
+// fencePeer discards the votes, acknowledgements and survey replies that p has sent so far, received or not.
 func (r *replica) fencePeer(p *peer, incarnation uint64) {
 	if len(r.seenIncarnations) >= maxSeenIncarnations {
 		clear(r.seenIncarnations)
@@ -269,12 +287,11 @@ func (r *replica) fencePeer(p *peer, incarnation uint64) {
 	r.seenIncarnations[incarnation] = true
 	p.incarnation = incarnation
 	p.epoch++
-	r.knownIncarnations = nil
-	for _, other := range r.peers {
-		if other.incarnation != 0 {
-			r.knownIncarnations = append(r.knownIncarnations, other.incarnation)
-		}
+	if possible := p.possibleIncarnations; !slices.Contains(possible, incarnation) {
+		p.possibleIncarnations = append(possible[max(len(possible)+1-maxPossibleIncarnations, 0):], incarnation)
+		r.updateKnownIncarnations()
 	}
+	delete(r.survey, p.id)
 	r.observeLeader()
 	r.discardNotices()
 	// A grant stays in force: incarnations have no order, so the one that holds it may be the live one.

@@ -74,7 +74,7 @@ type Envelope struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The sender's node ID in the high half, and a random number for each start in the low half.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The latest incarnation of each peer that the sender has learned of.
+	// Each incarnation of a peer that the sender has learned of and that may be the live one.
 	KnownIncarnations []uint64 `protobuf:"fixed64,3,rep,packed,name=known_incarnations,json=knownIncarnations,proto3" json:"known_incarnations,omitempty"`
 	// The sender changes epoch when it learns that the receiver has restarted, and
 	// counts votes and acknowledgements only from envelopes that echo the current one.
