@@ -38,7 +38,8 @@ A writer's last activity is by its own clock and up to two minutes old, so a tim
 The leader instead asks the writer's node for its current writer, once for each writer and restart. A restarted
 gateway's orphans then go in two rounds of 10 s. A writer that died before any shard heard of it is found by the
 storage node, from its copies. That rule has a bad corner: a shard that has lost every replica has heard of nobody,
-and the nodes would delete everything. Hence the limit of 256 such copies.
+and the nodes would delete everything. The first remedy was a limit of 256 such copies, which still deleted those.
+Now the shard must also hold the disk's mark; see [the third review](protocol-review.md).
 
 ## A test that could not fail
 

@@ -128,6 +128,7 @@ func TestWriteOfUnknownOutcomeIsAbsentOrWhole(t *testing.T) {
 
 func TestSweepNeverTakesAWriteInFlight(t *testing.T) {
 	f := newFixture(t, nodetest.Options{}, maintenance.Config{Disabled: true})
+	f.collectGarbage() // The nodes mark the shards, as they do at their start unless maintenance is disabled.
 	reference := metadatapb.NewBucketRef(f.bucket)
 	paused, pausedRecord := f.storeUncommitted(f.objects.Metadata, "paused", generateBytes(1, 3000))
 	abandoned, _ := f.storeUncommitted(f.objects.Metadata, "abandoned", generateBytes(2, 3000))
@@ -160,9 +161,10 @@ func TestOrphansOfACrashedGatewayAreCollectedInTheBackground(t *testing.T) {
 	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.countStoredCopies()) })
 }
 
-// A shard that has lost all its state has heard of none of the writers.
+// A shard that was rolled back keeps its marks, and has not heard of the later writers.
 func TestManyCopiesOfUnknownWritersAreKept(t *testing.T) {
 	f := newFixture(t, nodetest.Options{}, maintenance.Config{Disabled: true})
+	f.collectGarbage()
 	unknown := metadata.NewClient(f.objects.Member, slog.New(slog.DiscardHandler))
 	unknown.Close()
 	var writes sync.WaitGroup
@@ -305,9 +307,16 @@ func TestFullDiskRefusesWritesUntilDeletesReturnSpace(t *testing.T) {
 
 // The writer outlives the shard's state, as when every metadata node starts without its volume.
 func TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState(t *testing.T) {
+	for _, objectCount := range []int{3, 300} {
+		t.Run(fmt.Sprint(objectCount), func(t *testing.T) { testLossOfShardState(t, objectCount) })
+	}
+}
+
+func testLossOfShardState(t *testing.T, objectCount int) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.collectGarbage()
 	var writes errgroup.Group
-	for number := range 300 {
+	for number := range objectCount {
 		writes.Go(func() error {
 			ticket, record := f.storeUncommitted(f.objects.Metadata, fmt.Sprint(number), []byte("data"))
 			defer ticket.Close()
@@ -328,5 +337,15 @@ func TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState(t *testing.T) {
 		_, err := maintenance.Collect(f.ctx, f.objects)
 		assert.NoError(c, err)
 	})
-	require.EqualValues(t, 600, f.countStoredCopies())
+	require.EqualValues(t, 2*objectCount, f.countStoredCopies())
+
+	for _, name := range f.listStorageNodes() {
+		f.StopNode(name)
+		f.StartNode(name)
+	}
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := maintenance.Collect(f.ctx, f.objects)
+		assert.NoError(c, err)
+	})
+	require.EqualValues(t, 2*objectCount, f.countStoredCopies(), "after a restart of the storage nodes")
 }

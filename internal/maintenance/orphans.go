@@ -3,6 +3,7 @@ package maintenance
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ const (
 	// registrationDelay exceeds the time in which a live writer makes itself known to a shard.
 	registrationDelay = 3 * time.Second
 	// maxUnregisteredCopyCount bounds the copies of one shard on one node whose writers the shard has never heard
-	// of. A writer that dies before it registers leaves a few. More mean that the shard has lost its state.
+	// of. A writer that dies before it registers leaves a few. More mean that the shard was rolled back.
 	maxUnregisteredCopyCount = 256
 	// maxUndecidedCopyCount bounds the list of copies that wait for the next sweep.
 	maxUndecidedCopyCount = 1 << 20
@@ -77,6 +78,9 @@ func (w *storageWorker) sweepNewCopies(ctx context.Context) error {
 
 // sweepStore deletes every orphan and compacts the segments, now.
 func (w *storageWorker) sweepStore(ctx context.Context) (orphanCount int64, err error) {
+	if err := w.markShards(ctx); err != nil && !errors.Is(err, errUnknownWriters) {
+		return 0, err
+	}
 	var ids []*blobpb.WriteID
 	for shardID := range w.objects.Metadata.GetShardCount() {
 		_ = w.visitLocalCopies(shardID, func(stored blob.CopyInfo) error {
@@ -147,13 +151,18 @@ func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*bl
 		copyCounts[id.Shard]++
 		writers[copyKey{writer: id.Writer, shard: id.Shard}] = true
 	}
+	isIntact := map[uint32]bool{}
 	for shardID, count := range copyCounts {
-		if count > maxUnregisteredCopyCount {
-			w.logger.Error("shard knows nothing of many stored copies; they are kept", "shard", shardID, "copy_count", count)
+		isMarked, err := w.isShardMarked(ctx, shardID)
+		if err != nil {
+			return false, err
+		}
+		if isIntact[shardID] = isMarked && count <= maxUnregisteredCopyCount; !isIntact[shardID] {
+			w.logger.Error("shard knows nothing of stored copies and may have lost its state; they are kept", "shard", shardID, "copy_count", count)
 		}
 	}
 	for writer := range writers {
-		if copyCounts[writer.shard] <= maxUnregisteredCopyCount {
+		if isIntact[writer.shard] {
 			expired, err = true, cmp.Or(err, w.objects.Metadata.ExpireWriter(ctx, writer.shard, writer.writer))
 		}
 	}

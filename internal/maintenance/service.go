@@ -56,6 +56,8 @@ type Config struct {
 	ScrubInterval time.Duration
 	// RebalanceThreshold is the least deficit, in bytes, for which a node receives copies from others.
 	RebalanceThreshold uint64
+	// DiskID is no setting: it is a random number that stays with the data directory. See marks.go.
+	DiskID uint64
 	// Disabled stops all background work, for tests that inspect damage. Collect and Checker still work.
 	Disabled bool
 }

@@ -32,6 +32,8 @@ type storageWorker struct {
 	needsReconciliation atomic.Bool
 	wakeReconciliation  chan struct{}
 	hasReconciled       atomic.Bool
+	hasMarkedShards     atomic.Bool
+	markingAttemptCount atomic.Int64
 	// undecided receives the copies that the next sweep must classify again.
 	undecided copyList
 
@@ -64,6 +66,7 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	s.runOnDemand("reconciliation", w.wakeReconciliation, func() time.Duration { return computeDelay(w.reconciliation.dueTime) }, w.reconcileIfDue)
 	s.runOnDemand("repair", w.repairs.wake, w.repairs.getPollInterval, w.repairQueuedCopies)
 	s.runPeriodically("scrub", func() time.Duration { return max(time.Until(w.nextScrubTime)/2, time.Second) }, w.scrubIfDue)
+	s.runPeriodically("marking of shards", w.getMarkingInterval, w.markShards)
 	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)
 	s.runPeriodically("rebalancing", s.scaleInterval(rebalanceInterval), w.rebalanceCopies)
 }

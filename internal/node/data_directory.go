@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +16,7 @@ import (
 // The entries of a data directory.
 const (
 	identityFileName       = "identity"
+	diskIDFileName         = "disk-id"
 	topologyFileName       = "topology"
 	consensusDirectoryName = "consensus"
 	blobDirectoryName      = "blobs"
@@ -58,4 +61,19 @@ func claimDataDirectory(directory, clusterID, nodeName string) error {
 		return fmt.Errorf("data directory %s belongs to %q, expected %q", directory, stored, expected)
 	}
 	return nil
+}
+
+// loadDiskID returns the directory's random ID, which is not 0. A lost or damaged ID is replaced, which only delays the collection of some orphans.
+func loadDiskID(directory string, logger *slog.Logger) (id uint64) {
+	const format = "format=1 disk=%x"
+	path := filepath.Join(directory, diskIDFileName)
+	content, _ := os.ReadFile(path)
+	if _, err := fmt.Sscanf(string(content), format, &id); err == nil && string(content) == encodeIdentity(fmt.Sprintf(format, id)) {
+		return id
+	}
+	id = rand.Uint64() | 1
+	if err := os.WriteFile(path, []byte(encodeIdentity(fmt.Sprintf(format, id))), 0o600); err != nil {
+		logger.Warn("disk ID was not saved", "error", err)
+	}
+	return id
 }

@@ -304,7 +304,9 @@ func (n *Node) startMaintenance() error {
 	if n.config.hasRole(clusterpb.Role_ROLE_METADATA) {
 		isShardLeader = n.isShardLeader
 	}
-	n.Maintenance = maintenance.Start(n.config.Maintenance, n.Objects, isShardLeader, n.Store, n.logger)
+	config := n.config.Maintenance
+	config.DiskID = loadDiskID(n.config.DataDirectory, n.logger)
+	n.Maintenance = maintenance.Start(config, n.Objects, isShardLeader, n.Store, n.logger)
 	n.addCloser(n.Maintenance.Close)
 	return nil
 }
