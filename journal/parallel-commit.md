@@ -32,10 +32,11 @@ would do so for every abandoned write. Three things narrow it. Probes also go th
 node. If only a node is down, the resolver makes the second copy *before* it finalizes. And the background pass never
 finalizes a single copy; only a blocked request does.
 
-What remains cannot be removed. When a whole site is silent, a confirmed write and one whose second copy never arrived look
-the same, so the survivor either serves both or neither. It serves them and repairs when the site returns. If the
-survivor is then lost first, the key is unreadable (503). Keeping the predecessor's bytes would not change that answer,
-because a reader has seen the newer version, so they are collected as usual.
+When a whole site is silent, a confirmed write and one whose second copy never arrived look the same, so the survivor
+either serves both or neither. At first it served them from one copy, and losing that node lost the key with its confirmed
+predecessor. Keeping the predecessor's bytes would not help, because a reader has seen the newer version. So the resolver now
+makes a spare copy in the surviving site before it finalizes, and answers 503 if no node can take one. What remains is the
+loss of both data sites, one after the other, before the repair. The model has no spare; two tests in `internal/object` cover it.
 
 ## What the model found
 

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ const (
 	// probeTimeout and replacementTimeout bound the waits for a storage node.
 	probeTimeout       = 750 * time.Millisecond
 	replacementTimeout = 1500 * time.Millisecond
+	// maxSpareAttempts bounds the nodes that one resolution asks for a spare copy.
+	maxSpareAttempts = 3
 	// maxConcurrentResolutions bounds one replica's resolutions in progress. Background ones take at most half.
 	maxConcurrentResolutions = 512
 )
@@ -175,11 +178,15 @@ func (r *resolver) isBlocking(id shard.WriteKey) bool {
 func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
-	verdict, err := r.chooseVerdict(ctx, write)
+	durable := &blobpb.Blob{Id: write.Blob.Id, Size: write.Blob.Size, Checksum: write.Blob.Checksum}
+	verdict, err := r.chooseVerdict(ctx, write, durable)
 	if err == nil {
 		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Verdict: verdict, Probed: write.Blob.Copies}
 		command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
 		_, err = r.local.proposeCommand(ctx, command, consensus.Majority)
+	}
+	if err == nil && verdict == metadatapb.Verdict_VERDICT_FINALIZE {
+		err = r.removeSpareCopies(ctx, write, durable)
 	}
 	r.server.logger.Debug("resolution of a staged write ended", "shard", r.shardID, "key", write.Key, "verdict", verdict, "error", err)
 	r.mutex.Lock()
@@ -188,8 +195,14 @@ func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 }
 
 // chooseVerdict handles an undecided write, or an unverified one. After an error the write stays as it is.
-func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (metadatapb.Verdict, error) {
+// It adds the copies that it finds or makes to durable.
+func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) (metadatapb.Verdict, error) {
 	presences := r.probeCopies(ctx, write)
+	for position, probed := range write.Blob.Copies {
+		if presences[position] == blobpb.Presence_PRESENCE_DURABLE {
+			durable.Copies = append(durable.Copies, probed)
+		}
+	}
 	step := planResolution(presences)
 	switch {
 	case step == stepFinalize:
@@ -202,7 +215,7 @@ func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (met
 	case step == stepRetry:
 		return 0, errors.New("no node that answers has a copy")
 	}
-	err := r.replaceCopies(ctx, write, presences)
+	err := r.replaceCopies(ctx, write, presences, durable)
 	switch isChanged := errors.Is(err, ErrBlobChanged); {
 	case err == nil:
 		return metadatapb.Verdict_VERDICT_FINALIZE, nil
@@ -211,9 +224,50 @@ func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (met
 		return metadatapb.Verdict_VERDICT_END_REPAIR, nil
 	case !isChanged && !write.Finalized && r.isBlocking(write.ID):
 		// The write may have been confirmed, so only this lets the blocked request proceed.
-		return metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED, nil
+		// It ends a confirmed version, so it must not depend on one node.
+		return metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED, r.ensureTwoCopies(ctx, write, durable)
 	}
 	return 0, err
+}
+
+// ensureTwoCopies adds a spare copy in the site of a single durable one.
+func (r *resolver) ensureTwoCopies(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) error {
+	if len(durable.Copies) > 1 {
+		return nil
+	}
+	member := r.server.member
+	site := member.GetMap().GetNode(rpc.NodeID(durable.Copies[0].Node)).GetSite()
+	candidates := slices.DeleteFunc(slices.Clone(member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)), func(node *clusterpb.Node) bool {
+		return node.Site != site || node.State != clusterpb.NodeState_NODE_STATE_ACTIVE || !member.IsLive(rpc.NodeID(node.Id)) ||
+			slices.ContainsFunc(write.Blob.Copies, func(named *blobpb.Copy) bool { return named.Node == node.Id })
+	})
+	err := errors.New("no live node can take a second copy")
+	for _, index := range rand.Perm(len(candidates))[:min(len(candidates), maxSpareAttempts)] {
+		err = r.replaceCopy(ctx, durable, &metadatapb.ChangeCopy{Blob: write.Blob, AddNode: candidates[index].Id})
+		if err == nil || errors.Is(err, ErrBlobChanged) {
+			break
+		}
+	}
+	return err
+}
+
+// removeSpareCopies follows the verification of durable, a full set. A spare that it leaves only takes space.
+func (r *resolver) removeSpareCopies(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) error {
+	clusterMap := r.server.member.GetMap()
+	copiesPerSite, copyCounts := max(int(clusterMap.GetBucketByID(write.BucketID).GetCopiesPerSite()), 1), map[string]int{}
+	for _, stored := range slices.Clone(durable.Copies) {
+		site := clusterMap.GetNode(rpc.NodeID(stored.Node)).GetSite()
+		if copyCounts[site]++; copyCounts[site] <= copiesPerSite || len(durable.Copies) <= 2*copiesPerSite {
+			continue
+		}
+		ticket := r.server.records.OpenTicket(r.shardID)
+		err := r.commitChange(ctx, ticket, &metadatapb.ChangeCopy{Blob: durable, Remove: stored})
+		if ticket.Close(); err != nil {
+			return err
+		}
+		durable.Copies = slices.DeleteFunc(durable.Copies, func(other *blobpb.Copy) bool { return other == stored })
+	}
+	return nil
 }
 
 // probeCopies also asks through the replicas of the third site, so that a cut between the data sites hides no node.
@@ -244,14 +298,13 @@ func (r *resolver) probeCopies(ctx context.Context, write *shard.Pending) []blob
 }
 
 // replaceCopies completes write's durable copies to a full set, and removes the others from its record.
-func (r *resolver) replaceCopies(ctx context.Context, write *shard.Pending, presences []blobpb.Presence) error {
+func (r *resolver) replaceCopies(ctx context.Context, write *shard.Pending, presences []blobpb.Presence, durable *blobpb.Blob) error {
 	clusterMap := r.server.member.GetMap()
 	request := cluster.PlacementRequest{Size: write.Blob.Size, CopiesPerSite: max(int(clusterMap.GetBucketByID(write.BucketID).GetCopiesPerSite()), 1)}
-	source := &blobpb.Blob{Id: write.Blob.Id, Size: write.Blob.Size, Checksum: write.Blob.Checksum}
 	var missing []*blobpb.Copy
 	for position, probed := range write.Blob.Copies {
 		if presences[position] == blobpb.Presence_PRESENCE_DURABLE {
-			source.Copies, request.Chosen = append(source.Copies, probed), append(request.Chosen, rpc.NodeID(probed.Node))
+			request.Chosen = append(request.Chosen, rpc.NodeID(probed.Node))
 			continue
 		}
 		if missing = append(missing, probed); presences[position] == blobpb.Presence_PRESENCE_UNKNOWN {
@@ -275,19 +328,28 @@ func (r *resolver) replaceCopies(ctx context.Context, write *shard.Pending, pres
 			change.Remove = missing[position]
 			missing = slices.Delete(missing, position, position+1)
 		}
-		err = cmp.Or(err, r.replaceCopy(ctx, source, change))
+		err = cmp.Or(err, r.replaceCopy(ctx, durable, change))
 	}
 	return err
 }
 
-func (r *resolver) replaceCopy(ctx context.Context, source *blobpb.Blob, change *metadatapb.ChangeCopy) error {
+// replaceCopy makes a copy from durable, links it, and adds it to durable.
+func (r *resolver) replaceCopy(ctx context.Context, durable *blobpb.Blob, change *metadatapb.ChangeCopy) error {
 	ticket := r.server.records.OpenTicket(r.shardID)
 	defer ticket.Close()
 	replicationCtx, cancel := context.WithTimeout(ctx, replacementTimeout)
 	defer cancel()
-	if err := r.server.blobs.Replicate(replicationCtx, rpc.NodeID(change.AddNode), ticket.ID, source); err != nil {
+	if err := r.server.blobs.Replicate(replicationCtx, rpc.NodeID(change.AddNode), ticket.ID, durable); err != nil {
 		return err
 	}
+	err := r.commitChange(ctx, ticket, change)
+	if err == nil {
+		durable.Copies = append(durable.Copies, &blobpb.Copy{Node: change.AddNode, Id: ticket.ID})
+	}
+	return err
+}
+
+func (r *resolver) commitChange(ctx context.Context, ticket *Ticket, change *metadatapb.ChangeCopy) error {
 	_, err := r.server.records.applyMutation(ctx, ticket, &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeCopy{ChangeCopy: change}}, directMajority)
 	return err
 }

@@ -386,3 +386,28 @@ func TestGatewayStagesNoIncarnationThatIsKnownToHaveEnded(t *testing.T) {
 	require.True(t, rpc.IsTransient(f.putObject(ctx, "key", "new", nil)))
 	require.Zero(t, f.east.Blobs.GetIncarnation(node))
 }
+
+// West never receives the new version, and east cannot know that.
+func TestUnverifiedWriteSurvivesTheLossOfItsNode(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	f.abandonWrite("key", "new", eastStore)
+	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
+	f.requireContent(f.east, "key", "new")
+	f.KillNode(eastStore)
+	f.Links.SetCuts()
+	f.requireContent(f.west, "key", "new")
+}
+
+func TestWriteWithOneCopyDoesNotReplaceItsPredecessor(t *testing.T) {
+	f := newStagingFixture(t)
+	f.KillNode("east-storage-2")
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	f.abandonWrite("key", "new", eastStore)
+	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
+	_, err := f.east.GetObject(t.Context(), f.bucket, "key")
+	require.True(t, rpc.IsTransient(err), "error: %v", err)
+	f.KillNode(eastStore)
+	f.Links.SetCuts()
+	f.requireContent(f.west, "key", "old")
+}
