@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/api"
 )
@@ -76,6 +77,32 @@ func TestScratchLeavesTheReserve(t *testing.T) {
 	s := newFixture(t, Config{ReserveBytes: math.MaxInt64}).newSandbox(Spec{})
 	s.requireFailure("head -c 2M /dev/zero >file; sleep 100", api.DiskLimitExceeded, "must keep")
 	s.requireOutput("echo small >file; sleep 0.05", "")
+}
+
+// formatMappingCommand maps fileCount files of fileBytes each, closes and deletes them, and then fills the mappedBytes of each.
+func formatMappingCommand(fileCount, fileBytes, mappedBytes int) string {
+	return fmt.Sprintf(`perl -e 'for (1..%d) {
+		open $file, "+>", "file"; truncate $file, %d;
+		$address = syscall %d, 0, %[4]d, 3, 1, fileno $file, 0;
+		close $file; unlink "file";
+		open $zeros, "<", "/dev/zero"; syscall(%[5]d, fileno $zeros, $address, %[4]d) > 0 or die $!;
+	} sleep 5'`, fileCount, fileBytes, unix.SYS_MMAP, mappedBytes, unix.SYS_READ)
+}
+
+func TestDeletedMappedFilesCountAsDisk(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		s := f.newSandbox(Spec{Limits: Limits{DiskBytes: 4 << 20}})
+		s.requirePrograms("perl")
+		s.requireFailure(formatMappingCommand(3, 2<<20, 2<<20), api.DiskLimitExceeded, "disk limit of 4.0 MiB")
+	})
+}
+
+// A mapping of one page keeps all of its file's blocks.
+func TestDeletedMappedFilesLeaveTheReserve(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{ReserveBytes: math.MaxInt64}).newSandbox(Spec{})
+	s.requirePrograms("perl")
+	s.requireFailure(formatMappingCommand(1, 8<<20, 4096), api.DiskLimitExceeded, "must keep")
 }
 
 func TestTimeLimit(t *testing.T) {

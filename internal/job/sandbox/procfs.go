@@ -1,8 +1,13 @@
 package sandbox
 
 import (
+	"bufio"
 	"bytes"
+	"fmt"
+	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +25,9 @@ const (
 	statResidentField  = 21
 )
 
+// memoryPathPrefixes start the paths in /proc/PID/maps that are not on a disk.
+var memoryPathPrefixes = []string{"/dev/", "/memfd:", "/SYSV", "/[", "/anon_hugepage"}
+
 // processUsage sums the resources of a task's live processes.
 type processUsage struct {
 	directories []string
@@ -29,6 +37,8 @@ type processUsage struct {
 	residentBytes int64
 	// Files that are open but have no name: on the scratch file system, and in memory.
 	unlinkedDiskBytes, unlinkedMemoryBytes int64
+	// hasUnlinkedMapping is set if a file on disk is mapped, but neither open nor named. Its size cannot be read.
+	hasUnlinkedMapping bool
 }
 
 // measureProcesses reads /proc. A process that ends meanwhile counts as zero.
@@ -38,7 +48,7 @@ func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
 		return usage, err
 	}
 	type fileID struct{ device, inode uint64 }
-	unlinked := map[fileID]bool{}
+	unlinked, openInodes := map[fileID]bool{}, map[uint64]bool{}
 	for _, name := range names {
 		if name[0] < '0' || name[0] > '9' || name == "1" {
 			continue
@@ -51,7 +61,7 @@ func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
 			if unix.Stat(directory+"/fd/"+descriptor, &stat) != nil || stat.Nlink > 0 || unlinked[fileID{stat.Dev, stat.Ino}] {
 				continue
 			}
-			unlinked[fileID{stat.Dev, stat.Ino}] = true
+			unlinked[fileID{stat.Dev, stat.Ino}], openInodes[stat.Ino] = true, true
 			var fileSystem unix.Statfs_t
 			if stat.Dev != scratchDevice && unix.Statfs(directory+"/fd/"+descriptor, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC {
 				usage.unlinkedMemoryBytes += stat.Blocks * statBlockBytes
@@ -60,7 +70,39 @@ func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
 			}
 		}
 	}
+	usage.addUnlinkedMappings(openInodes)
 	return usage, nil
+}
+
+// addUnlinkedMappings charges a deleted and closed file with its shared writable mappings, through which it can still grow.
+func (u *processUsage) addUnlinkedMappings(openInodes map[uint64]bool) {
+	type fileRange struct{ inode, offset, size uint64 }
+	charged := map[fileRange]bool{}
+	for _, directory := range u.directories {
+		descriptor, err := openForReading(directory + "/maps")
+		if err != nil {
+			continue
+		}
+		file := os.NewFile(uintptr(descriptor), "maps")
+		for reader := bufio.NewReader(file); err == nil; {
+			var line, permissions, device, path string
+			if line, err = reader.ReadString('\n'); !strings.HasSuffix(line, " (deleted)\n") {
+				continue
+			}
+			var mapped fileRange
+			var start, end uint64
+			_, _ = fmt.Sscanf(line, "%x-%x %s %x %s %d %s", &start, &end, &permissions, &mapped.offset, &device, &mapped.inode, &path)
+			if openInodes[mapped.inode] || slices.ContainsFunc(memoryPathPrefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) }) {
+				continue
+			}
+			u.hasUnlinkedMapping, mapped.size = true, end-start
+			if strings.Contains(permissions, "w") && strings.HasSuffix(permissions, "s") && !charged[mapped] {
+				charged[mapped] = true
+				u.unlinkedDiskBytes += int64(mapped.size)
+			}
+		}
+		file.Close()
+	}
 }
 
 func (u *processUsage) addStat(name string) {

@@ -102,7 +102,7 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 		return newFailure(api.DiskLimitExceeded, "task exceeded its limit of %d nested directories", maxDirectoryDepth), nil
 	case scratchBytes > setup.DiskLimitBytes:
 		return newDiskFailure(setup.DiskLimitBytes), nil
-	case scratchBytes > minorScratchBytes && workspace.getFreeBytes() < setup.ReserveBytes:
+	case (scratchBytes > minorScratchBytes || usage.hasUnlinkedMapping) && workspace.getFreeBytes() < setup.ReserveBytes:
 		return newFailure(api.DiskLimitExceeded, "task used %s of scratch space, and its node must keep %s of its disk free",
 			formatBytes(scratchBytes), formatBytes(setup.ReserveBytes)), nil
 	}
