@@ -91,7 +91,7 @@ func TestKilledNodeIsRetriedOnTheOtherCopy(t *testing.T) {
 	require.Positive(t, status.RetryCount)
 
 	// A task runs on a holder, or on a temporary copy from a surviving holder in its own site.
-	var remoteCount int64
+	var remoteCount, otherCopyCount int64
 	_, results := f.waitForEnd(id, api.JobSucceeded)
 	for _, result := range results {
 		var holders []string
@@ -101,8 +101,12 @@ func TestKilledNodeIsRetriedOnTheOtherCopy(t *testing.T) {
 		if !slices.Contains(holders, result.Node) {
 			remoteCount++
 			require.False(t, strings.HasPrefix(result.Node, clustertest.East) && slices.Contains(holders, "east-storage-1"), "%+v", result)
+		} else if slices.Contains(holders, "east-storage-1") && result.Node != "east-storage-1" {
+			otherCopyCount++
 		}
 	}
+	require.Positive(t, otherCopyCount, "inputs of the killed node that ran on their other copy")
+	require.Less(t, 2*remoteCount, int64(len(results)), "most tasks run on a holder")
 	require.Equal(t, remoteCount, status.RemoteInputCount)
 }
 

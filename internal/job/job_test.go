@@ -30,7 +30,8 @@ func TestJobsOnAHealthyCluster(t *testing.T) {
 	running := startCluster(t, 2)
 	for name, test := range map[string]func(*fixture){
 		"map": testMap, "phase combinations": testPhaseCombinations, "large objects": testLargeObjects, "selectors": testSelectors,
-		"snapshot": testSnapshot, "failure and retry": testFailureAndRetry, "partial reduce": testPartialReduce, "sidecars": testSidecars,
+		"snapshot": testSnapshot, "failure and retry": testFailureAndRetry, "timeout and retry": testTimeoutAndRetry,
+		"partial reduce": testPartialReduce, "sidecars": testSidecars,
 		"assets and init": testAssetsAndInit, "cancel": testCancel, "token": testToken, "rights": testRights, "long key": testLongKey,
 		"shuffle ranges": testShuffleRanges, "expiry by snapshot": testExpiryBySnapshot, "retry rights": testRetryRights, "shell": testShell,
 		"changed output": testChangedOutput, "retention": testRetention, "abandoned submission": testAbandonedSubmission,
@@ -158,11 +159,15 @@ func testFailureAndRetry(f *fixture) {
 	require.Empty(f, f.readOutputs(id))
 
 	f.putObjects(map[string]string{"in/005": "overwritten\n"})
-	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{Limits: api.Limits{DiskBytes: 8 << 20}})
+	retry := &api.RetryRequest{Token: "retry", Limits: api.Limits{DiskBytes: 8 << 20}}
+	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, retry)
 	require.NoError(f, err)
 	record := f.getRecord(id)
 	f.waitForStatus(retryID, func(status *api.JobStatus) bool { return status.SucceededCount >= 11 })
 	require.NoError(f, f.jobs.RemoveJob(f.Context(), f.user, id))
+	resentID, err := f.jobs.RetryJob(f.Context(), f.user, id, retry)
+	require.NoError(f, err, "after the removal of the first job")
+	require.Equal(f, retryID, resentID)
 	f.waitForEnd(retryID, api.JobSucceeded)
 	var expected strings.Builder
 	for index := range 12 {
@@ -173,6 +178,20 @@ func testFailureAndRetry(f *fixture) {
 	require.False(f, f.hasIntermediates(id))
 	_, err = f.jobs.GetStatus(f.Context(), f.user, id, 0)
 	require.Equal(f, rpc.Absent, rpc.GetCode(err))
+}
+
+// The job has no task that must finish within the short timeout.
+func testTimeoutAndRetry(f *fixture) {
+	expected := f.putNumbers(1)
+	spec := f.newSpec(mapPhase("sleep 2; cat"))
+	spec.Limits.TimeoutSeconds = 1
+	id := f.submitJob(spec)
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(f, api.Timeout, results[0].Error.Code)
+	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{Limits: api.Limits{TimeoutSeconds: 60}})
+	require.NoError(f, err)
+	f.waitForEnd(retryID, api.JobSucceeded)
+	require.Equal(f, expected, f.readOutputs(retryID))
 }
 
 func testPartialReduce(f *fixture) {
@@ -250,6 +269,13 @@ func testToken(f *fixture) {
 	require.NoError(f, err)
 	require.Equal(f, expected, f.readOutputs(resentID))
 	require.Len(f, f.listKeys(f.bucket, "out/"), 5)
+	require.NoError(f, f.objects.Metadata.DeletePrefix(f.Context(), f.bucket.Id, ""))
+	require.NoError(f, f.objects.DeleteBucket(f.Context(), f.bucket))
+	resentID, err = f.jobs.SubmitJob(f.Context(), f.user, request)
+	require.NoError(f, err, "after the deletion of the bucket")
+	require.Equal(f, ids[0], resentID)
+	_, err = f.jobs.SubmitJob(f.Context(), f.user, &api.SubmitRequest{Token: "other", Spec: request.Spec})
+	require.Equal(f, rpc.Absent, rpc.GetCode(err))
 	_, err = f.jobs.SubmitJob(f.Context(), f.user, &api.SubmitRequest{Token: request.Token, Spec: f.newSpec(mapPhase("wc"))})
 	require.ErrorContains(f, err, "with another request")
 	require.NoError(f, f.jobs.RemoveJob(f.Context(), f.user, resentID))

@@ -22,17 +22,17 @@ const maxRetryCount = 1000
 func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string, request *api.RetryRequest) (newID string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	previous, err := s.getVisibleRecord(ctx, user, id)
-	if err != nil {
-		return "", err
-	}
-	plan, err := s.planRetry(ctx, user, previous, request)
-	if err != nil {
-		return "", err
-	}
 	digest, err := computeRequestDigest(id, request.Limits, request.AllowPartial)
 	if err != nil {
 		return "", err
+	}
+	var plan *jobpb.Plan
+	previous, err := s.getVisibleRecord(ctx, user, id)
+	if err == nil {
+		plan, err = s.planRetry(ctx, user, previous, request)
+	}
+	if err != nil {
+		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
 	// The record exists before the pin owner lists it, so that the owner's cleanup sees every retry that may start.
 	record := newRecord(plan, digest, previous.OwnerName)

@@ -64,33 +64,15 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 	if id, err = computeJobID(user, request.Token); err != nil {
 		return "", err
 	}
-	resolved, err := s.resolveSpec(ctx, user, id, &request.Spec)
-	if err != nil {
-		return "", err
-	}
-	if resolved.plan.OutputBucket == nil {
-		if resolved.plan.OutputBucket, err = s.EnsureUserBucket(ctx, user); err != nil {
-			return "", err
-		}
-	}
 	digest, err := computeRequestDigest(&request.Spec)
 	if err != nil {
 		return "", err
 	}
-	resolved.snapshot.OpenJobID = id
-	record := newRecord(resolved.plan, digest, user.Name)
-	if err = s.pinInputs(ctx, resolved); rpc.GetCode(err) == rpc.Invalid {
-		// The request may be a resent one whose inputs have since been deleted.
-		switch existing, readErr := GetRecord(ctx, s.objects.Metadata, id); {
-		case readErr == nil:
-			return getSubmissionResult(existing, digest)
-		case !errors.Is(readErr, metadata.ErrNoSuchJob):
-			return "", readErr
-		}
-	}
+	resolved, err := s.prepareJob(ctx, user, id, &request.Spec)
 	if err != nil {
-		return "", err
+		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
+	record := newRecord(resolved.plan, digest, user.Name)
 	// After an error the job may have started, so the snapshot is left to ReleaseOrphanSnapshots.
 	if record, err = s.startJob(ctx, record); err != nil {
 		return "", err
@@ -99,6 +81,36 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 		s.releaseSnapshot(ctx, resolved.plan.SnapshotId) // Another request with this token started the job.
 	}
 	return getSubmissionResult(record, digest)
+}
+
+// prepareJob resolves spec and pins its inputs.
+func (s *Service) prepareJob(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (*resolvedSpec, error) {
+	resolved, err := s.resolveSpec(ctx, user, id, spec)
+	if err != nil {
+		return nil, err
+	}
+	if resolved.plan.OutputBucket == nil {
+		if resolved.plan.OutputBucket, err = s.EnsureUserBucket(ctx, user); err != nil {
+			return nil, err
+		}
+	}
+	resolved.snapshot.OpenJobID = id
+	return resolved, s.pinInputs(ctx, resolved)
+}
+
+// rejectUnlessResent returns rejection unless token has started a job, whose inputs, buckets or grants may have gone since.
+func (s *Service) rejectUnlessResent(ctx context.Context, user *clusterpb.User, token string, requestDigest []byte, rejection error) (id string, err error) {
+	if id, err = computeJobID(user, token); err != nil || token == "" || rpc.IsTransient(rejection) {
+		return "", rejection
+	}
+	existing, err := GetRecord(ctx, s.objects.Metadata, id)
+	switch {
+	case errors.Is(err, metadata.ErrNoSuchJob), err == nil && existing.State == jobpb.State_STATE_SUBMITTING:
+		return "", rejection
+	case err != nil:
+		return "", err
+	}
+	return getSubmissionResult(existing, requestDigest)
 }
 
 func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName string) *jobpb.Record {
