@@ -32,6 +32,8 @@ So `NextVersionIdMarker` carries the ordinal as well.
 The state travels in the bucket reference, and a change increments the generation and fences the previous one. Between
 the two steps, gateways disagree. An unversioned write that meets a shard with versions therefore acts as a suspended
 one, and cannot destroy a version whose ID was already returned. Lifecycle changes use the same fence.
+A change that failed between the steps used to be reported although it was not in force. A read of the configuration now checks
+the fence in every shard, and sets it if one lacks it. Always setting it would have made that read need both sites.
 
 ## Pins
 

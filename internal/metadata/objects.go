@@ -119,6 +119,18 @@ func (c *Client) FenceBucket(ctx context.Context, bucket *metadatapb.BucketRef) 
 	return err == nil && !slices.ContainsFunc(outcomes, (*metadatapb.Outcome).GetMore), err
 }
 
+// EnsureFence is FenceBucket for a fence that is probably in place, which it then confirms with reads alone.
+func (c *Client) EnsureFence(ctx context.Context, bucket *metadatapb.BucketRef) error {
+	statesByShard, err := collectAllShards(ctx, c, newTableQuery(metadatapb.Table_TABLE_BUCKETS), (*metadatapb.Answer).GetBuckets)
+	isFenced := func(state *metadatapb.BucketState) bool {
+		return state.Id == bucket.Id && state.FencedGeneration >= bucket.Generation
+	}
+	if err == nil && slices.ContainsFunc(statesByShard, func(states []*metadatapb.BucketState) bool { return !slices.ContainsFunc(states, isFenced) }) {
+		_, err = c.FenceBucket(ctx, bucket)
+	}
+	return err
+}
+
 // DeletePrefix deletes every object and upload under prefix in all shards, in bounded entries. It ignores fences.
 func (c *Client) DeletePrefix(ctx context.Context, bucketID uint64, prefix string) error {
 	return c.applyInSteps(ctx, func(cursor []byte) *metadatapb.Mutation {

@@ -40,6 +40,16 @@ func (s *Service) reconfigureBucket(ctx context.Context, bucket *clusterpb.Bucke
 	return err
 }
 
+// EnforceConfiguration finishes an interrupted change. On success no shard accepts a request under an earlier configuration than bucket's.
+func (s *Service) EnforceConfiguration(ctx context.Context, bucket *clusterpb.Bucket) error {
+	if bucket.Generation == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.Metadata.EnsureFence(ctx, &metadatapb.BucketRef{Id: bucket.Id, Generation: bucket.Generation - 1})
+}
+
 // GetVersion is metadata.Client.GetVersion under the bucket's current generation.
 func (s *Service) GetVersion(ctx context.Context, bucket *clusterpb.Bucket, key, versionID string) (*metadatapb.Object, error) {
 	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {

@@ -120,7 +120,7 @@ func (e *exchange) deleteBucketLifecycle() error {
 }
 
 func (e *exchange) getBucketLifecycle() error {
-	if err := e.confirmBucket(); err != nil {
+	if err := e.confirmConfiguration(); err != nil {
 		return err
 	}
 	if len(e.bucket.LifecycleRules) == 0 {

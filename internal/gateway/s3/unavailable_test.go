@@ -36,11 +36,12 @@ func TestWithoutMajorityNothingIsReportedAbsent(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nodetest.New(t, nodetest.Options{}))
 	f.putObject("key", []byte("data"))
+	f.requireStatus(200, "PUT", "-empty", "")
 	f.KillNode(clustertest.FormatNodeName(clustertest.West, clusterpb.Role_ROLE_METADATA, 1))
 	f.KillNode(clustertest.FormatNodeName(clustertest.West, clusterpb.Role_ROLE_METADATA, 2))
 	f.KillNode(clustertest.FormatNodeName(clustertest.Witness, clusterpb.Role_ROLE_METADATA, 1))
 	// Once a write has timed out, no read lease from before the failure is left.
-	f.requireUnavailable(f.newSignedRequest("PUT", "/key", "new", "If-None-Match", "*"),
+	f.requireUnavailable(f.newSignedRequest("PUT", "/key", "new", "If-None-Match", "*"), f.newSignedRequest("DELETE", "-empty", ""),
 		f.newSignedRequest("POST", "?delete", "<Delete><Object><Key>other</Key></Object></Delete>"))
 
 	unknownUser := *f

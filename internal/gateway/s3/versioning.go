@@ -49,8 +49,16 @@ func (u unknownElements) checkEmpty(parent string) error {
 	return nil
 }
 
-func (e *exchange) getBucketVersioning() error {
+// confirmConfiguration precedes a report of the bucket's configuration, on which the client may then rely.
+func (e *exchange) confirmConfiguration() error {
 	if err := e.confirmBucket(); err != nil {
+		return err
+	}
+	return e.objects.EnforceConfiguration(e.ctx, e.bucket)
+}
+
+func (e *exchange) getBucketVersioning() error {
+	if err := e.confirmConfiguration(); err != nil {
 		return err
 	}
 	result := newDocument("VersioningConfiguration")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
@@ -244,4 +245,25 @@ func TestStaleAndConcurrentWritersKeepEveryVersion(t *testing.T) {
 	usage, _, err := objects.Metadata.GetUsage(f.ctx)
 	require.NoError(t, err)
 	require.EqualValues(t, []int64{2 + 63, 3*3 + 10 + 2*54}, []int64{usage[staleBucket.Id].NoncurrentCount, usage[staleBucket.Id].GetTotalBytes()})
+}
+
+// The first step of PutBucketVersioning is all that a gateway does if it then fails.
+func TestReportedVersioningIsInForce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 2}))
+	f.putObject("key", []byte("old"))
+	objects := f.GetGateway(clustertest.West).Objects
+	staleBucket, err := objects.ResolveBucket(f.ctx, *f.bucket)
+	require.NoError(t, err)
+	_, err = objects.Member.SetVersioning(f.ctx, staleBucket.Id, clusterpb.Versioning_VERSIONING_ENABLED)
+	require.NoError(t, err)
+	require.Contains(t, f.requireStatus(200, "GET", "?versioning", "").body, "Enabled")
+
+	writer := objects.NewWriter(f.ctx, staleBucket, "key", object.WriteOptions{SizeHint: -1})
+	defer writer.Close()
+	_, err = writer.Write([]byte("new"))
+	require.NoError(t, err)
+	_, err = writer.CommitObject(nil, nil)
+	require.NoError(t, err)
+	require.Equal(t, []string{"key=new", "key=old"}, f.describeVersions())
 }
