@@ -56,7 +56,6 @@ The first was tested, and the others were traced in the code.
   commit, the record names the old copies, and only a later placement scan corrects it.
 - `job retry` checks the permission to write the outputs, but not to read the inputs. That is harmless
   only while a user cannot lose the permission to read a bucket.
-- A resent submission resolves its buckets before it looks for its job, so it is rejected if one was deleted meanwhile, although the job runs.
 
 ## Field failures
 
@@ -115,6 +114,41 @@ change, no reboot of the clock and no notices; `notice.pml` has no leases and no
 
 ## Open, by reasoning only
 
-- After a shard has lost every replica, a node still deletes up to 256 of its copies in that shard. Closing that needs a shard identity that stores record.
 - An undecidable staged write blocks its key, the listings and snapshots that cover it, and its shard's fsck and audit, until the silent node returns or is removed.
 - A forced removal warns and proceeds. It cannot tell an intact restart from a rollback, so it warns of both.
+
+# Third review: the known gaps, and changed tests
+
+A third model closed the gaps that the journal listed as open. Each has a test that failed before its fix.
+
+| Fault | Before the fix | Test |
+| --- | --- | --- |
+| A surveyed peer restarts too ([restart rule](restart-rule.md)). | Its old reply completed the survey. | `TestSurveyDiscardsRepliesOfEndedIncarnations` |
+| A replica learns a peer's incarnations in reverse order. | It passed on only the old one. | `TestOlderIncarnationDoesNotHideARestart` |
+| Every metadata node starts empty. | 6 of 6 copies were deleted. | `TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState` |
+| A site is silent, a write is finalized unverified, and its node is lost. | The key was unreadable. | `TestUnverifiedWriteSurvivesTheLossOfItsNode`, `TestWriteWithOneCopyDoesNotReplaceItsPredecessor` |
+| A submission is resent after its bucket was deleted, or a retry after its first job was removed. | An error, although the job had started. | `testToken`, `testFailureAndRetry` |
+| PutBucketVersioning fails between the map and the fence. | The state read Enabled, and a stale gateway destroyed the old version. | `TestReportedVersioningIsInForce` |
+| A task maps a file, closes it and deletes it. | It passed its disk limit and the reserve, with cgroups too: the reserve applied only to visible scratch space. | `TestDeletedMappedFilesCountAsDisk`, `TestDeletedMappedFilesLeaveTheReserve` |
+
+**Marks.** A shard identity that stores record has a first contact, at which a store would adopt an empty shard. So the
+evidence is kept in the shard, and written only while the shard knows the writer of every copy on that disk. It is keyed by a random
+disk ID and not by the node, because the storage nodes may have started empty as well and get their volumes back first.
+The price is a leak: a disk that holds an unregistered writer's orphan before its first mark never collects such orphans in that shard.
+
+## Changed tests, second reading
+
+| Test | Was the old one wrong? | As strict? |
+| --- | --- | --- |
+| `TestLivenessWorksWithoutMajority` | Yes: a cached map may lag. | Yes, it still compares the exact version. |
+| `TestWithoutMajorityNothingIsReportedAbsent` | Yes: under a lease, BucketNotEmpty is right. | No DeleteBucket ran under a lease any more. That of an empty bucket now does, and must get 503. |
+| `testFailureAndRetry` | Yes: 11 tasks had to end within 2 s, which asserts speed. | It no longer had a job time out or a retry raise the timeout. `testTimeoutAndRetry` does, with one task. |
+| `TestKilledNodeIsRetriedOnTheOtherCopy` | Yes, since saturated holders may use temporary copies. | It would have passed with no task on a holder. Now most must be, and some of the killed node's inputs on their other copy. |
+| `writeOnce` and `requireEqualState` in `consensus` | Yes: a resent increment may count twice. | Yes: counts stay exact, the proposal may not fail, and the comparison only waits longer. |
+| The write benchmark's `OnResend` | Yes: an attempt of unknown outcome may apply late. | As far as a client can tell. Only a resent write of the same key is accepted, never after a failed dial, and each case is logged. It cannot tell that from the loss of the later write. |
+
+## Open, by reasoning only
+
+- If all replicas of a shard are rolled back, its marks and writers survive, and later copies are collected as orphans.
+- A shard that loses its state between a node's check and its first mark, one request later, is marked wrongly.
+- A deleted file whose only descriptor is in transit on a Unix socket escapes the disk limit and the reserve.
