@@ -16,6 +16,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 var errUnknownWriters = errors.New("it knows nothing of some stored copies and may have lost its state; they are kept")
@@ -54,7 +55,7 @@ func (w *storageWorker) markShard(ctx context.Context, shardID uint32) error {
 	}
 	// A live writer registers within registrationDelay. A new listing would meet newer writers.
 	ids := w.listCopyOfEachWriter(shardID)
-	for deadline := time.Now().Add(registrationDelay); len(ids) > 0; sleep(ctx, pollInterval) {
+	for deadline := time.Now().Add(registrationDelay); len(ids) > 0; wait.Pause(ctx, pollInterval) {
 		unknown, err := w.selectUnknown(ctx, ids)
 		if err != nil {
 			return err
