@@ -64,7 +64,8 @@ not help, since any disk may be lost. Its own survey normally tells it again. Th
 - A replica listed only the incarnation that it had learned last. A restarted one can learn the new one first and the old one second, and so
   hid the restart. It now lists all that may be live, until one echoes the current epoch, which proves it the newest.
 
-Each has a scripted test that failed before. That the two rules suffice is reasoned; the Spin model still has one restart.
+Each has a scripted test that failed before. `test/model/restarts.pml` has one wiped and one intact restart in either
+order (1.0 million states), and loses a committed entry without the first rule. It has no notices, and the second rule is only reasoned.
 
 ## Not covered
 

@@ -17,7 +17,7 @@ package consensus
 //
 // A surveyed peer may restart too, and forget the first restart. Its own survey then either tells it
 // again, or tells its peers of the second restart before they answer the first survey. So a reply
-// counts only while no other incarnation of its sender can be the live one.
+// counts only while no other incarnation of its sender can be the live one. test/model/restarts.pml models this.
 
 import (
 	"maps"
