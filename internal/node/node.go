@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,8 +30,6 @@ import (
 	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
-
-const uploadPollInterval = 50 * time.Millisecond
 
 // Node is a running node. A field is nil unless one of the node's roles needs it.
 type Node struct {
@@ -118,18 +115,6 @@ func (n *Node) addTaskCloser(closer func()) {
 	})
 }
 
-// runListener runs serve in the background. Its error stops the node.
-func (n *Node) runListener(name string, serve func() error) {
-	go func() {
-		if err := serve(); err != nil {
-			select {
-			case n.failure <- fmt.Errorf("%s listener: %w", name, err):
-			default:
-			}
-		}
-	}()
-}
-
 func (n *Node) getDataPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
 
 func (n *Node) openDataDirectory() (err error) {
@@ -151,90 +136,6 @@ func (n *Node) openDataDirectory() (err error) {
 	}
 	n.closers = append(n.closers, lock.Close)
 	return claimDataDirectory(n.config.DataDirectory, n.clusterConfig.ClusterID, n.config.Name)
-}
-
-// openListeners binds the ports before the slow steps, so that a port conflict is reported at once.
-func (n *Node) openListeners() (err error) {
-	if n.config.Listener, err = n.openListener(n.config.Listener, n.config.ListenAddress); err != nil {
-		return fmt.Errorf("RPC listener: %w", err)
-	}
-	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
-		return nil
-	}
-	if n.config.HTTPListenAddress == "" {
-		n.config.HTTPListenAddress = DefaultHTTPListenAddress
-	}
-	if n.config.HTTPListener, err = n.openListener(n.config.HTTPListener, n.config.HTTPListenAddress); err != nil {
-		return fmt.Errorf("HTTP listener: %w", err)
-	}
-	plainListener, scheme := n.config.HTTPListener, "https"
-	if err := n.secureHTTPListener(); err != nil {
-		return err
-	}
-	if n.config.HTTPListener == plainListener {
-		scheme = "http"
-	}
-	n.logger.Info("gateway listening", "endpoint", scheme+"://"+plainListener.Addr().String())
-	return nil
-}
-
-// openListener listens on address unless listener is set. The result is closed with the node.
-func (n *Node) openListener(listener net.Listener, address string) (_ net.Listener, err error) {
-	if listener == nil {
-		if listener, err = net.Listen("tcp", address); err != nil {
-			return nil, err
-		}
-	}
-	listener = &onceClosedListener{listener, sync.OnceValue(listener.Close)}
-	n.addCloser(func() { _ = listener.Close() }) // Its server has usually closed it.
-	return listener, nil
-}
-
-// onceClosedListener makes a second Close wait for the first, so that the port is free when Node.Close returns.
-type onceClosedListener struct {
-	net.Listener
-	closeOnce func() error
-}
-
-func (l *onceClosedListener) Close() error { return l.closeOnce() }
-
-func (n *Node) openStore() (err error) {
-	if !n.config.hasRole(clusterpb.Role_ROLE_STORAGE) {
-		return nil
-	}
-	n.Store, err = blob.OpenStore(blob.Config{
-		FS: n.newTimedFS("blob"), Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
-	})
-	if err != nil {
-		return fmt.Errorf("open the blob store: %w", err)
-	}
-	n.closers = append(n.closers, n.Store.Close)
-	return nil
-}
-
-func (n *Node) openSandboxes() error {
-	if n.Store == nil || n.config.DisableTasks {
-		return nil
-	}
-	privatePaths := []string{n.config.ConfigDirectory, n.config.DataDirectory}
-	if n.config.HTTPKeyFile != "" {
-		privatePaths = append(privatePaths, n.config.HTTPKeyFile)
-	}
-	manager, err := sandbox.NewManager(sandbox.Config{
-		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
-		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), KeepsSpare: true, Logger: n.logger,
-	})
-	if err != nil {
-		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)
-		return nil
-	}
-	n.Sandboxes = manager
-	n.addTaskCloser(manager.Close)
-	n.taskResources, err = agent.DetectResources(n.config.DataDirectory)
-	if n.config.TaskSlots > 0 {
-		n.taskResources.Millicores = uint64(n.config.TaskSlots) * 1000
-	}
-	return err
 }
 
 func (n *Node) createMember() error {
@@ -274,31 +175,6 @@ func (n *Node) createObjectService() error {
 	return nil
 }
 
-func (n *Node) startStorage() error {
-	if n.Store == nil {
-		return nil
-	}
-	n.countUploads = blob.Serve(n.transport, n.Store, n.Objects.Blobs)
-	n.Member.AddStatusSource(func(status *clusterpb.NodeStatus) {
-		usage := n.Store.GetUsage()
-		// Placement takes a capacity of 0 for unknown, and this store's usage is known.
-		status.CapacityBytes, status.FreeBytes, status.CopyCount = max(usage.CapacityBytes, 1), usage.FreeBytes, usage.CopyCount
-	})
-	if n.Sandboxes == nil {
-		return nil
-	}
-	taskAgent, err := agent.New(agent.Config{
-		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Logger: n.logger,
-		Resources: n.taskResources, NodesPerMachine: n.config.NodesPerMachine, Directory: n.getDataPath(agentDirectoryName),
-	})
-	if err != nil {
-		return fmt.Errorf("start the task agent: %w", err)
-	}
-	n.taskAgent = taskAgent
-	n.addTaskCloser(taskAgent.Close)
-	return nil
-}
-
 func (n *Node) startMaintenance() error {
 	var isShardLeader func(uint32) bool
 	if n.config.hasRole(clusterpb.Role_ROLE_METADATA) {
@@ -330,17 +206,4 @@ func (n *Node) joinCluster() error {
 	n.addCloser(n.waitForUploads)
 	n.addCloser(n.Member.Leave)
 	return nil
-}
-
-// waitForUploads lets a leaving storage node finish its streams. A writer survives the loss of one
-// of its nodes, but a rolling restart would otherwise end the second during a long upload.
-func (n *Node) waitForUploads() {
-	if n.countUploads == nil || n.countUploads() == 0 {
-		return
-	}
-	n.logger.Info("waiting for uploads in progress", "upload_count", n.countUploads())
-	// The last sleep lets the reply to the last commit leave.
-	for deadline, isBusy := time.Now().Add(n.config.getDrainTimeout()), true; isBusy && time.Now().Before(deadline); time.Sleep(uploadPollInterval) {
-		isBusy = n.countUploads() > 0
-	}
 }

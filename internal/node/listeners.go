@@ -1,0 +1,66 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+)
+
+// runListener runs serve in the background. Its error stops the node.
+func (n *Node) runListener(name string, serve func() error) {
+	go func() {
+		if err := serve(); err != nil {
+			select {
+			case n.failure <- fmt.Errorf("%s listener: %w", name, err):
+			default:
+			}
+		}
+	}()
+}
+
+// openListeners binds the ports before the slow steps, so that a port conflict is reported at once.
+func (n *Node) openListeners() (err error) {
+	if n.config.Listener, err = n.openListener(n.config.Listener, n.config.ListenAddress); err != nil {
+		return fmt.Errorf("RPC listener: %w", err)
+	}
+	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
+		return nil
+	}
+	if n.config.HTTPListenAddress == "" {
+		n.config.HTTPListenAddress = DefaultHTTPListenAddress
+	}
+	if n.config.HTTPListener, err = n.openListener(n.config.HTTPListener, n.config.HTTPListenAddress); err != nil {
+		return fmt.Errorf("HTTP listener: %w", err)
+	}
+	plainListener, scheme := n.config.HTTPListener, "https"
+	if err := n.secureHTTPListener(); err != nil {
+		return err
+	}
+	if n.config.HTTPListener == plainListener {
+		scheme = "http"
+	}
+	n.logger.Info("gateway listening", "endpoint", scheme+"://"+plainListener.Addr().String())
+	return nil
+}
+
+// openListener listens on address unless listener is set. The result is closed with the node.
+func (n *Node) openListener(listener net.Listener, address string) (_ net.Listener, err error) {
+	if listener == nil {
+		if listener, err = net.Listen("tcp", address); err != nil {
+			return nil, err
+		}
+	}
+	listener = &onceClosedListener{listener, sync.OnceValue(listener.Close)}
+	n.addCloser(func() { _ = listener.Close() }) // Its server has usually closed it.
+	return listener, nil
+}
+
+// onceClosedListener makes a second Close wait for the first, so that the port is free when Node.Close returns.
+type onceClosedListener struct {
+	net.Listener
+	closeOnce func() error
+}
+
+func (l *onceClosedListener) Close() error { return l.closeOnce() }

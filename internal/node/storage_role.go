@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/agent"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+)
+
+const uploadPollInterval = 50 * time.Millisecond
+
+func (n *Node) openStore() (err error) {
+	if !n.config.hasRole(clusterpb.Role_ROLE_STORAGE) {
+		return nil
+	}
+	n.Store, err = blob.OpenStore(blob.Config{
+		FS: n.newTimedFS("blob"), Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the blob store: %w", err)
+	}
+	n.closers = append(n.closers, n.Store.Close)
+	return nil
+}
+
+func (n *Node) openSandboxes() error {
+	if n.Store == nil || n.config.DisableTasks {
+		return nil
+	}
+	privatePaths := []string{n.config.ConfigDirectory, n.config.DataDirectory}
+	if n.config.HTTPKeyFile != "" {
+		privatePaths = append(privatePaths, n.config.HTTPKeyFile)
+	}
+	manager, err := sandbox.NewManager(sandbox.Config{
+		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
+		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), KeepsSpare: true, Logger: n.logger,
+	})
+	if err != nil {
+		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)
+		return nil
+	}
+	n.Sandboxes = manager
+	n.addTaskCloser(manager.Close)
+	n.taskResources, err = agent.DetectResources(n.config.DataDirectory)
+	if n.config.TaskSlots > 0 {
+		n.taskResources.Millicores = uint64(n.config.TaskSlots) * 1000
+	}
+	return err
+}
+
+func (n *Node) startStorage() error {
+	if n.Store == nil {
+		return nil
+	}
+	n.countUploads = blob.Serve(n.transport, n.Store, n.Objects.Blobs)
+	n.Member.AddStatusSource(func(status *clusterpb.NodeStatus) {
+		usage := n.Store.GetUsage()
+		// Placement takes a capacity of 0 for unknown, and this store's usage is known.
+		status.CapacityBytes, status.FreeBytes, status.CopyCount = max(usage.CapacityBytes, 1), usage.FreeBytes, usage.CopyCount
+	})
+	if n.Sandboxes == nil {
+		return nil
+	}
+	taskAgent, err := agent.New(agent.Config{
+		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Logger: n.logger,
+		Resources: n.taskResources, NodesPerMachine: n.config.NodesPerMachine, Directory: n.getDataPath(agentDirectoryName),
+	})
+	if err != nil {
+		return fmt.Errorf("start the task agent: %w", err)
+	}
+	n.taskAgent = taskAgent
+	n.addTaskCloser(taskAgent.Close)
+	return nil
+}
+
+// waitForUploads lets a leaving storage node finish its streams. A writer survives the loss of one
+// of its nodes, but a rolling restart would otherwise end the second during a long upload.
+func (n *Node) waitForUploads() {
+	if n.countUploads == nil || n.countUploads() == 0 {
+		return
+	}
+	n.logger.Info("waiting for uploads in progress", "upload_count", n.countUploads())
+	// The last sleep lets the reply to the last commit leave.
+	for deadline, isBusy := time.Now().Add(n.config.getDrainTimeout()), true; isBusy && time.Now().Before(deadline); time.Sleep(uploadPollInterval) {
+		isBusy = n.countUploads() > 0
+	}
+}
