@@ -129,10 +129,12 @@ func TestIsolatedSiteRefusesReadsAndWrites(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.putObject("key", 1)
 	f.Network.Partition([2]string{clustertest.East, clustertest.West}, [2]string{clustertest.East, clustertest.Witness})
-	// Until then a lease holder's answers are current, because nothing commits without it.
-	time.Sleep(consensus.LeaseDuration)
-	ctx := f.newContext(2 * time.Second)
 	f.runConcurrently(3, func(number int) (err error) {
+		// Until its lease ends, a holder's answers are current, because nothing commits without it. A write fails at any time.
+		if number > 0 {
+			time.Sleep(consensus.LeaseDuration)
+		}
+		ctx := f.newContext(2 * time.Second)
 		switch number {
 		case 0:
 			_, err = putObject(ctx, f.east, "new", 1, &metadatapb.Condition{MustNotExist: true})
