@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -98,7 +99,7 @@ func newLayout() (*layout, error) {
 	for index := range l.Nodes {
 		if node := &l.Nodes[index]; node.HasRole("gateway") {
 			var err error
-			if node.HTTPAddress, err = l.findHTTPAddress(); err != nil {
+			if node.HTTPAddress, err = findHTTPAddress(); err != nil {
 				return nil, err
 			}
 		}
@@ -132,15 +133,27 @@ func (l *layout) allocateAddress() string {
 	}
 }
 
-func (l *layout) findHTTPAddress() (address string, err error) {
+func findHTTPAddress() (address string, err error) {
 	for range 100 {
 		address = net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+rand.IntN(lastPort-firstPort)))
-		taken := slices.ContainsFunc(l.Nodes, func(node Node) bool { return node.HTTPAddress == address })
-		if err = checkAddress(address); err == nil && !taken {
+		if err = cmp.Or(checkAddress(address), reserveAddress(address)); err == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("find a free port for a gateway: %w", err)
+}
+
+// reservations keeps the listeners of reserveAddress open.
+var reservations sync.Map
+
+// reserveAddress holds an abstract socket name until this process exits, so that
+// another local cluster does not choose the address of a gateway that is not running.
+func reserveAddress(address string) error {
+	listener, err := net.Listen("unix", "@mobula-dev-"+address)
+	if err == nil {
+		reservations.Store(address, listener)
+	}
+	return err
 }
 
 func checkAddress(address string) error {

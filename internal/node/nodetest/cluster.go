@@ -14,7 +14,6 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -83,15 +82,11 @@ func New(t testing.TB, options Options) *Cluster {
 	})
 
 	// On 127.0.0.1, an outgoing connection of any process could take the port of a stopped node.
-	rpcHost := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	listeners := map[string]net.Listener{}
 	openListener := func(name string) string {
 		if listeners[name] == nil {
-			address := rpcHost + ":0"
-			if strings.HasSuffix(name, "/http") {
-				address = "127.0.0.1:0"
-			}
-			listener, err := net.Listen("tcp", address)
+			listener, err := net.Listen("tcp", host+":0")
 			require.NoError(t, err)
 			listeners[name] = listener
 		}
