@@ -222,7 +222,7 @@ func TestLeadersSpreadOverDataSites(t *testing.T) {
 	for id := testGroup + 1; id <= testGroup+8; id++ {
 		for _, name := range fiveVoters {
 			node := c.nodes[name]
-			group, err := node.host.StartGroup(GroupConfig{ID: id, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, StateMachine: counterMachine{&node.failApply}})
+			group, err := node.host.StartGroup(GroupConfig{ID: id, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, StateMachine: counterMachine{&node.failApply, &node.applyDelay}})
 			require.NoError(t, err)
 			if name == "witness-1" {
 				groups = append(groups, group)

@@ -46,7 +46,10 @@ func TestMain(m *testing.M) {
 
 // counterMachine applies "key=padding": it increments the key's counter, stores the padding
 // after it, and returns the new count. So a lost or repeated command is visible.
-type counterMachine struct{ failApply *atomic.Bool }
+type counterMachine struct {
+	failApply  *atomic.Bool
+	applyDelay *atomic.Int64
+}
 
 func (counterMachine) Load(pebble.Reader) error { return nil }
 func (counterMachine) Publish(uint64)           {}
@@ -55,6 +58,7 @@ func (m counterMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) ([]
 	if m.failApply.Load() {
 		return nil, errors.New("injected apply failure")
 	}
+	time.Sleep(time.Duration(m.applyDelay.Load()))
 	key, padding, _ := strings.Cut(string(command), "=")
 	count, err := getCounter(batch, key)
 	if err != nil {
@@ -87,9 +91,11 @@ type testNode struct {
 	disk      *vfs.MemFS
 	injector  atomic.Pointer[errorfs.InjectorFunc]
 	failApply atomic.Bool
-	transport *rpc.Transport
-	host      *Host
-	group     atomic.Pointer[Group]
+	// applyDelay is the time that each command takes, in nanoseconds.
+	applyDelay atomic.Int64
+	transport  *rpc.Transport
+	host       *Host
+	group      atomic.Pointer[Group]
 }
 
 func (n *testNode) getSite() string { return strings.Split(n.name, "-")[0] }
@@ -198,7 +204,7 @@ func (c *testCluster) start(names ...string) {
 }
 
 func (c *testCluster) startGroup(node *testNode) {
-	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, StateMachine: counterMachine{&node.failApply}})
+	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, StateMachine: counterMachine{&node.failApply, &node.applyDelay}})
 	require.NoError(c.t, err)
 	node.group.Store(group)
 }

@@ -183,12 +183,13 @@ func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
 	if r.isTransferring || isFit && now < r.nextTransferTime {
 		return
 	}
-	isInDataSite := slices.Contains(r.loop.dataSites, r.getSite(r.self))
+	// A leader that only lags is selective too: under a general overload, a transfer would help nothing.
+	isSelective := r.isMakingProgress() && slices.Contains(r.loop.dataSites, r.getSite(r.self))
 	for _, id := range r.rankVoters() {
 		if id == r.self && isFit {
 			return
 		}
-		if !isCaughtUp(id) || isFit && isInDataSite && now-r.peers[id].eligibleSince < rebalanceDelay {
+		if !isCaughtUp(id) || isSelective && (now-r.peers[id].eligibleSince < rebalanceDelay || !isFit && !slices.Contains(r.loop.dataSites, r.getSite(id))) {
 			continue
 		}
 		if now > r.nextTransferTime+2*r.transferBackoff {

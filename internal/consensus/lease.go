@@ -81,7 +81,7 @@ type peerLease struct {
 	grantDeadline                bootTime
 	isHolder                     bool
 	holderSince                  bootTime
-	// lastUnfitTime is the last heartbeat, in the loop's time, at which the peer could not be a holder.
+	// lastUnfitTime is the last heartbeat, in the loop's time, at which the peer could not be a holder or had recently lagged.
 	lastUnfitTime time.Duration
 }
 
@@ -275,7 +275,11 @@ func (r *replica) chooseHolder(site string) (chosen *peer) {
 		}
 	}
 	for i := range candidates {
-		switch p := candidates[(i+position)%len(candidates)]; {
+		p := candidates[(i+position)%len(candidates)]
+		if p.hasRecentlyLagged {
+			p.lastUnfitTime = r.loop.now
+		}
+		switch {
 		case !p.isLive() || p.requestClock == 0 || p.acknowledgedIndex < r.recentLastIndexes[0]:
 			p.lastUnfitTime = r.loop.now
 		case chosen == nil, p.isHolder && r.loop.now-chosen.lastUnfitTime < rebalanceDelay:

@@ -93,7 +93,7 @@ func TestStoppedGroupDoesNotBlockTruncation(t *testing.T) {
 	count := c.write(node.name, "key", Majority)
 	require.NoError(t, node.host.StopGroup(testGroup))
 
-	busy, err := node.host.StartGroup(GroupConfig{ID: testGroup + 1, InitialVoters: c.initialVoters, StateMachine: counterMachine{&node.failApply}})
+	busy, err := node.host.StartGroup(GroupConfig{ID: testGroup + 1, InitialVoters: c.initialVoters, StateMachine: counterMachine{&node.failApply, &node.applyDelay}})
 	require.NoError(t, err)
 	c.waitUntil("the first 100 segments are truncated", func() bool {
 		_, err := busy.Propose(t.Context(), append([]byte("key="), make([]byte, 20<<10)...), Majority)

@@ -34,9 +34,9 @@ type peer struct {
 	// surveyReadID is the read request whose answer confirms this leader to surveyIncarnation, or 0.
 	surveyReadID, surveyIncarnation uint64
 
-	// The times are in the loop's time. eligibleSince is the start of an unbroken period of canLead.
+	// The times are in the loop's time. eligibleSince is the start of an unbroken period of canLead without a recent lag.
 	liveDeadline, silenceDeadline, eligibleSince time.Duration
-	canLead                                      bool
+	canLead, hasRecentlyLagged                   bool
 
 	// The last proposal that this replica, as leader, appended for the peer.
 	proposalIncarnation, proposalSequence uint64
@@ -95,6 +95,7 @@ func (p *peer) sealEnvelope() {
 	envelope.Group, envelope.Incarnation, envelope.KnownIncarnations = uint32(r.log.group), r.group.incarnation, r.knownIncarnations
 	envelope.Epoch, envelope.EchoedEpoch = p.epoch, p.echoedEpoch
 	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
+	envelope.RecentlyLagged = r.hasRecentlyLagged()
 	if r.isLeader() {
 		envelope.SiteIndex, envelope.ReplicatedIndex, envelope.SilentSite = r.siteIndex, r.replicatedIndex, r.status.SilentSite
 		p.sentCommit, p.sentSiteIndex = r.log.commit, r.siteIndex
@@ -174,10 +175,10 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	r.learnIncarnations(p, envelope)
 	p.echoedEpoch = envelope.Epoch
 	now := r.loop.now
-	if !p.isLive() || !p.canLead {
+	if !p.isLive() || !p.canLead || p.hasRecentlyLagged {
 		p.eligibleSince = now
 	}
-	p.liveDeadline, p.canLead = now+liveTimeout, envelope.CanLead
+	p.liveDeadline, p.canLead, p.hasRecentlyLagged = now+liveTimeout, envelope.CanLead, envelope.RecentlyLagged
 	if envelope.Writable {
 		p.silenceDeadline = now + siteSilenceTimeout
 		if r.isLeader() && r.status.SilentSite != "" {
@@ -260,8 +261,7 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 		}
 		message.Commit = min(message.Commit, r.acknowledged.index, r.log.getLastIndex())
 	case raftpb.MsgApp:
-		return len(message.Entries) == 0 || r.log.appliedIndex >= r.log.commit ||
-			r.log.countBytesAfter(r.log.appliedIndex) < maxFollowerUnappliedBytes
+		return len(message.Entries) == 0 || r.countBacklogBytes() < r.getUnappliedLimit()
 	case raftpb.MsgSnap:
 		// As an empty append, it is acknowledged as soon as the log reaches id.
 		message.Type = int32(raftpb.MsgApp)

@@ -6,6 +6,7 @@ package consensus
 // therefore applies no command twice. After a silence the proposer sends an empty batch to find out.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (r *replica) takeProposals() {
 	g.mutex.Unlock()
 	for _, batch := range batches {
 		batch.deadline = r.loop.now + proposalTimeout
-		if err := r.checkProposal(batch); err != nil {
+		if err := cmp.Or(r.checkProposal(batch), r.checkApplyLag()); err != nil {
 			r.finishProposal(batch, err)
 		} else {
 			r.unsent = append(r.unsent, batch)
@@ -91,7 +92,7 @@ func (r *replica) checkProposal(batch *proposalBatch) error {
 }
 
 func (r *replica) canAppend() bool {
-	return r.isLeader() && !r.isTransferring && r.log.countBytesAfter(r.log.appliedIndex) < maxLeaderUnappliedBytes
+	return r.isLeader() && !r.isTransferring && r.log.countBytesAfter(r.log.appliedIndex) < r.getUnappliedLimit()
 }
 
 func (r *replica) sendProposals() {

@@ -4,6 +4,7 @@ package consensus
 // serves every batch that arrived before that request was issued, and no other.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -54,7 +55,7 @@ func (r *replica) takeRead() {
 	if r.isLeader() {
 		batch.noticeIndex = r.sentNoticeIndex
 	}
-	if err := r.checkRead(batch); err != nil {
+	if err := cmp.Or(r.checkRead(batch), r.checkApplyLag()); err != nil {
 		batch.complete(err)
 	} else {
 		r.reads = append(r.reads, batch)

@@ -336,7 +336,7 @@ func TestLoadedIndexIsPublishedBeforeAnyFurtherEntry(t *testing.T) {
 	c.crash(excludeNames(threeVoters, node.name)...)
 	require.NoError(t, node.host.StopGroup(testGroup))
 
-	machine := publishingMachine{counterMachine{&node.failApply}, new(atomic.Uint64)}
+	machine := publishingMachine{counterMachine{&node.failApply, &node.applyDelay}, new(atomic.Uint64)}
 	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, StateMachine: machine})
 	require.NoError(t, err)
 	appliedIndex := group.GetStatus().AppliedIndex

@@ -27,9 +27,6 @@ const (
 	maxInflightMessages = 4096
 	maxInflightBytes    = 16 << 20
 	maxApplyingBytes    = 8 << 20
-	// A leader appends no proposal, and a follower no entry, while more than this is unapplied.
-	maxLeaderUnappliedBytes   = 32 << 20
-	maxFollowerUnappliedBytes = 512 << 20
 )
 
 // replica is the protocol state of a Group. It belongs to the event loop.
@@ -61,6 +58,7 @@ type replica struct {
 	hashedDatabase *database
 
 	peerSet
+	applyLag
 	recovery
 	forcedRecovery
 	leadership
@@ -90,6 +88,7 @@ func startReplica(g *Group, state appliedState) {
 func (r *replica) restartNode(state appliedState) {
 	log := r.log
 	log.appliedIndex, r.lastApplyProgress = state.index, r.loop.now
+	r.sampleIndex, r.sampleTime, r.isLagging = 0, r.loop.now, false
 	r.setMembership(state.membership)
 	if state.discardReason != nil {
 		r.status.DiscardCount++
@@ -143,9 +142,10 @@ func (r *replica) isRecovering() bool { return r.isBehindSurvey() || r.needsSnap
 // canCampaign is the condition for safety; canLead adds those for good service.
 func (r *replica) canCampaign() bool { return !r.isRecovering() && r.isWritable() && !r.isStopping }
 
-func (r *replica) canLead() bool {
-	return r.canCampaign() && !r.isAwaitingSnapshot() && r.loop.now-r.lastApplyProgress < applyStallTimeout &&
-		r.log.countBytesAfter(r.log.appliedIndex) < 2*maxLeaderUnappliedBytes
+func (r *replica) canLead() bool { return r.isMakingProgress() && !r.isLagging }
+
+func (r *replica) isMakingProgress() bool {
+	return r.canCampaign() && !r.isAwaitingSnapshot() && r.loop.now-r.lastApplyProgress < applyStallTimeout
 }
 
 // activate makes the loop call advance at the end of this iteration.
@@ -175,6 +175,7 @@ func (r *replica) tick() {
 	if r.log.appliedIndex >= r.log.commit {
 		r.lastApplyProgress = r.loop.now
 	}
+	r.tickApplyLag()
 	isHeartbeatTick := r.loop.now%heartbeatInterval == 0
 	switch {
 	case r.isIsolated:

@@ -86,6 +86,8 @@ type Envelope struct {
 	Writable bool `protobuf:"varint,8,opt,name=writable,proto3" json:"writable,omitempty"`
 	// The sender is caught up and has a working disk and database.
 	CanLead bool `protobuf:"varint,9,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	// The sender has recently applied or synced entries too slowly. See lag.go.
+	RecentlyLagged bool `protobuf:"varint,16,opt,name=recently_lagged,json=recentlyLagged,proto3" json:"recently_lagged,omitempty"`
 	// The entries up to this index are committed and durable in every data site.
 	SiteIndex uint64 `protobuf:"varint,10,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
 	// From a leader: every replica holds the entries up to this index.
@@ -198,6 +200,13 @@ func (x *Envelope) GetWritable() bool {
 func (x *Envelope) GetCanLead() bool {
 	if x != nil {
 		return x.CanLead
+	}
+	return false
+}
+
+func (x *Envelope) GetRecentlyLagged() bool {
+	if x != nil {
+		return x.RecentlyLagged
 	}
 	return false
 }
@@ -1353,7 +1362,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"B\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xf5\x06\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\x9e\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1363,7 +1372,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bmessages\x18\x06 \x03(\v2\x19.mobula.consensus.MessageR\bmessages\x128\n" +
 	"\tproposals\x18\a \x03(\v2\x1a.mobula.consensus.ProposalR\tproposals\x12\x1a\n" +
 	"\bwritable\x18\b \x01(\bR\bwritable\x12\x19\n" +
-	"\bcan_lead\x18\t \x01(\bR\acanLead\x12\x1d\n" +
+	"\bcan_lead\x18\t \x01(\bR\acanLead\x12'\n" +
+	"\x0frecently_lagged\x18\x10 \x01(\bR\x0erecentlyLagged\x12\x1d\n" +
 	"\n" +
 	"site_index\x18\n" +
 	" \x01(\x04R\tsiteIndex\x12)\n" +

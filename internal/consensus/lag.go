@@ -1,0 +1,80 @@
+package consensus
+
+// Backpressure from the applier. A replica that applies too slowly first sheds work: it refuses new requests,
+// so that routers use another replica, and gives up its lease and its leadership. If its backlog still grows,
+// it takes entries only as fast as it applies them. The group then commits without it, or at its rate if a
+// majority or its site needs it. If every replica lags, all refuse requests until their backlogs have drained.
+
+import (
+	"time"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// A replica lags from when a committed entry has waited maxApplyLag until one is applied within recoveredApplyLag.
+	maxApplyLag       = time.Second
+	recoveredApplyLag = 400 * time.Millisecond
+	// The hold-down is the time after a lag or a stall of the log in which a replica takes leadership or a lease only from an unfit one.
+	// It grows each time that the replica is slow again within maxHoldDown of its end.
+	minHoldDown    = 4 * time.Second
+	maxHoldDown    = 2 * time.Minute
+	holdDownFactor = 4
+
+	// The replicas of a host have equal shares of maxHostUnappliedBytes, of at least minUnappliedBytes.
+	maxHostUnappliedBytes = 48 << 20
+	minUnappliedBytes     = 2 << 20
+	// maxSnapshotBacklogBytes replaces the share of a replica that cannot apply until a snapshot has arrived.
+	maxSnapshotBacklogBytes = 512 << 20
+)
+
+// applyLag times one committed entry at a time.
+type applyLag struct {
+	sampleIndex                       uint64
+	sampleTime, holdDown, holdDownEnd time.Duration
+	isLagging                         bool
+}
+
+func (r *replica) tickApplyLag() {
+	now := r.loop.now
+	if age := now - r.sampleTime; r.log.appliedIndex >= r.sampleIndex || r.isAwaitingSnapshot() {
+		r.isLagging = r.isLagging && age > recoveredApplyLag
+		r.sampleIndex, r.sampleTime = r.log.commit, now
+	} else if age > maxApplyLag {
+		r.isLagging = true
+	}
+	if r.isLagging || r.loop.isDiskStalled() {
+		if !r.hasRecentlyLagged() {
+			if now > r.holdDownEnd+maxHoldDown {
+				r.holdDown = 0
+			}
+			r.holdDown = min(max(holdDownFactor*r.holdDown, minHoldDown), maxHoldDown)
+			r.group.logger.Warn("replica is too slow to lead", "disk_stalled", r.loop.isDiskStalled(), "unapplied_bytes", r.countBacklogBytes())
+		}
+		r.holdDownEnd = now + r.holdDown
+	}
+}
+
+func (r *replica) hasRecentlyLagged() bool { return r.loop.now < r.holdDownEnd }
+
+// checkApplyLag returns the error for a new request. Those that were already accepted continue.
+func (r *replica) checkApplyLag() error {
+	if !r.isLagging {
+		return nil
+	}
+	return rpc.Errorf(rpc.Overloaded, "replica of group %d on node %s has not applied %d committed entries",
+		r.log.group, r.group.host.self.Name, r.log.commit-min(r.log.appliedIndex, r.log.commit))
+}
+
+// countBacklogBytes returns the size of the entries that are committed and unapplied.
+func (r *replica) countBacklogBytes() int64 {
+	return r.log.countBytesAfter(r.log.appliedIndex) - r.log.countBytesAfter(r.log.commit)
+}
+
+// getUnappliedLimit bounds a leader's unapplied entries, and the committed ones among a follower's.
+func (r *replica) getUnappliedLimit() int64 {
+	if r.needsSnapshot() {
+		return maxSnapshotBacklogBytes
+	}
+	return max(maxHostUnappliedBytes/int64(max(len(r.loop.replicas), 1)), minUnappliedBytes)
+}
