@@ -118,6 +118,7 @@ func TestWriteOfUnknownOutcomeIsAbsentOrWhole(t *testing.T) {
 		if _, err := f.client.HeadObject(f.ctx, bucketName, key); client.IsNotFound(err) {
 			delete(f.expected, key)
 		} else {
+			require.NoError(t, err)
 			committedCount++
 		}
 	}
