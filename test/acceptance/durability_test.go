@@ -21,7 +21,7 @@ import (
 func writeUntilFault(t *testing.T, c *harness.Cluster, fault func()) map[string][]byte {
 	require.NoError(t, c.East.CreateBucket(t.Context(), bucket))
 	confirmed := map[string][]byte{"empty": {}, "one-chunk": harness.GenerateBytes(1, 1<<20), "streamed": harness.GenerateBytes(2, 3<<20+1), "multipart": harness.GenerateBytes(3, client.PartSize+5)}
-	putObjects(t, c.West, confirmed)
+	harness.PutObjects(t, c.West, confirmed)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var mutex sync.Mutex
@@ -44,7 +44,7 @@ func writeUntilFault(t *testing.T, c *harness.Cluster, fault func()) map[string]
 		mutex.Lock()
 		defer mutex.Unlock()
 		return len(confirmed) > 500
-	}, recoveryTimeout, pollInterval)
+	}, harness.RecoveryTimeout, harness.PollInterval)
 	fault()
 	time.Sleep(time.Second) // Any write that is confirmed after the fault must be readable too.
 	return confirmed
@@ -62,7 +62,7 @@ func TestConfirmedWritesSurviveSiteLoss(t *testing.T) {
 		t.Run(lost, func(t *testing.T) {
 			c := harness.StartCluster(t, devcluster.Options{})
 			confirmed := writeUntilFault(t, c, func() { require.NoError(t, c.Kill(t.Context(), lost)) })
-			requireObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[surviving]}), confirmed)
+			harness.RequireObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[surviving]}), confirmed)
 
 			survivor := c.NewClient(client.Config{Endpoints: c.Status.Endpoints[surviving], DisableRetries: true})
 			_, err := survivor.PutObject(t.Context(), bucket, "during-outage", []byte("x"), client.PutOptions{})
@@ -71,8 +71,8 @@ func TestConfirmedWritesSurviveSiteLoss(t *testing.T) {
 
 			c.Restart(devcluster.Options{})
 			returned := c.NewClient(client.Config{Endpoints: c.Status.Endpoints[lost]})
-			putObjects(t, returned, map[string][]byte{"after-outage": []byte("x")})
-			requireObjects(t, returned, confirmed)
+			harness.PutObjects(t, returned, map[string][]byte{"after-outage": []byte("x")})
+			harness.RequireObjects(t, returned, confirmed)
 		})
 	}
 }
@@ -83,21 +83,21 @@ func TestFullRestartLosesNothing(t *testing.T) {
 		require.NoError(t, c.Kill(t.Context(), devcluster.East, devcluster.West, devcluster.Witness))
 	})
 	c.Restart(devcluster.Options{})
-	requireObjects(t, c.East, confirmed)
+	harness.RequireObjects(t, c.East, confirmed)
 
 	added := map[string][]byte{"empty": []byte("overwritten"), "added": []byte("added")}
-	putObjects(t, c.East, added)
+	harness.PutObjects(t, c.East, added)
 	maps.Copy(confirmed, added)
 	require.NoError(t, c.Down(t.Context()))
 	c.Restart(devcluster.Options{})
-	requireObjects(t, c.West, confirmed)
+	harness.RequireObjects(t, c.West, confirmed)
 }
 
 func TestIsolatedSiteRefusesReadsAndWrites(t *testing.T) {
 	c := harness.StartCluster(t, devcluster.Options{})
 	require.NoError(t, c.East.CreateBucket(t.Context(), bucket))
 	objects := map[string][]byte{"sample": []byte("ACGT")}
-	putObjects(t, c.East, objects)
+	harness.PutObjects(t, c.East, objects)
 	require.NoError(t, c.Partition(t.Context(), "east:west", "east:witness"))
 	time.Sleep(5 * time.Second) // The documented time after which the minority refuses everything.
 
@@ -115,20 +115,20 @@ func TestIsolatedSiteRefusesReadsAndWrites(t *testing.T) {
 	} {
 		requests.Go(func() { requireUnavailable(t, request()) })
 	}
-	requireObjects(t, c.West, objects)
+	harness.RequireObjects(t, c.West, objects)
 	requests.Wait()
 
 	require.NoError(t, c.Heal(ctx))
 	objects["healed"] = []byte("TGCA")
-	putObjects(t, c.East, objects)
-	requireObjects(t, c.West, objects)
+	harness.PutObjects(t, c.East, objects)
+	harness.RequireObjects(t, c.West, objects)
 }
 
 func TestCutBetweenDataSitesRefusesWritesAndServesReads(t *testing.T) {
 	c := harness.StartCluster(t, devcluster.Options{})
 	confirmed := writeUntilFault(t, c, func() { require.NoError(t, c.Partition(t.Context(), "east:west")) })
 	for _, endpoints := range c.Status.Endpoints {
-		requireObjects(t, c.NewClient(client.Config{Endpoints: endpoints}), confirmed)
+		harness.RequireObjects(t, c.NewClient(client.Config{Endpoints: endpoints}), confirmed)
 		writer := c.NewClient(client.Config{Endpoints: endpoints, DisableRetries: true})
 		_, err := writer.PutObject(t.Context(), bucket, "during-cut", []byte("x"), client.PutOptions{})
 		requireUnavailable(t, err)
@@ -145,8 +145,8 @@ func TestWritesContinueWithoutAnyOneNode(t *testing.T) {
 		for index := range 64 {
 			objects[fmt.Sprint("small/", index)] = harness.GenerateBytes(round<<8+index, 4096)
 		}
-		putObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.East], DisableRetries: true}), objects)
-		requireObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.West], DisableRetries: true}), objects)
+		harness.PutObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.East], DisableRetries: true}), objects)
+		harness.RequireObjects(t, c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.West], DisableRetries: true}), objects)
 		require.NoError(t, c.Resume(node))
 		require.NoError(t, c.WaitUntilReady(t.Context()))
 	}

@@ -13,7 +13,8 @@ import (
 const (
 	// RecoveryTimeout bounds waits for a state that must come. It is no speed assertion.
 	RecoveryTimeout = 2 * time.Minute
-	pollInterval    = 20 * time.Millisecond
+	// PollInterval separates the checks of such a wait.
+	PollInterval = 20 * time.Millisecond
 )
 
 // FetchText returns status 0 if there is no complete response.
@@ -33,5 +34,5 @@ func FetchText(url string) (status int, body string) {
 // WaitUntil repeats check until it passes.
 func WaitUntil(t *testing.T, check func(t *assert.CollectT)) {
 	t.Helper()
-	require.EventuallyWithT(t, check, RecoveryTimeout, pollInterval)
+	require.EventuallyWithT(t, check, RecoveryTimeout, PollInterval)
 }

@@ -1,4 +1,4 @@
-package acceptance
+package jobs
 
 import (
 	"bytes"
@@ -27,7 +27,7 @@ func startSlowJob(t *testing.T, c *harness.Cluster) (id string, inputs map[strin
 	for index := range 600 {
 		inputs[fmt.Sprintf("inputs/%04d", index)] = fmt.Appendf(nil, "sample %d\n", index)
 	}
-	putObjects(t, c.East, inputs)
+	harness.PutObjects(t, c.East, inputs)
 	id, err := c.West.SubmitJob(t.Context(), &api.JobSpec{
 		Phases: []api.Phase{{Type: api.Map, Command: slowCommand}},
 		Inputs: []string{"s3://runs/inputs/"}, Output: "s3://runs/outputs/",
@@ -44,13 +44,13 @@ func waitForProgress(t *testing.T, c *harness.Cluster, id string) (status *api.J
 		var err error
 		status, err = c.West.GetJobStatus(t.Context(), id)
 		return err == nil && status.SucceededCount > 20
-	}, recoveryTimeout, pollInterval)
+	}, harness.RecoveryTimeout, harness.PollInterval)
 	require.Equal(t, api.JobRunning, status.State)
 	return status
 }
 
 func requireOneResultForEachInput(t *testing.T, c *harness.Cluster, id string, inputs map[string][]byte) *api.JobStatus {
-	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
 	defer cancel()
 	status, err := c.West.WaitJob(ctx, id, client.WaitOptions{})
 	require.NoError(t, err)
@@ -114,7 +114,7 @@ func TestJobWaitsForUnreachableSite(t *testing.T) {
 	require.Eventually(t, func() bool {
 		status, err := c.West.GetJobStatus(t.Context(), id)
 		return err == nil && status.State == api.JobRunning && strings.Contains(status.Waiting, devcluster.East)
-	}, recoveryTimeout, pollInterval)
+	}, harness.RecoveryTimeout, harness.PollInterval)
 	require.NoError(t, c.Heal(t.Context()))
 	requireOneResultForEachInput(t, c, id, inputs)
 }
@@ -132,7 +132,7 @@ func TestJobReadsInputsAsTheyWereAtSubmit(t *testing.T) {
 		}
 	}
 	require.NoError(t, c.East.DeleteObjects(t.Context(), bucket, deleted))
-	putObjects(t, c.West, changed)
+	harness.PutObjects(t, c.West, changed)
 	// A new scheduler lists the inputs again, after the changes.
 	require.NoError(t, c.Kill(t.Context(), waitForProgress(t, c, id).Scheduler))
 	requireOneResultForEachInput(t, c, id, inputs)

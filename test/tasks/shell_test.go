@@ -1,4 +1,4 @@
-package acceptance
+package tasks
 
 import (
 	"bytes"
@@ -29,7 +29,7 @@ func runMobula(t *testing.T, c *harness.Cluster, stdin string, arguments ...stri
 func startClusterWithObjects(t *testing.T, options devcluster.Options, objects map[string][]byte) *harness.Cluster {
 	c := harness.StartCluster(t, options)
 	require.NoError(t, c.East.CreateBucket(t.Context(), bucket))
-	putObjects(t, c.East, objects)
+	harness.PutObjects(t, c.East, objects)
 	return c
 }
 
@@ -69,7 +69,7 @@ func TestShellOnATerminal(t *testing.T) {
 	waitForText := func(expected string) {
 		require.EventuallyWithT(t, func(collect *assert.CollectT) {
 			assert.Contains(collect, runTmux("capture-pane", "-p"), expected)
-		}, recoveryTimeout, pollInterval)
+		}, harness.RecoveryTimeout, harness.PollInterval)
 	}
 	runTmux("-f", os.DevNull, "new-session", "-d", "-x", "100", "-y", "40", harness.Binary+" shell s3://runs/a.txt; echo status $?; sleep 1000")
 	t.Cleanup(func() { _ = exec.Command("tmux", "-S", socket, "kill-server").Run() })
@@ -98,6 +98,6 @@ func TestShellWithoutAClientIsRemoved(t *testing.T) {
 		}
 		return isFound
 	}
-	require.Eventually(t, hasMarker, recoveryTimeout, pollInterval)
-	require.Eventually(t, func() bool { return !hasMarker() }, recoveryTimeout, pollInterval)
+	require.Eventually(t, hasMarker, harness.RecoveryTimeout, harness.PollInterval)
+	require.Eventually(t, func() bool { return !hasMarker() }, harness.RecoveryTimeout, harness.PollInterval)
 }

@@ -1,4 +1,4 @@
-package acceptance
+package tasks
 
 import (
 	"crypto/md5"
@@ -83,11 +83,11 @@ func TestCancelledJobReleasesItsSpace(t *testing.T) {
 		{Type: api.Map, Command: fmt.Sprintf("head -c %d /dev/zero", outputSize)}, {Type: api.Reduce, Command: "cat > scratch; cp scratch copy; sleep 1000"},
 	}})
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return len(findStoredFiles(c, 2*outputSize)) == 2 }, recoveryTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(findStoredFiles(c, 2*outputSize)) == 2 }, harness.RecoveryTimeout, harness.PollInterval)
 	require.GreaterOrEqual(t, len(findStoredFiles(c, outputSize)), 4)
 	require.NoError(t, c.East.CancelJob(t.Context(), id))
 	require.Eventually(t, func() bool {
 		runMobula(t, c, "", "admin", "gc")
 		return len(findStoredFiles(c, outputSize))+len(findStoredFiles(c, 2*outputSize)) == 0
-	}, recoveryTimeout, pollInterval)
+	}, harness.RecoveryTimeout, harness.PollInterval)
 }
