@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -65,7 +66,11 @@ func (fs *spaceWaitingFS) openFile(open func() (vfs.File, error)) (vfs.File, err
 }
 
 func (fs *spaceWaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	file, err := fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	if err != nil || !strings.HasSuffix(name, tableSuffix) {
+		return file, err
+	}
+	return newTableFile(file), nil
 }
 
 func (fs *spaceWaitingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
