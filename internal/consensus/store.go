@@ -98,14 +98,16 @@ func newStore(g *Group) *store {
 
 func (s *store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
 
-// NewDatabaseOptions returns the format and tuning of a group's database. See journal/scale.md.
+// NewDatabaseOptions returns the format and tuning of a group's database. See journal/scale.md and journal/sustained-writes.md.
 func NewDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatVirtualSSTables,
 		MemTableSize: memtableBytes, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
+	// The deletion queue alone exceeds the default share, which would compact nearly every flushed table at once.
+	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	// The other levels inherit the filter.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	return options

@@ -11,15 +11,16 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // BenchmarkApplyPuts applies one writer's PUTs of new keys, with one Pebble batch for each command.
 // A staged write is finalized by the writer's fourth command after it.
 func BenchmarkApplyPuts(b *testing.B) {
 	const writer, commandsInFlight = 1, 4
-	readCPU := func() time.Duration {
-		var usage syscall.Rusage
-		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
 	for _, putCount := range []uint64{1, 16} {
 		for _, incarnations := range [][]uint64{nil, {1, 1}} {
 			b.Run(fmt.Sprint(putCount, "-per-command-staged-", incarnations != nil), func(b *testing.B) {
@@ -39,7 +40,7 @@ func BenchmarkApplyPuts(b *testing.B) {
 					commands = append(commands, encodeMessage(b, command))
 				}
 				r := newTestReplica(b)
-				writeCount, start := 0, readCPU()
+				writeCount, start := 0, readCPUTime(b)
 				b.ResetTimer()
 				for position, command := range commands {
 					reply, err := r.machine.Apply(r.batch, uint64(position+1), command)
@@ -48,7 +49,7 @@ func BenchmarkApplyPuts(b *testing.B) {
 					r.commitBatch()
 					r.machine.Publish(uint64(position + 1))
 				}
-				b.ReportMetric(float64((readCPU()-start).Nanoseconds())/1000/float64(b.N), "cpu-µs/op")
+				b.ReportMetric(float64((readCPUTime(b)-start).Nanoseconds())/1000/float64(b.N), "cpu-µs/op")
 				b.ReportMetric(float64(writeCount)/float64(b.N), "pebble-writes/op")
 			})
 		}
