@@ -76,12 +76,13 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 				continue
 			}
 			missingCount++
+			isRoutine = isRoutine && w.isUnreferenced(ctx, record.Copy)
 			if err := w.startRestoration(ctx, pool, record); err != nil {
 				return err
 			}
 		}
 		rate := clusterRowsPerSecond / float64(max(w.countStorageNodes(), 1))
-		if isRoutine && missingCount == 0 && !w.needsReconciliation.Load() {
+		if isRoutine && !w.needsReconciliation.Load() {
 			rate /= routineRateDivisor
 		}
 		return rows.waitForTurn(ctx, int64(len(page)), rate)
@@ -95,6 +96,14 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 	}
 	w.deferCopies(candidates)
 	return missingCount, nil
+}
+
+// isUnreferenced tells a copy that was deleted after its page was read, which is common under load, from a lost one.
+func (w *storageWorker) isUnreferenced(ctx context.Context, missing *blobpb.Copy) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	record, err := w.objects.Metadata.GetCopyRecord(ctx, missing)
+	return record == nil && err == nil
 }
 
 // scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs.
