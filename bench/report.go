@@ -65,7 +65,8 @@ func (r *Report) recordRequest(scheduled time.Time, err error, names ...string) 
 	defer r.mutex.Unlock()
 	for _, name := range names {
 		operation := r.getOperation(name)
-		if operation.start.IsZero() || scheduled.Before(operation.start) {
+		// An error may belong to the warmup, which must not lower the rate.
+		if err == nil && (operation.start.IsZero() || scheduled.Before(operation.start)) {
 			operation.start = scheduled
 		}
 		operation.end = now

@@ -58,3 +58,9 @@ With a temporary counter in `sendPacket`, before and after both steps:
 
 The guess that fewer packets would lower the idle CPU was not confirmed. At 15,000/s the CPU for a command (54 to 228 µs) followed
 the batch size that the machine's load caused, not the version. Both need a quiet machine.
+
+## By itself at 20 ms
+
+An idle machine, 1,000 PUT/s, three runs; the method is in `docs/performance.md`. The PUT p50 in west falls from 65.8 to 45.1 ms,
+and the p99 of both sites from 68 to 47 ms. GETs do not change. The nodes' CPU for 4,000 PUTs and reading them back
+falls from 27.8 s (27.7 to 28.0) to 26.4 s (26.2 to 27.3), so no cost showed.

@@ -35,3 +35,11 @@ shared 32-core machine.
 Across real sites a listing also waits for the slowest shard's ReadIndex, at least one round trip. The
 target of 13 ms at 20 ms between sites therefore needs read leases; the merge leaves room for it.
 A page of common prefixes still makes about 16,000 seeks, because every shard has every directory.
+
+## The client was the larger half
+
+With leases, a page of 1,000 keys took 11.5 to 15.5 ms on an idle local cluster. The guess was the shards or the merge.
+It was `encoding/xml` in the Go client: 8.7 ms against 0.5 ms for one pass over the tags (`BenchmarkDecodeListing`, loaded
+machine). The page now takes 3.8 to 4.3 ms, and 1,000 common prefixes 6.5 to 6.7 ms instead of 9.0 to 11.6 ms. Other clients
+still pay for their own parsers. Over 16 shards and a million keys the two take 4.7 and 15.8 ms (one run); the second
+is the 16,000 seeks and two rounds above, and remains.

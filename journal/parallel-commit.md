@@ -97,3 +97,10 @@ no match yet and so waits for the staged writes (not checked). Earlier runs at a
   outside the log, but then lookups and listings would need to overlay the pending table.
 - The writer's row and the bucket's row are written once for each command. Once for each Pebble batch would save up to two
   writes a command under load, and needs a hook in package consensus.
+
+## By itself at 20 ms
+
+An idle machine, 1,000 PUT/s, three runs; the method is in `docs/performance.md`. The PUT p50 falls from 45.4 to 23.7 ms in east
+and from 65.8 to 44.2 ms in west. The nodes' CPU for 4,000 PUTs and reading them back rises from 27.8 s (27.7 to 28.0)
+to 31.2 s (29.6 to 31.4), or 12%. A GET directly after its key's PUT takes 22 ms, where another takes 1.2 ms.
+With all steps on, ten job submissions a second on the written directory raise the write p99 from 30 to 77 ms.

@@ -52,3 +52,14 @@ was 62 ms, so it makes no round trip; the 13 ms target was not shown.
 At 300 PUTs/s, the longest stall was 0.91 s when a metadata node was killed, 0.94 s when one was paused and 0.17 s when one
 stopped gracefully, with no error. `BenchmarkFailover` had a median of 0.92 s and a worst of 1.07 s; before leases they were
 0.7 to 0.8 s and 0.9 to 1.2 s. The new cost is that the death of a follower that holds a lease stalls writes too.
+
+## By itself at 20 ms
+
+An idle machine, 1,000 requests a second, three runs; the method is in `docs/performance.md`. The GET p50 falls from 23.1 ms in east
+and 43.1 ms in west to 1.6 ms, and the p99 from 45 to 2.5 ms. PUTs do not change. The nodes' CPU for 4,000 PUTs and reading them
+back falls from 27.8 s (27.7 to 28.0) to 25.5 s (25.3 to 26.4).
+
+## Moved copies (reasoned, not timed)
+
+A `ChangeCopy` does not name its key, so at first it conflicted with every read, and repair delayed all of a shard's
+lease reads. It now writes a span for its blob ID, and a lookup adds the spans of the blobs that it returns. Listings return no copies.

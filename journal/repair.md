@@ -49,3 +49,7 @@ therefore also counts from the last time that the site was seen in an outage.
 The donor node decides, because sixteen leaders acting on the same stale heartbeats would each move the whole excess.
 A donor gives in proportion to its excess, and all together give at most a quarter of the deficit in a round. It moves
 only copies whose other node is a partner of the receiver, so rebalancing adds no new pairs that a double failure can hit.
+
+A 40 GB object in an otherwise empty cluster showed a flaw: its node was above its share, and began to send the whole blob to
+an empty neighbour, which would then have been in the same state. The third copy in transit filled the test's tmpfs.
+A blob now moves only if the receiver ends no fuller than the sender.
