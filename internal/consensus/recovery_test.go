@@ -233,9 +233,15 @@ func TestApplyFailureOnAllReplicasNeverServesEmptyState(t *testing.T) {
 	_, err := c.nodes["east-1"].increment(t.Context(), "key", Majority)
 	require.True(t, rpc.IsTransient(err), "%v", err)
 	c.waitUntil("the replica is discarded", func() bool { return c.nodes["east-1"].getStatus().DiscardCount > 0 })
-	for _, node := range c.nodes {
-		_, err := node.readCounter(t.Context(), "row0")
-		require.True(t, rpc.IsTransient(err), "%v", err)
+	for name, node := range c.nodes {
+		wasDiscarded := node.getStatus().DiscardCount > 0
+		count, err := node.readCounter(t.Context(), "row0")
+		// A lease holder that has not reached the failing entry still has its database, and may answer from it.
+		if err == nil && !wasDiscarded {
+			require.EqualValues(t, 1, count, name)
+		} else {
+			require.True(t, rpc.IsTransient(err), "%s: count %d, error %v", name, count, err)
+		}
 	}
 	_, err = c.nodes["east-1"].disk.Stat("/data/raft/group-1/discarded")
 	require.NoError(t, err, "the database stays on disk until it is replaced")
