@@ -58,7 +58,9 @@ func (m counterMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) ([]
 	if m.failApply.Load() {
 		return nil, errors.New("injected apply failure")
 	}
-	time.Sleep(time.Duration(m.applyDelay.Load()))
+	for start := time.Now(); time.Since(start) < time.Duration(m.applyDelay.Load()); {
+		time.Sleep(time.Millisecond)
+	}
 	key, padding, _ := strings.Cut(string(command), "=")
 	count, err := getCounter(batch, key)
 	if err != nil {

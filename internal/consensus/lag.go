@@ -26,6 +26,8 @@ const (
 	minUnappliedBytes     = 2 << 20
 	// maxSnapshotBacklogBytes replaces the share of a replica that cannot apply until a snapshot has arrived.
 	maxSnapshotBacklogBytes = 512 << 20
+	// laggingRetentionFactor times RetainedLogBytes is the most that a leader keeps for a lagging replica.
+	laggingRetentionFactor = 4
 )
 
 // applyLag times one committed entry at a time.
@@ -77,4 +79,13 @@ func (r *replica) getUnappliedLimit() int64 {
 		return maxSnapshotBacklogBytes
 	}
 	return max(maxHostUnappliedBytes/int64(max(len(r.loop.replicas), 1)), minUnappliedBytes)
+}
+
+// limitRetention returns the index after which this leader keeps its log for p, whose log ends at matchIndex.
+// One that stays too slow needs a snapshot sooner than others, so that its backlog does not fill the leaders' memory.
+func (r *replica) limitRetention(p *peer, matchIndex uint64) uint64 {
+	if !p.hasRecentlyLagged {
+		return matchIndex
+	}
+	return max(matchIndex, r.log.findSuffix(laggingRetentionFactor*r.group.host.config.RetainedLogBytes))
 }

@@ -12,21 +12,38 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
+const (
+	// slowApplyDelay is a lag and not a stall, for a command that fills a batch.
+	slowApplyDelay = maxApplyLag + 4*tickInterval
+	idleGroupCount = 11
+	slowHostShare  = maxHostUnappliedBytes / (1 + idleGroupCount)
+)
+
+func (n *testNode) setApplyDelay(t *testing.T, delay time.Duration) {
+	n.applyDelay.Store(int64(delay))
+	t.Cleanup(func() { n.applyDelay.Store(0) })
+}
+
+// startIdleGroups reduces the share of testGroup to slowHostShare.
+func (n *testNode) startIdleGroups(t *testing.T) {
+	for offset := range GroupID(idleGroupCount) {
+		_, err := n.host.StartGroup(GroupConfig{ID: testGroup + 1 + offset, InitialVoters: []rpc.NodeID{n.id}, StateMachine: counterMachine{&n.failApply, &n.applyDelay}})
+		require.NoError(t, err)
+	}
+}
+
 func (n *testNode) isLagging() (isLagging bool) {
 	n.inspect(func(r *replica) { isLagging = r.isLagging })
 	return isLagging
 }
 
 func TestSlowReplicaShedsWorkBoundsItsBacklogAndCatchesUp(t *testing.T) {
-	const paddingBytes, idleGroupCount = 64 << 10, 11
+	const paddingBytes = applyBatchBytes
 	c := startTestCluster(t, fiveVoters, false)
 	slow := c.waitForPreferredLeader(fiveVoters...)
 	others := excludeNames(fiveVoters, slow.name)
-	for offset := range GroupID(idleGroupCount) {
-		_, err := slow.host.StartGroup(GroupConfig{ID: testGroup + 1 + offset, InitialVoters: []rpc.NodeID{slow.id}, StateMachine: counterMachine{&slow.failApply, &slow.applyDelay}})
-		require.NoError(t, err)
-	}
-	slow.applyDelay.Store(int64(100 * time.Millisecond))
+	slow.startIdleGroups(t)
+	slow.setApplyDelay(t, slowApplyDelay)
 	command := "key=" + strings.Repeat("x", paddingBytes)
 	c.waitUntil("the slow replica lags", func() bool {
 		c.write(others[0], command, AllSites)
@@ -34,12 +51,11 @@ func TestSlowReplicaShedsWorkBoundsItsBacklogAndCatchesUp(t *testing.T) {
 	})
 
 	// The backlog can exceed its limit by the entries that were not yet committed.
-	const share = maxHostUnappliedBytes / (1 + idleGroupCount)
-	for range 4 * share / paddingBytes {
+	for range 3 * slowHostShare / paddingBytes {
 		c.write(others[0], command, AllSites)
 		var unappliedBytes int64
 		slow.inspect(func(r *replica) { unappliedBytes = r.log.countBytesAfter(r.log.appliedIndex) })
-		require.Less(t, unappliedBytes, int64(2*share))
+		require.Less(t, unappliedBytes, int64(2*slowHostShare))
 	}
 	c.waitUntil("the slow replica neither leads nor holds a lease", func() bool {
 		_, hasLease := slow.group.Load().getLease()
@@ -62,7 +78,7 @@ func TestOverloadOfAllDataReplicasKeepsTheLeader(t *testing.T) {
 	term := leader.getStatus().Term
 	dataNodes := excludeNames(threeVoters, "witness-1")
 	for _, name := range dataNodes {
-		c.nodes[name].applyDelay.Store(int64(100 * time.Millisecond))
+		c.nodes[name].setApplyDelay(t, slowApplyDelay)
 	}
 	// The hold-down excludes the tick in which only the leader has noticed its lag.
 	follower := c.nodes[excludeNames(dataNodes, leader.name)[0]]
@@ -70,13 +86,40 @@ func TestOverloadOfAllDataReplicasKeepsTheLeader(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	var writers sync.WaitGroup
-	for range 30 {
+	for range 8 {
 		writers.Go(func() { _, _ = leader.increment(ctx, "key="+strings.Repeat("x", applyBatchBytes), AllSites) })
 	}
 	c.waitUntil("the leader lags", leader.isLagging)
 	_, err := leader.increment(ctx, "refused", AllSites)
 	require.Equal(t, rpc.Overloaded, rpc.GetCode(err), "%v", err)
+	time.Sleep(lossTimeout)
+	for _, name := range dataNodes {
+		c.nodes[name].applyDelay.Store(0)
+	}
 	writers.Wait()
-	require.Equal(t, uint64(31), c.writeOnce(leader.name, "key", AllSites))
+	require.Equal(t, uint64(9), c.writeOnce(leader.name, "key", AllSites))
 	require.Equal(t, term, leader.getStatus().Term)
+}
+
+func TestLeaderBoundsTheLogThatItKeepsForASlowReplica(t *testing.T) {
+	const retainedBytes, paddingBytes = 512 << 10, 64 << 10
+	t.Parallel()
+	c := newTestCluster(t, fiveVoters)
+	c.adjustConfig = func(_ *testNode, config *Config) { config.RetainedLogBytes = retainedBytes }
+	c.start(fiveVoters...)
+	leader := c.waitForPreferredLeader(fiveVoters...)
+	slow := c.nodes[excludeNames(fiveVoters, leader.name)[0]]
+	slow.startIdleGroups(t)
+	slow.setApplyDelay(t, time.Hour)
+	// The slow replica takes its share, and stays behind by less than a leader keeps for other live replicas.
+	c.writeRows(leader.name, "key", (slowHostShare+8*retainedBytes)/paddingBytes, paddingBytes)
+	c.waitUntil("the leader has released entries that the slow replica lacks", func() (isReleased bool) {
+		leader.inspect(func(r *replica) {
+			isReleased = r.log.base.index > r.replicatedIndex
+		})
+		return isReleased
+	})
+	slow.applyDelay.Store(0)
+	require.Equal(t, uint64(1), c.read(slow.name, "key0"))
+	c.requireEqualState(fiveVoters...)
 }

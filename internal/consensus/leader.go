@@ -28,7 +28,7 @@ type leadership struct {
 	nextTransferTime, transferBackoff time.Duration
 	// catchUpIndex is the commit index at the previous heartbeat. A peer that holds it is caught up.
 	catchUpIndex uint64
-	// liveReplicatedIndex is the last entry that all live replicas hold.
+	// liveReplicatedIndex is the last entry that all live replicas hold, apart from those that lag too far.
 	liveReplicatedIndex uint64
 	// candidateTicks counts the ticks as a candidate since there was a leader.
 	candidateTicks    int
@@ -79,7 +79,7 @@ func (r *replica) tickLeader() {
 		matches[rpc.NodeID(id)] = progress.Match
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
 		if p := r.peers[rpc.NodeID(id)]; p != nil && p.isLive() {
-			r.liveReplicatedIndex = min(r.liveReplicatedIndex, progress.Match)
+			r.liveReplicatedIndex = min(r.liveReplicatedIndex, r.limitRetention(p, progress.Match))
 		}
 		if progress.State == tracker.StateSnapshot {
 			needSnapshot = append(needSnapshot, id)

@@ -1,0 +1,53 @@
+# Sustained writes with deletes
+
+On six 4-core servers, 15,000 PUTs a second with 90% deleted after 30 s held for about three minutes. Then one server fell
+behind, grew to 6.9 GB, and requests failed for 30 s. Everything below was measured on one machine at a load average
+of 130 to 370. None of it has been repeated on those servers yet.
+
+## Backpressure
+
+The limits were in bytes for each group: 32 MiB for a leader, 64 MiB for a lease, 512 MiB for a follower. A shard's log grows by
+less than 1 MB a second (estimated), so a replica still attracted requests when it was further behind than their timeout.
+The slow server's log also shows it giving up leadership and taking it back 2 to 3 s later, about 20 times. That began
+too early for a 64 MiB backlog and often hit both of its groups at once, so stalls of its disk are the likely cause (reasoned).
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| The leader follows its slowest replica | Rejected: one bad server would limit 11 of 16 shards |
+| One byte counter for the host | Rejected: one stuck group would block the others, the control group included |
+| Lag in time sheds requests, lease and leadership; equal shares of 48 MiB bound memory | Chosen; see `internal/consensus/lag.go` |
+
+- A follower that refuses entries moves its backlog to the leaders, which kept 512 MiB for a live replica. For one that
+  has recently lagged they keep 128 MiB.
+- A lagging leader hands over only to a data site's replica that has not recently lagged. Otherwise a general overload would move
+  every leader to the idle witness and back.
+- A fixed hold-down of 20 s delayed the return of leadership after a single stall. It is now 4 s, and grows fourfold with each recurrence.
+
+In one local run at 6,000 PUT/s with a metadata node pinned to one shared core, that node reported lag in ten groups and handed over
+two; no request failed, the longest stall was 3.3 s, and the node's memory stayed below its neighbours'. A comparison of the old and new
+versions at 5,000 PUT/s showed nothing: no replica lagged in either, and their latency and memory were alike.
+
+## CPU and table writes
+
+`BenchmarkApplyChurn` in `internal/metadata/shard`, 280,000 PUTs on tmpfs. Each figure is one run, and CPU time varies by about 5%.
+
+| Variant | CPU, µs for each PUT | Table bytes for each PUT | Kept |
+| --- | --- | --- | --- |
+| Before | 62.1, 59.2 | 938 | |
+| No tombstone density compactions | 56.9 | 685 | No: they clean up after a mass deletion |
+| Density threshold 0.5 instead of 0.1 | 59.5 | 685 | Yes |
+| That and an L0 threshold of 8 instead of 4 | 58.2 | 515 | Yes; a lookup checks up to two more filters, which was not measured |
+| Threshold 0.5 and 256 KiB index blocks | 60.1 | 685 | No |
+| That and 16 MiB memtables | 54.3 | 506 | No: 11 groups' memtables would take most of the smallest cache |
+| A PUT's lookup through an iterator, because `Get` ignores the last level's filter | 59.1, 56.8 | 938 | No: within noise, and its cache use at full size is unknown |
+
+At 200,000 PUTs, against 50.9 and 52.7 µs, uncompressed L0 tables (51.0), columnar blocks (51.5) and no read sampling (51.6) changed nothing.
+The guess was that options would save much CPU. They save 45% of the disk writes and little else: lookups are 31% of the benchmark
+and memtable insertions 19%. Fewer rows for each object would need another layout. Writing the writer, bucket and pending rows
+once for each batch was not built; the servers' profiles suggest 2 to 3% of their CPU.
+
+- **Table writes.** Pebble writes tables 4 KiB at a time, and those calls were 5.5% of the slow server's CPU. They now pass through a 128 KiB
+  buffer. With `dd`, that size takes 0.04 s of system time for 128 MiB instead of 0.14 s; it was not measured in the product.
+- **Reconciliation.** Both servers' logs show reconciliations that found "missing" copies with none left to restore: they had been deleted after their page was read. One
+  such copy switched a routine pass to twenty times its rate. The rate now rises only if a new lookup still finds the reference.
+  That spreads the same work; the gain was not measured.
