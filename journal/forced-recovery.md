@@ -31,3 +31,10 @@ together with the witness, it serves old reads to its own clients until the link
 **Observed** on a local cluster with two shards and few objects, on a machine with a load average near 180: a
 refused attempt without `--force` and the forced command together took 9 to 13 s in three scenarios. Each of the two
 waits 4 s to tell an election from a lost quorum.
+
+## Emptied replicas formed a new group
+
+`TestPromotionSupersedesADivergedMajority` failed once on a loaded machine, with the four emptied replicas leading an empty group
+in the new epoch and the promoted one following them. A survey that has only empty replies takes the group as new, and the promoted
+replica's reply can be late or, after its restart, not count yet (reasoned from the final state). A group whose term shows a forced
+recovery is now never taken as new.

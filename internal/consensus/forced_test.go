@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -62,6 +63,21 @@ func TestPromotionSupersedesADivergedMajority(t *testing.T) {
 	require.Zero(t, c.read("west-1", "diverged"))
 	require.Equal(t, confirmed, c.read("west-1", "key"))
 	c.requireEqualState(fiveVoters...)
+}
+
+func TestReplicasThatAPromotionEmptiedDoNotFormANewGroup(t *testing.T) {
+	const promoted, self = 1, 2
+	voters, term := []uint64{1, 2, 3, 4, 5}, uint64(1)<<(lineageBits+electionBits)
+	empty := &consensuspb.SurveyReply{
+		Term: term, LastTerm: initialEntry.term, LastIndex: initialEntry.index,
+		Membership: &consensuspb.Membership{Index: initialEntry.index, Voters: voters},
+	}
+	replies := survey{3: empty, 4: empty, 5: empty}
+	require.Equal(t, surveyInsufficient, replies.evaluate(self, empty, voters))
+	replies[promoted] = &consensuspb.SurveyReply{
+		Term: term + 1, LastTerm: term + 1, LastIndex: 9, Membership: &consensuspb.Membership{Index: 9, Voters: []uint64{promoted}},
+	}
+	require.Equal(t, surveyComplete, replies.evaluate(self, empty, voters))
 }
 
 func TestFullDiskDelaysAWriteUntilThereIsSpace(t *testing.T) {

@@ -81,8 +81,12 @@ func (s survey) evaluate(self rpc.NodeID, own *consensuspb.SurveyReply, desiredV
 			return surveyComplete
 		}
 	}
-	_, best, membership := s.summarize(own)
+	term, best, membership := s.summarize(own)
 	if best == initialEntry {
+		// A forced recovery empties every replica but one. They must not elect one of their own.
+		if generation, _ := SplitTerm(term); generation > 0 {
+			return surveyInsufficient
+		}
 		// A new group, unless the initial voters have since been replaced.
 		return min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true))
 	}
