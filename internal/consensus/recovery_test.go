@@ -3,6 +3,8 @@ package consensus
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -33,6 +35,9 @@ func flipBits(t *testing.T, disk *vfs.MemFS, directory, pattern string) {
 	for _, name := range names {
 		if strings.Contains(name, pattern) {
 			data, err := disk.UnsafeGetFileDataBuffer(disk.PathJoin(directory, name))
+			if errors.Is(err, fs.ErrNotExist) {
+				continue // Pebble deletes the inputs of a compaction in the background.
+			}
 			require.NoError(t, err)
 			for offset := 50; offset < len(data); offset += 500 {
 				data[offset] ^= 4
