@@ -163,7 +163,7 @@ func (b *rootBuilder) addSystem() {
 	for target, content := range generatedFiles {
 		b.apply(target, func(path string) error { return os.WriteFile(path, []byte(content), 0o644) })
 	}
-	b.apply(overridePath, func(path string) error { return os.Mkdir(path, 0o755) })
+	b.addDirectory(overridePath)
 	// Some builds of mawk print integers above 2^31 wrongly.
 	if gawk := findProgram(systemPathValue, "gawk"); gawk != "" {
 		b.addLink(gawk, overridePath+"/awk")
