@@ -27,6 +27,7 @@ const (
 	CheckTiming          Check = "timing"
 	CheckSnapshot        Check = "snapshot"
 	CheckExactlyOnce     Check = "exactly-once"
+	CheckVersions        Check = "versions"
 	CheckCoverage        Check = "coverage"
 )
 
@@ -82,6 +83,9 @@ func (h *History) FindViolations(options Options) []Violation {
 		c.checkInstant(job, snapshots[index], registers)
 	}
 	c.checkPasses()
+	if h.IsVersioned {
+		c.checkVersions()
+	}
 	c.checkFaults(options.WithTiming)
 	for _, gap := range h.findCoverageGaps(options.WithJobs) {
 		c.reportViolation(CheckCoverage, "%s", gap)

@@ -156,6 +156,9 @@ type History struct {
 	Values []Value
 	Faults []Fault
 	Jobs   []*Job
+	// IsVersioned means that the bucket keeps every version. Versions then lists them at the end, each key's newest first.
+	IsVersioned bool
+	Versions    []Entry
 	// Passes names the final passes, each of which must read every key.
 	Passes     []string
 	Operations []Operation `json:"-"`

@@ -53,6 +53,8 @@ type Config struct {
 	Log             io.Writer
 	// NodeArguments are appended to each "mobula node" command.
 	NodeArguments []string
+	// IsVersioned enables versioning in the bucket.
+	IsVersioned bool
 }
 
 type run struct {
@@ -104,11 +106,19 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	if r.recorder, err = history.NewRecorder(ctx, history.Target{Gateways: r.gateways, AccessKey: status.AccessKey, SecretKey: status.SecretKey}, config.Seed); err != nil {
 		return nil, err
 	}
+	if config.IsVersioned {
+		if err := r.recorder.EnableVersioning(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if r.runLoad() {
 		r.runStep("settling", r.verifyFinalState)
 	} else {
 		// A cluster that does not recover may also have lost data.
 		r.recorder.RunPass(ctx, "after a stall", devcluster.East, r.RecoveryTimeout)
+	}
+	if config.IsVersioned {
+		r.runStep("a listing of the versions", func() error { return r.waitUntil(r.recorder.RecordVersions) })
 	}
 	r.runStep("a search of the logs", r.findCrashes)
 	return r.recorder.Close(), ctx.Err()
