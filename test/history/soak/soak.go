@@ -111,9 +111,7 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 			return nil, err
 		}
 	}
-	if r.runLoad() {
-		r.runStep("settling", r.verifyFinalState)
-	} else {
+	if !r.runLoad() || !r.runStep("settling", r.verifyFinalState) {
 		// A cluster that does not recover may also have lost data.
 		r.recorder.RunPass(ctx, "after a stall", devcluster.East, r.RecoveryTimeout)
 	}
