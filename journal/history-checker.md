@@ -54,3 +54,28 @@ The former was caught through the job's own count of its result rows, which fail
 The three lease mutants at first survived several runs. The guess was that gateways hedge around a paused holder, which led to `cut-metadata`.
 They survived that too. The cause was that leases and commit notices were then off by default, so eight passing runs that were meant to test them had not.
 Only the mutants revealed that. With leases on, each of the three was caught in its first run, and the first three runs of the real code showed the stall above.
+
+## Second check, with every latency step on
+
+Another model that wrote none of the system compared the docs with the checks and repeated the soak, with `--timing`, leases, commit notices
+and parallel commit. These are all its runs, and each passed. The load average was 170 to 360 for the first three, and about 40 to 50 for the last two.
+
+| Product code | Seed | Bucket | Faults | Operations | Jobs |
+| --- | --- | --- | --- | --- | --- |
+| d9d61b8 | 9100 | plain | all 37 | 311,880 | 261 |
+| d9d61b8 | 9200 | plain | all 37 | 331,678 | 285 |
+| ca52132 | 9300 | versioned | all 37 | 256,828 | 297 |
+| 3f00d82 | 9400 | plain | 12: site removals, drains, lost and damaged metadata nodes | 130,108 | 178 |
+| 240807e | 9500 | plain | all 37 | 393,366 | 404 |
+| 240807e | 9600 | versioned | all 37 | 401,139 | 442 |
+
+**Versions.** A read sees only a key's last write, so a lost or repeated write that was overwritten at once is invisible to it. `--versioning`
+compares the final list of versions with every write. That makes the whole bucket versioned, which was cheaper than a second bucket in the
+history. Doctored histories show that the check can fail; it has no mutant of its own.
+
+**A mutant survived.** `mutants` on ca52132 caught 13 of 14. `no-segment-sync` failed only `availability` and `coverage` in four runs: the soak
+probes for service after its final restart, the probe reads recent keys, and a failed probe skipped the final passes. So the run failed, but did not
+name the loss. A pass now follows that failure too, and the mutant's first run reported 1,209 of 1,225 keys unreadable.
+
+**The docs claimed too much.** "No request fails" is checked only within the faults that are held, and not at their start. The exceptions for resent writes,
+forced removals and a shard's rollback were on other pages or only in this journal. `docs/guarantees.md` now has both.
