@@ -56,6 +56,9 @@ type Router struct {
 	preferences sync.Map
 	// holders maps a GroupID to the latest Status.LeaseHolder that a replica reported.
 	holders sync.Map
+	// GetBackoffFactor, if set before the first use, multiplies the hedge and retry delays. Clients that
+	// number hundreds set it, because their hedges and retries together would sustain an overload.
+	GetBackoffFactor func() int
 }
 
 type preference struct {
@@ -66,6 +69,13 @@ type preference struct {
 // NewRouter returns a Router over the replicas that getReplicas names.
 func NewRouter(transport *rpc.Transport, getReplicas func(GroupID) []rpc.NodeID) *Router {
 	return &Router{transport: transport, getReplicas: getReplicas}
+}
+
+func (r *Router) getBackoffFactor() time.Duration {
+	if r.GetBackoffFactor == nil {
+		return 1
+	}
+	return time.Duration(max(r.GetBackoffFactor(), 1))
 }
 
 // RecordLeaseHolder makes holder, a replica's Status.LeaseHolder, the first choice for group if it is in this site.
@@ -136,7 +146,7 @@ func Route[Response any](ctx context.Context, router *Router, group GroupID, att
 		final = routeFallback(ctx, router, group, attempt, firstReplica, results, delay)
 		cancel()
 	}
-	hedge := time.AfterFunc(hedgeDelay, func() { runFallback(0) })
+	hedge := time.AfterFunc(hedgeDelay*router.getBackoffFactor(), func() { runFallback(0) })
 	first.response, first.err = attempt(ctx, first.replica)
 	isOnlyAttempt := hedge.Stop()
 	if isOnlyAttempt && !rpc.IsTransient(first.err) {
@@ -147,7 +157,7 @@ func Route[Response any](ctx context.Context, router *Router, group GroupID, att
 	case <-ctx.Done():
 	}
 	if isOnlyAttempt {
-		runFallback(hedgeDelay)
+		runFallback(hedgeDelay * router.getBackoffFactor())
 	}
 	finished.Wait()
 	if rpc.IsTransient(final.err) && rpc.IsTransient(first.err) {
@@ -162,7 +172,8 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 	first rpc.NodeID, results chan attemptResult[Response], delay time.Duration,
 ) attemptResult[Response] {
 	inFlight, tried := []rpc.NodeID{first}, []rpc.NodeID{first}
-	retryDelay := minRetryDelay
+	factor := router.getBackoffFactor()
+	retryDelay := minRetryDelay * factor
 	var cause error
 	next := time.NewTimer(delay)
 	defer next.Stop()
@@ -179,13 +190,19 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 			}
 			cause = chooseError(cause, result.err)
 			inFlight = slices.DeleteFunc(inFlight, func(replica rpc.NodeID) bool { return replica == result.replica })
+			if factor > 1 && rpc.GetCode(result.err) != rpc.Unreachable {
+				// A replica that refuses is likely to speak for its group.
+				next.Reset(retryDelay)
+				retryDelay = min(2*retryDelay, maxRetryDelay*factor)
+				continue
+			}
 		case <-next.C:
 		}
 		replica := router.chooseReplica(group, tried)
 		if replica == 0 {
 			tried = slices.Clone(inFlight)
 			next.Reset(retryDelay)
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			retryDelay = min(2*retryDelay, maxRetryDelay*factor)
 			continue
 		}
 		inFlight, tried = append(inFlight, replica), append(tried, replica)
@@ -199,7 +216,7 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 		if computeDistance(router.transport, replica) == distanceSuspect {
 			next.Reset(retryDelay)
 		} else {
-			next.Reset(hedgeDelay << (len(inFlight) - 1))
+			next.Reset(hedgeDelay * factor << (len(inFlight) - 1))
 		}
 	}
 }

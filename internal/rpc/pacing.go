@@ -16,29 +16,37 @@ const (
 	// pacingInterval is the least time between two writes of deferrable frames to one connection.
 	pacingInterval = 2 * time.Millisecond
 	// busyFraction is the share of the machine's CPU time above which pacing starts.
-	busyFraction      = 0.6
-	cpuSampleInterval = 250 * time.Millisecond
+	busyFraction = 0.6
+	// A network device can saturate while cores are idle, so pacing also starts at busyWriteRate socket
+	// writes a second. Pacing itself lowers the rate, and so it ends only below quietWriteRate.
+	busyWriteRate      = 5000
+	quietWriteRate     = 2000
+	loadSampleInterval = 250 * time.Millisecond
 )
 
-var cpuMonitor struct {
+var loadMonitor struct {
 	isBusy atomic.Bool
 	// sampledAt is the time since processStart of the last sample.
-	sampledAt             atomic.Int64
+	sampledAt atomic.Int64
+	// writeCount counts the socket writes since then.
+	writeCount            atomic.Int64
+	isSendingFast         bool
 	mutex                 sync.Mutex
 	idleTicks, totalTicks uint64
 }
 
 var processStart = time.Now()
 
-// IsMachineBusy reports whether the CPUs were mostly busy between the last two samples. Only a call takes a sample.
+// IsMachineBusy reports whether the CPUs or the sockets were busy between the last two samples. Only a call takes a sample.
 func IsMachineBusy() bool {
-	m := &cpuMonitor
-	if now := int64(time.Since(processStart)); now-m.sampledAt.Load() > int64(cpuSampleInterval) && m.mutex.TryLock() {
+	m := &loadMonitor
+	if now := int64(time.Since(processStart)); now-m.sampledAt.Load() > int64(loadSampleInterval) && m.mutex.TryLock() {
 		defer m.mutex.Unlock()
-		m.sampledAt.Store(now)
+		writeRate := float64(m.writeCount.Swap(0)) / time.Duration(now-m.sampledAt.Swap(now)).Seconds()
+		m.isSendingFast = writeRate > busyWriteRate || m.isSendingFast && writeRate > quietWriteRate
 		stat, _ := os.ReadFile("/proc/stat") // Without the file, the machine counts as idle.
 		idleTicks, totalTicks := parseCPUTicks(string(stat))
-		m.isBusy.Store(float64(idleTicks-m.idleTicks) < (1-busyFraction)*float64(totalTicks-m.totalTicks))
+		m.isBusy.Store(m.isSendingFast || float64(idleTicks-m.idleTicks) < (1-busyFraction)*float64(totalTicks-m.totalTicks))
 		m.idleTicks, m.totalTicks = idleTicks, totalTicks
 	}
 	return m.isBusy.Load()

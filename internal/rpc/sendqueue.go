@@ -128,6 +128,7 @@ func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
 			}
 		}
 		lastWrite = time.Now()
+		loadMonitor.writeCount.Add(1)
 		q.mutex.Lock()
 		buffers, q.buffers, q.byteCount, q.isUrgent = q.buffers, buffers[:0], 0, false
 		if len(q.urgent) > 0 {

@@ -31,7 +31,10 @@ const (
 	// See journal/job-commit-batching.md.
 	commitDelay      = 200 * time.Millisecond
 	commitBatchCount = 96
-	expiryInterval   = 2 * time.Second
+	// A node's batches are also commitIntervalPerNode times the number of storage nodes apart. Each is a
+	// request to every shard, so this bounds the requests of the whole cluster at any size. See journal/full-layout.md.
+	commitIntervalPerNode = 750 * time.Microsecond
+	expiryInterval        = 2 * time.Second
 	// After silenceTimeout without a request, the agent reads from the job's record whether it has ended.
 	silenceTimeout = 3 * time.Second
 	// jobIdleTimeout drops a job without attempts. Schedulers close idle sessions much sooner.
@@ -70,9 +73,10 @@ type Agent struct {
 	committingCount int
 	committingSize  int64
 	// commitBatch is closed when the commits that wait for it start. It is nil if none waits.
-	commitBatch  chan struct{}
-	batchedCount int
-	commitTimer  *time.Timer
+	commitBatch   chan struct{}
+	batchedCount  int
+	lastBatchTime time.Time
+	commitTimer   *time.Timer
 }
 
 // New registers the agent's methods.
@@ -184,13 +188,18 @@ func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) <-chan struct{} {
 	j.committingCount++
 	a.committingCount++
 	a.committingSize += bufferedSize
+	storageNodes := a.config.Objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
+	holdTime := time.Duration(len(storageNodes))*commitIntervalPerNode - time.Since(a.lastBatchTime)
 	if a.commitBatch == nil {
 		a.commitBatch = make(chan struct{})
-		a.commitTimer.Reset(commitDelay)
+		a.commitTimer.Reset(max(commitDelay, holdTime))
 	}
 	batch := a.commitBatch
-	if a.batchedCount++; len(j.queue) == 0 || a.batchedCount >= commitBatchCount || a.committingSize >= maxCommittingSize/2 {
+	a.batchedCount++
+	if isDue := len(j.queue) == 0 || a.batchedCount >= commitBatchCount; isDue && holdTime <= 0 || a.committingSize >= maxCommittingSize/2 {
 		a.startCommitBatch()
+	} else if isDue {
+		a.commitTimer.Reset(holdTime)
 	}
 	a.startAttempts()
 	return batch
@@ -200,7 +209,7 @@ func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) <-chan struct{} {
 func (a *Agent) startCommitBatch() {
 	if a.commitBatch != nil {
 		close(a.commitBatch)
-		a.commitBatch, a.batchedCount = nil, 0
+		a.commitBatch, a.batchedCount, a.lastBatchTime = nil, 0, time.Now()
 		a.commitTimer.Stop()
 	}
 }
