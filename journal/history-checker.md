@@ -79,3 +79,16 @@ name the loss. A pass now follows that failure too, and the mutant's first run r
 
 **The docs claimed too much.** "No request fails" is checked only within the faults that are held, and not at their start. The exceptions for resent writes,
 forced removals and a shard's rollback were on other pages or only in this journal. `docs/guarantees.md` now has both.
+
+## On real machines
+
+Six four-core servers and a witness, 20 ms apart, with `history record` on a client machine. Faults: power loss that drops
+unsynced writes (of a server, the witness, a site, and everything), pauses, two-way and one-way partitions, and clocks set 3 to 4 minutes ahead.
+
+| Code | Faults | Operations | Jobs | Verdict |
+| --- | --- | --- | --- | --- |
+| Before parallel commit, with notices and leases off | 47 | 627,661 | 540 | PASS |
+| 6ab2e51, all defaults | 161 | 1,438,190 | 1,352 | PASS |
+
+In the second run the faults lasted 1 to 2.5 s and came 1 to 1.5 s apart, so recoveries overlapped, and no cut lasted the 5 s after
+which a minority must refuse; the local soak covers that. One error reply of that run took longer than the promised 10 s. Its cause was not found.

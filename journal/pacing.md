@@ -59,3 +59,8 @@ Together, alternating with the previous commit, three runs each:
 So it costs 2 ms at a third of the load. The profile that remains is flat: Raft apply is a quarter of Mobula's CPU and
 HTTP a fifth, and the kernel and the tunnel use as much again. The tmpfs run shows that the disks' fsyncs, 2.4 ms on
 average and two streams on one device, are the next 35 ms.
+
+## Later
+
+On eight-core hosts the network saturated at 50% CPU, so pacing now also starts at 5,000 socket writes a second and ends below 2,000.
+Its own gain was within the noise of that run; see [full-layout.md](full-layout.md).

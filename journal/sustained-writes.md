@@ -51,3 +51,9 @@ once for each batch was not built; the servers' profiles suggest 2 to 3% of thei
 - **Reconciliation.** Both servers' logs show reconciliations that found "missing" copies with none left to restore: they had been deleted after their page was read. One
   such copy switched a routine pass to twenty times its rate. The rate now rises only if a new lookup still finds the reference.
   That spreads the same work; the gain was not measured.
+
+## On the six servers again
+
+With these changes, on other VMs of the same kind, the five minutes held: p50 103 ms, p99 660 ms, no failed write, 1,502 of 4.5 million
+not sent by the client, and at most 1.6 GB of memory. Before them the run had p50 174 ms, p99 3.5 s, 2,264 failed writes at one client and one server
+at 6.9 GB. These are single runs on different machines, so the latency gain is not established. The target of 35 and 80 ms is still far away.

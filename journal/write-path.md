@@ -26,3 +26,11 @@ write's ID, so the loser of a hedge is an ordinary orphan: deleting it early onl
 Fence, check for emptiness and unfence on failure leaves a bucket unwritable if the gateway dies in
 between. With generations there is no unfence: a cancelled deletion increments the generation, and whoever
 meets a fence finishes the deletion. A fenced generation cannot gain an object, so all of them agree.
+
+## A resent write that lands late
+
+With a server paused for 6 s at 15,000 writes a second, the benchmark reported a key that did not hold its last confirmed write.
+The first guess was that the resumed gateway served requests that had waited in its sockets. A guard that dropped writes from closed
+connections was written, but its test passed without it, so it was not kept. What remains is a request that the gateway had already
+proposed: the client resends it elsewhere, overwrites the key, and the first attempt applies after the resume. The benchmark now records resent
+writes, and a rerun showed one such key and no other difference. S3 has no request identity that would let two gateways deduplicate.
