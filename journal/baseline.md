@@ -12,6 +12,7 @@ paths. Every pair of sites is 20 ms apart, and every answer was verified.
 | Small-input job, 10,000 inputs, beside 1,500 writes/s | Local, 32 quiet cores | 3.8 to 4.1 s; `xargs -P32` 7.7 to 8.1 s; write p50 67 ms, p99 90 ms |
 | The same in three runs while the host stole CPU | Local | 5.1 to 9.2 s; `xargs` 7.5 to 12.0 s |
 | Small-input job, 200,000 inputs, beside 1,500 writes/s | Local, at a load average of 250 from other work | 209 s. This shows only that it finishes: tasks yield to all other work. |
+| The same | Local, 32 quiet cores | 57.1 s; write p50 66 ms, p99 81 ms |
 | Small-input job, 200,000 inputs | 100 one-core storage nodes | 14.7 s alone; 25.6 s beside 15,000 writes/s, whose p50 was 78 ms and p99 135 ms |
 | 4 KB PUT at 1,000/s | Small | p50 61 to 71 ms, p99 88 to 93 ms |
 | 4 KB PUT at 5,000/s | Small | p50 78 ms, p99 114 to 121 ms |
