@@ -316,6 +316,14 @@ paths:
           description: The collection has ended.
           content: {application/json: {schema: {$ref: "#/components/schemas/CollectionReport"}}}
         default: {$ref: "#/components/responses/Error"}
+  /admin/counters:
+    get:
+      summary: Report the nodes' cumulative CPU time, calls, syncs and packets (administrators only)
+      responses:
+        "200":
+          description: The sums by role over the nodes that answered.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counters"}}}
+        default: {$ref: "#/components/responses/Error"}
   /admin/traffic:
     get:
       summary: Report the last ten minutes of S3 traffic (administrators only)
@@ -434,6 +442,11 @@ components:
       description: The job has started.
       content: {application/json: {schema: {$ref: "#/components/schemas/JobReference"}}}
   schemas:
+    Counters:
+      type: object
+      properties:
+        node_count: {type: integer}
+        counts: {type: object, description: The names may change between versions., additionalProperties: {type: integer}}
     Traffic:
       type: object
       properties:

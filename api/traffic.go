@@ -21,3 +21,10 @@ type RequestSummary struct {
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
 }
+
+// Counters are the cumulative costs of the nodes that answered: CPU time, calls, syncs and packets.
+type Counters struct {
+	NodeCount int `json:"node_count"`
+	// Counts has names of the form ROLES.COUNTER, such as storage.cpu_us. The set of names may change between versions.
+	Counts map[string]int64 `json:"counts"`
+}

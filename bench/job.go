@@ -19,6 +19,8 @@ const (
 	ReduceCommand = `awk '{n += $1} END {print n}'`
 	// writeWarmup is how long the concurrent writes run before the first job is submitted.
 	writeWarmup = 2 * time.Second
+	// progressInterval is the resolution of a job's time by stage.
+	progressInterval = 100 * time.Millisecond
 )
 
 // JobOptions configure a job workload.
@@ -50,13 +52,12 @@ func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error
 	}
 	t.waitForStart(ctx)
 	for run := 1; run <= options.RunCount; run++ {
-		status, elapsed, err := t.timeJobBesideWrites(ctx, spec, options.WriteRate, report)
+		getName := func(name string) string { return fmt.Sprintf("run_%d_%s", run, name) }
+		status, err := t.timeJobBesideWrites(ctx, spec, options.WriteRate, report, getName(""))
 		if err != nil {
 			return nil, err
 		}
-		t.logStep("job %s took %.3f s", status.ID, elapsed.Seconds())
-		getName := func(name string) string { return fmt.Sprintf("run_%d_%s", run, name) }
-		report.Figures[getName("job_seconds")] = elapsed.Seconds()
+		t.logStep("job %s took %.3f s", status.ID, report.Figures[getName("job_seconds")])
 		report.Figures[getName("retry_count")] = float64(status.RetryCount)
 		report.Figures[getName("remote_input_count")] = float64(status.RemoteInputCount)
 		start := time.Now()
@@ -88,7 +89,11 @@ func runJob(ctx context.Context, submitter *client.Client, spec *api.JobSpec) (*
 	if err != nil {
 		return nil, err
 	}
-	status, err := submitter.WaitJob(ctx, id, client.WaitOptions{})
+	return waitForSuccess(ctx, submitter, id, client.WaitOptions{})
+}
+
+func waitForSuccess(ctx context.Context, submitter *client.Client, id string, options client.WaitOptions) (*api.JobStatus, error) {
+	status, err := submitter.WaitJob(ctx, id, options)
 	if err != nil || status.State == api.JobSucceeded {
 		return status, err
 	}
@@ -97,7 +102,7 @@ func runJob(ctx context.Context, submitter *client.Client, spec *api.JobSpec) (*
 		submitter.ScanJobResults(ctx, id, true, func(result *api.TaskResult) error { return fmt.Errorf("%s: %+v", result.Input, result.Error) }))
 }
 
-func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, writeRate float64, report *Report) (*api.JobStatus, time.Duration, error) {
+func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, writeRate float64, report *Report, prefix string) (*api.JobStatus, error) {
 	stop, writeErr := make(chan struct{}), make(chan error, 1)
 	if writeRate == 0 {
 		writeErr <- nil
@@ -112,12 +117,37 @@ func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, wri
 		}()
 		wait.Pause(ctx, writeWarmup)
 	}
+	endCostWindow := t.startCostWindow(ctx, report, prefix+"per_task.")
+	status, err := t.timeJob(ctx, spec, report.Figures, prefix)
+	close(stop)
+	if err == nil {
+		err = endCostWindow(status.InputCount)
+	}
+	return status, errors.Join(err, <-writeErr)
+}
+
+// timeJob records the job's time and its submission's. A cost report also has the times at which shares of the inputs were done.
+func (t *Target) timeJob(ctx context.Context, spec *api.JobSpec, figures map[string]float64, prefix string) (*api.JobStatus, error) {
 	t.logStep("submitting")
 	start := time.Now()
-	status, err := runJob(ctx, t.getClient(0), spec)
-	elapsed := time.Since(start)
-	close(stop)
-	return status, elapsed, errors.Join(err, <-writeErr)
+	id, err := t.getClient(0).SubmitJob(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	figures[prefix+"submit_seconds"] = time.Since(start).Seconds()
+	var options client.WaitOptions
+	if t.config.ReportsCosts {
+		options = client.WaitOptions{Interval: progressInterval, OnStatus: func(status *api.JobStatus) {
+			for _, percent := range []int64{1, 50, 90, 99} {
+				if name := fmt.Sprintf("%sseconds_to_%02d_percent", prefix, percent); figures[name] == 0 && 100*status.SucceededCount > percent*status.InputCount {
+					figures[name] = time.Since(start).Seconds()
+				}
+			}
+		}}
+	}
+	status, err := waitForSuccess(ctx, t.getClient(0), id, options)
+	figures[prefix+"job_seconds"] = time.Since(start).Seconds()
+	return status, err
 }
 
 // formatExpectedOutput returns what "job cat" prints for a job over the first count inputs.

@@ -32,6 +32,8 @@ type Config struct {
 	StartTime time.Time
 	// DisableRetries makes each failed attempt of a timed write an error, so that the report counts 503 replies.
 	DisableRetries bool
+	// ReportsCosts adds the cluster's CPU time, calls and syncs for each write or task. It needs an administrator's key.
+	ReportsCosts bool
 	// Progress receives a line for each step.
 	Progress io.Writer
 }

@@ -59,6 +59,7 @@ type writeMix struct {
 	random      *rand.Rand
 	directories *rand.Zipf
 	keys        []*keyState
+	writeCount  int64
 	// expiredCount keys have been considered for deletion.
 	expiredCount int
 }
@@ -73,7 +74,12 @@ func (t *Target) newWriteMix(options WriteOptions) *writeMix {
 func (t *Target) RunWrites(ctx context.Context, options WriteOptions) (*Report, error) {
 	report, mix := t.newReport("write"), t.newWriteMix(options)
 	t.waitForStart(ctx)
+	endCostWindow := t.startCostWindow(ctx, report, "per_write.")
 	if err := mix.runLoad(ctx, nil, report); err != nil {
+		return nil, err
+	}
+	// All client machines are taken to write at the same rate.
+	if err := endCostWindow(mix.writeCount * int64(t.config.ClientCount)); err != nil {
 		return nil, err
 	}
 	if err := mix.verifyKeys(ctx); err != nil {
@@ -126,6 +132,7 @@ func (m *writeMix) submitJobs(ctx context.Context, stop <-chan struct{}, report 
 func (m *writeMix) chooseWrite() (*keyState, version) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.writeCount++
 	next := version{id: m.random.Uint64(), size: m.options.Size}
 	switch draw := m.random.Float64(); {
 	case next.size > 0:

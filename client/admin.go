@@ -25,3 +25,8 @@ func (c *Client) ListUsers(ctx context.Context) ([]api.User, error) {
 	}
 	return reply.Users, nil
 }
+
+// GetCounters returns the nodes' cumulative costs. It requires an administrator.
+func (c *Client) GetCounters(ctx context.Context) (*api.Counters, error) {
+	return callAPI[api.Counters](ctx, c, request{method: http.MethodGet, path: "admin/counters"}, nil)
+}

@@ -30,6 +30,7 @@ func newWorkloadCommand(name, summary string, run workload) *cobra.Command {
 	flags.IntVar(&config.ClientIndex, "client-index", 0, "this machine's index among the client machines")
 	flags.IntVar(&config.ClientCount, "client-count", 1, "number of client machines")
 	flags.BoolVar(&config.DisableRetries, "no-retries", false, "count each failed attempt of the write mix as an error, such as 503 SlowDown")
+	flags.BoolVar(&config.ReportsCosts, "costs", false, "report the cluster's CPU time, calls, syncs and packets for each write or task; a job's include the writes beside it")
 	startTime := flags.Int64("start-at", 0, "Unix time at which the measured part begins")
 	asJSON, getOptions := addJSONFlag(command), addDevOptionFlags(command)
 	command.MarkFlagsMutuallyExclusive("site", "dir")

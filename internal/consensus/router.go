@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -20,6 +21,8 @@ const (
 	// preferenceLifetime is how long a fallback replica is tried first, before a nearer one is again.
 	preferenceLifetime = time.Second
 )
+
+var retryCount = counter.Get("retries_and_hedges")
 
 // distance ranks replicas; lower is better.
 type distance uint8
@@ -205,6 +208,7 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 			retryDelay = min(2*retryDelay, maxRetryDelay*factor)
 			continue
 		}
+		retryCount.Add(1)
 		inFlight, tried = append(inFlight, replica), append(tried, replica)
 		go func() {
 			response, err := attempt(ctx, replica)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/net/proxy"
 
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -92,6 +93,8 @@ type Config struct {
 
 	// Logger defaults to text on stderr.
 	Logger *slog.Logger
+	// FS, if set, holds the Raft log, the databases and the copies in place of the data directory's file system.
+	FS vfs.FS
 	// Listener, HTTPListener and Dial replace the corresponding addresses, for nodes that share a process.
 	Listener, HTTPListener net.Listener
 	Dial                   func(ctx context.Context, peer rpc.Peer) (net.Conn, error)

@@ -128,6 +128,14 @@ func (n *Node) collectGroups(w metricWriter) {
 	}
 }
 
+func (n *Node) getAppliedIndexes() map[uint32]uint64 {
+	indexes := map[uint32]uint64{}
+	for id, status := range n.getGroupStatuses() {
+		indexes[uint32(id)] = status.AppliedIndex
+	}
+	return indexes
+}
+
 func (n *Node) collectStorage(w metricWriter) {
 	if n.Store == nil {
 		return

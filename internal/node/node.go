@@ -20,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/agent"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -201,6 +202,7 @@ func (n *Node) startScheduler() error {
 }
 
 func (n *Node) joinCluster() error {
+	monitor.ServeCounters(n.transport, n.getAppliedIndexes)
 	n.runListener("RPC", func() error { return n.transport.Serve(n.config.Listener) })
 	n.Member.Start()
 	n.addCloser(n.waitForUploads)

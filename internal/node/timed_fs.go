@@ -1,10 +1,16 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mobula-store/mobula/internal/counter"
 )
+
+var syncCount = counter.Get("syncs")
 
 // timedFS measures the syncs of the files that it opens for writing.
 type timedFS struct {
@@ -14,7 +20,7 @@ type timedFS struct {
 
 // newTimedFS returns the file system of one store.
 func (n *Node) newTimedFS(store string) vfs.FS {
-	return timedFS{vfs.Default, promauto.With(n.registry).NewHistogram(prometheus.HistogramOpts{
+	return timedFS{cmp.Or(n.config.FS, vfs.Default), promauto.With(n.registry).NewHistogram(prometheus.HistogramOpts{
 		Name: "mobula_fsync_duration_seconds", Help: "Duration of fsync and fdatasync calls.",
 		ConstLabels: prometheus.Labels{"store": store}, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 17),
 	})}
@@ -47,11 +53,13 @@ type timedFile struct {
 }
 
 func (f *timedFile) Sync() error {
+	syncCount.Add(1)
 	defer prometheus.NewTimer(f.duration).ObserveDuration()
 	return f.File.Sync()
 }
 
 func (f *timedFile) SyncData() error {
+	syncCount.Add(1)
 	defer prometheus.NewTimer(f.duration).ObserveDuration()
 	return f.File.SyncData()
 }

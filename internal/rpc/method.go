@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"sync"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/counter"
 )
 
 // message is a pointer to a vtprotobuf message.
@@ -145,7 +147,9 @@ func (m *Method[Request, Response]) HandleInline(t *Transport, serve func(from N
 }
 
 func (m *Method[Request, Response]) registerHandler(t *Transport, serve func(*inboundConnection, frameHeader, *Request)) {
+	servedCount := counter.Get("served." + m.name)
 	t.handlers.Store(m.id, handler(func(connection *inboundConnection, header frameHeader, payload []byte) {
+		servedCount.Add(1)
 		request, err := decodeMessage[Request](payload, m.name)
 		if err != nil {
 			connection.sendResponse(header, nil, err)

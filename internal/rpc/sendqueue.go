@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -20,6 +21,8 @@ var (
 	smallBuffers = sync.Pool{New: func() any { return new([smallBufferSize]byte) }}
 	largeBuffers = sync.Pool{New: func() any { return new([largeBufferSize]byte) }}
 )
+
+var socketWriteCount = counter.Get("rpc_socket_writes")
 
 func allocateBuffer(size int) []byte {
 	switch {
@@ -129,6 +132,7 @@ func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
 		}
 		lastWrite = time.Now()
 		loadMonitor.writeCount.Add(1)
+		socketWriteCount.Add(1)
 		q.mutex.Lock()
 		buffers, q.buffers, q.byteCount, q.isUrgent = q.buffers, buffers[:0], 0, false
 		if len(q.urgent) > 0 {

@@ -80,6 +80,7 @@ func (h *handler) listRoutes() []route {
 		{"GET", "jobs/{id}/outputs", accessUser, operation{serve: h.streamOutputs}},
 		{"GET", "admin/fsck", accessAdministrator, operation{replyType: reflect.TypeFor[api.FsckLine](), serve: h.streamFsck}},
 		{"POST", "admin/gc", accessAdministrator, withReply(h.collectGarbage)},
+		{"GET", "admin/counters", accessAdministrator, withReply(h.getCounters)},
 		{"GET", "admin/traffic", accessAdministrator, withReply(h.getTraffic)},
 		{"POST", "admin/nodes/{name}/drain", accessAdministrator, h.withChange((*topology.Administrator).DrainNode)},
 		{"POST", "admin/nodes/{name}/undrain", accessAdministrator, h.withChange((*topology.Administrator).UndrainNode)},

@@ -83,7 +83,7 @@ func (d *description) checkSchema(t *testing.T, described *schema, goType reflec
 		}
 		assert.Len(t, definition.Properties, goType.NumField(), goType.Name())
 	default:
-		expected := map[reflect.Kind]string{reflect.String: "string", reflect.Bool: "boolean", reflect.Float64: "number"}[kind]
+		expected := map[reflect.Kind]string{reflect.String: "string", reflect.Bool: "boolean", reflect.Float64: "number", reflect.Map: "object"}[kind]
 		if reflect.Int <= kind && kind <= reflect.Uint64 {
 			expected = "integer"
 		}

@@ -8,3 +8,7 @@ import (
 func (h *handler) getTraffic(c *call) (*api.Traffic, error) {
 	return monitor.FetchTraffic(c.Context(), h.objects.Member), nil
 }
+
+func (h *handler) getCounters(c *call) (*api.Counters, error) {
+	return monitor.FetchCounters(c.Context(), h.objects.Member), nil
+}

@@ -127,6 +127,77 @@ func (x *Interval) GetErrorCount() uint64 {
 	return 0
 }
 
+// Counters are a node's cumulative costs.
+type Counters struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Process map[string]int64       `protobuf:"bytes,1,rep,name=process,proto3" json:"process,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Nodes with the same machine_id report the same machine counters.
+	MachineId string           `protobuf:"bytes,2,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	Machine   map[string]int64 `protobuf:"bytes,3,rep,name=machine,proto3" json:"machine,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The applied index of each Raft group that the node holds.
+	AppliedIndexes map[uint32]uint64 `protobuf:"bytes,4,rep,name=applied_indexes,json=appliedIndexes,proto3" json:"applied_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Counters) Reset() {
+	*x = Counters{}
+	mi := &file_internal_gateway_monitor_monitorpb_traffic_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counters) ProtoMessage() {}
+
+func (x *Counters) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_monitor_monitorpb_traffic_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counters.ProtoReflect.Descriptor instead.
+func (*Counters) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_monitor_monitorpb_traffic_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Counters) GetProcess() map[string]int64 {
+	if x != nil {
+		return x.Process
+	}
+	return nil
+}
+
+func (x *Counters) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
+	}
+	return ""
+}
+
+func (x *Counters) GetMachine() map[string]int64 {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
+func (x *Counters) GetAppliedIndexes() map[uint32]uint64 {
+	if x != nil {
+		return x.AppliedIndexes
+	}
+	return nil
+}
+
 var File_internal_gateway_monitor_monitorpb_traffic_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_monitor_monitorpb_traffic_proto_rawDesc = "" +
@@ -139,7 +210,22 @@ const file_internal_gateway_monitor_monitorpb_traffic_proto_rawDesc = "" +
 	"readCounts\x12!\n" +
 	"\fwrite_counts\x18\x02 \x03(\x04R\vwriteCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
-	"errorCountBCZAgithub.com/mobula-store/mobula/internal/gateway/monitor/monitorpbb\x06proto3"
+	"errorCount\"\xbd\x03\n" +
+	"\bCounters\x12?\n" +
+	"\aprocess\x18\x01 \x03(\v2%.mobula.monitor.Counters.ProcessEntryR\aprocess\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\x02 \x01(\tR\tmachineId\x12?\n" +
+	"\amachine\x18\x03 \x03(\v2%.mobula.monitor.Counters.MachineEntryR\amachine\x12U\n" +
+	"\x0fapplied_indexes\x18\x04 \x03(\v2,.mobula.monitor.Counters.AppliedIndexesEntryR\x0eappliedIndexes\x1a:\n" +
+	"\fProcessEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a:\n" +
+	"\fMachineEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
+	"\x13AppliedIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01BCZAgithub.com/mobula-store/mobula/internal/gateway/monitor/monitorpbb\x06proto3"
 
 var (
 	file_internal_gateway_monitor_monitorpb_traffic_proto_rawDescOnce sync.Once
@@ -153,18 +239,25 @@ func file_internal_gateway_monitor_monitorpb_traffic_proto_rawDescGZIP() []byte 
 	return file_internal_gateway_monitor_monitorpb_traffic_proto_rawDescData
 }
 
-var file_internal_gateway_monitor_monitorpb_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_gateway_monitor_monitorpb_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_gateway_monitor_monitorpb_traffic_proto_goTypes = []any{
 	(*History)(nil),  // 0: mobula.monitor.History
 	(*Interval)(nil), // 1: mobula.monitor.Interval
+	(*Counters)(nil), // 2: mobula.monitor.Counters
+	nil,              // 3: mobula.monitor.Counters.ProcessEntry
+	nil,              // 4: mobula.monitor.Counters.MachineEntry
+	nil,              // 5: mobula.monitor.Counters.AppliedIndexesEntry
 }
 var file_internal_gateway_monitor_monitorpb_traffic_proto_depIdxs = []int32{
 	1, // 0: mobula.monitor.History.intervals:type_name -> mobula.monitor.Interval
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: mobula.monitor.Counters.process:type_name -> mobula.monitor.Counters.ProcessEntry
+	4, // 2: mobula.monitor.Counters.machine:type_name -> mobula.monitor.Counters.MachineEntry
+	5, // 3: mobula.monitor.Counters.applied_indexes:type_name -> mobula.monitor.Counters.AppliedIndexesEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_monitor_monitorpb_traffic_proto_init() }
@@ -178,7 +271,7 @@ func file_internal_gateway_monitor_monitorpb_traffic_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_monitor_monitorpb_traffic_proto_rawDesc), len(file_internal_gateway_monitor_monitorpb_traffic_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
