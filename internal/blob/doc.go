@@ -8,9 +8,9 @@
 //   - A copy of at most MaxSmallSize is a record in a segment. A larger copy is a block file or a manifest.
 //   - A deletion is not synced. A crash may bring a deleted copy back, and never removes another copy.
 //
-// # Directory layout, version 1
+// # Directory layout
 //
-//	format-1                           empty; the version is in the name, where a bit flip cannot change it
+//	format-N                           empty; each version that has opened the store is in the name, where a bit flip cannot change it
 //	segments/NUMBER-SALT.segment       records (record.go)
 //	segments/NUMBER-SALT.index         a cache of the segment's live records (segment_index.go)
 //	large/ID-SIZE-NUMBER.data, .crc    a block file (block_file.go)

@@ -1,11 +1,13 @@
 package blob
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"strconv"
 
 	"github.com/mobula-store/mobula/internal/durable"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -96,6 +98,9 @@ func (s *Store) readManifest(directory string, size int64) (extents, uint64, err
 		return nil, 0, err
 	}
 	kind, payload, valid := decodeFrame(content, 0)
+	if valid && kind > manifestFrame {
+		return nil, 0, fmt.Errorf("%w: %s has a frame of kind %d", format.ErrUnsupported, path, kind)
+	}
 	if !valid || kind != manifestFrame {
 		return nil, 0, rpc.Errorf(rpc.Corrupt, "%s fails its CRC", path)
 	}

@@ -6,19 +6,18 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mobula-store/mobula/internal/durable"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-const (
-	formatPrefix  = "format-"
-	formatVersion = "1"
-)
+const formatPrefix = "format-"
 
 // recoverDirectory builds the index from index files and file names. It reads only segments that have no table.
 func (s *Store) recoverDirectory(directory string) (err error) {
@@ -28,7 +27,7 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	if s.directoryLock, err = s.fs.Lock(s.fs.PathJoin(directory, "lock")); err != nil {
 		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
-	if err := s.checkFormatVersion(directory); err != nil {
+	if err := s.ratchetFormatVersion(directory); err != nil {
 		return err
 	}
 	if err := s.fs.RemoveAll(s.incomingDirectory); err != nil {
@@ -52,17 +51,21 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	return s.recoverLargeCopies()
 }
 
-func (s *Store) checkFormatVersion(directory string) error {
+// ratchetFormatVersion adds the marker of the current version, which every earlier binary refuses.
+func (s *Store) ratchetFormatVersion(directory string) error {
 	names, err := s.fs.List(directory)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if version, found := strings.CutPrefix(name, formatPrefix); found && version != formatVersion {
-			return fmt.Errorf("directory has format version %s, and this binary supports only version %s", version, formatVersion)
+		if suffix, found := strings.CutPrefix(name, formatPrefix); found {
+			version, _ := strconv.ParseUint(suffix, 10, 32) // 0 is unsupported.
+			if err := format.CheckVersion(s.fs.PathJoin(directory, name), uint32(version)); err != nil {
+				return err
+			}
 		}
 	}
-	marker, err := s.fs.OpenReadWrite(s.fs.PathJoin(directory, formatPrefix+formatVersion), vfs.WriteCategoryUnspecified)
+	marker, err := s.fs.OpenReadWrite(s.fs.PathJoin(directory, formatPrefix+strconv.Itoa(format.Current)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -132,6 +135,9 @@ func (s *Store) recoverSegment(g *segment) error {
 		indexContent = nil
 	}
 	stored := decodeSegmentIndex(indexContent, g.number, g.salt)
+	if stored.unknownKind != 0 {
+		return fmt.Errorf("%w: %s has a frame of kind %d", format.ErrUnsupported, g.path+indexSuffix, stored.unknownKind)
+	}
 	g.sealed, g.indexFileSize = true, int64(stored.validSize)
 	g.needsTable = !stored.hasTable || stored.validSize < len(indexContent)
 	info, err := s.fs.Stat(g.path + segmentSuffix)

@@ -51,6 +51,8 @@ type segmentIndex struct {
 	entries        []entry
 	deletedOffsets map[int64]bool
 	validSize      int
+	// unknownKind is the kind of an intact frame that this binary cannot read, or 0.
+	unknownKind byte
 }
 
 func decodeSegmentIndex(content []byte, number, salt uint32) segmentIndex {
@@ -72,6 +74,9 @@ func decodeSegmentIndex(content []byte, number, salt uint32) segmentIndex {
 			for offset := range slices.Chunk(payload, 4) {
 				result.deletedOffsets[int64(littleEndian.Uint32(offset))] = true
 			}
+		default:
+			result.unknownKind = kind
+			return result
 		}
 		result.validSize += frameHeaderSize + len(payload)
 	}

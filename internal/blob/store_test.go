@@ -86,9 +86,9 @@ func TestOpenRefusesUnknownVersionAndSecondProcess(t *testing.T) {
 	require.NoError(t, store.Close())
 	requireCode(t, rpc.NotReady, store.Put(makeID(1), nil, 0))
 	requireCode(t, rpc.NotReady, store.CheckCopy(t.Context(), makeID(1), false))
-	require.NoError(t, memory.Rename(memoryDirectory+"/format-1", memoryDirectory+"/format-2"))
+	require.NoError(t, memory.Rename(memoryDirectory+"/format-2", memoryDirectory+"/format-3"))
 	_, err = OpenStore(Config{FS: memory, Directory: memoryDirectory})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 // TestDamageToOneFile flips a bit in, truncates or removes each file of a store.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -115,7 +116,10 @@ func (s *ControlServer) getGroup() (*consensus.Group, error) {
 }
 
 func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request *clusterpb.ProposeRequest) (*clusterpb.ProposeResponse, error) {
-	outcome, err := s.propose(ctx, request.GetCommand())
+	if request.Command == nil {
+		return nil, rpc.Errorf(rpc.Invalid, "the request has no command")
+	}
+	outcome, err := s.propose(ctx, request.Command)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +127,7 @@ func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request
 }
 
 func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.Outcome, error) {
+	command.FormatVersion = format.Current
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err

@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
-	databaseFormat = 1
 	// retainedOutcomeCount is the number of recent commands whose resends are recognized.
 	// A command whose base version is older than that is refused, never executed again.
 	retainedOutcomeCount = 1 << 16
@@ -33,6 +33,9 @@ type stateMachine struct {
 	pending []*clusterpb.Row
 	// skippedVersions is set if pending includes a forced topology change.
 	skippedVersions bool
+	// formatVersion is the highest format version of the applied commands. A command of an earlier version
+	// must write exactly the rows that its release wrote: another replica may have applied it before the upgrade.
+	formatVersion uint32
 
 	// mutex guards the stores to published, and the fields after it.
 	mutex     sync.Mutex
@@ -63,16 +66,30 @@ func getValue(reader pebble.Reader, key []byte) ([]byte, bool, error) {
 	return bytes.Clone(value), true, closer.Close()
 }
 
-func loadVersion(reader pebble.Reader) (uint64, error) {
-	format, exists, err := getValue(reader, []byte(formatKey))
+// loadFormatVersion returns 0 for an empty database.
+func loadFormatVersion(reader pebble.Reader) (uint32, error) {
+	value, exists, err := getValue(reader, []byte(formatKey))
 	if err != nil || !exists {
 		return 0, err
 	}
-	if !bytes.Equal(format, []byte{databaseFormat}) {
-		return 0, fmt.Errorf("control database has format %v, expected %d", format, databaseFormat)
+	if len(value) != 1 {
+		return 0, fmt.Errorf("%w: the control database has format %x", format.ErrUnsupported, value)
 	}
-	version, _, err := getValue(reader, []byte(versionKey))
-	if err != nil {
+	return uint32(value[0]), format.CheckVersion("the control database", uint32(value[0]))
+}
+
+// ratchetFormatVersion raises the database's format version to a command's, at the same index on all replicas.
+func (s *stateMachine) ratchetFormatVersion(batch *pebble.Batch, commandVersion uint32) error {
+	if s.formatVersion >= commandVersion {
+		return nil
+	}
+	s.formatVersion = commandVersion
+	return batch.Set([]byte(formatKey), []byte{byte(commandVersion)}, nil)
+}
+
+func loadVersion(reader pebble.Reader) (uint64, error) {
+	version, exists, err := getValue(reader, []byte(versionKey))
+	if err != nil || !exists {
 		return 0, err
 	}
 	if len(version) != 8 {
@@ -82,7 +99,10 @@ func loadVersion(reader pebble.Reader) (uint64, error) {
 }
 
 // Load implements consensus.StateMachine.
-func (s *stateMachine) Load(reader pebble.Reader) error {
+func (s *stateMachine) Load(reader pebble.Reader) (err error) {
+	if s.formatVersion, err = loadFormatVersion(reader); err != nil {
+		return err
+	}
 	version, err := loadVersion(reader)
 	if err != nil {
 		return err
@@ -118,7 +138,11 @@ func (s *stateMachine) Load(reader pebble.Reader) error {
 func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, error) {
 	command := &clusterpb.Command{}
 	if err := command.UnmarshalVT(encoded); err != nil {
-		return encodeOutcome(nil, rpc.Errorf(rpc.Invalid, "decode control command: %w", err))
+		return nil, fmt.Errorf("%w: decode a control command: %w", format.ErrUnsupported, err)
+	}
+	commandVersion := max(command.FormatVersion, format.Version1)
+	if err := format.CheckVersion("a control command", commandVersion); err != nil {
+		return nil, err
 	}
 	if outcome, exists, err := getValue(batch, encodeOutcomeKey(command.Id)); err != nil || exists {
 		return outcome, err
@@ -131,9 +155,12 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 		if len(command.InitialRows) == 0 {
 			return encodeOutcome(nil, rpc.Errorf(rpc.NotReady, "the cluster map is not initialized"))
 		}
-		if err := errors.Join(batch.Set([]byte(formatKey), []byte{databaseFormat}, nil), s.writeRows(batch, version, command.InitialRows)); err != nil {
+		if err := s.writeRows(batch, version, command.InitialRows); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.ratchetFormatVersion(batch, commandVersion); err != nil {
+		return nil, err
 	}
 	rows, rejection := executeCommand(s.working, version, command)
 	if rejection == nil && command.GetChangeTopology().GetForced() {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -165,7 +166,7 @@ func (a *applier) applyEntry(batch *pebble.Batch, entry *raftpb.Entry, report *a
 	}
 	incarnation, sequence, valid := decodeCommandHeader(entry.Data)
 	if !valid {
-		return false, fmt.Errorf("%w %d of a log entry", errUnsupportedVersion, entry.Data[0])
+		return false, fmt.Errorf("%w: a log entry has kind %d", format.ErrUnsupported, entry.Data[0])
 	}
 	isOwn := incarnation == a.group.incarnation
 	var results [][]byte

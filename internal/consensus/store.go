@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,16 +15,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/durable"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
-	stateFormatVersion = 1
-	memtableBytes      = 8 << 20
-	bloomBitsPerKey    = 10
+	memtableBytes   = 8 << 20
+	bloomBitsPerKey = 10
 	// flushTimeout bounds the wait for a flush, which Pebble retries forever on a full disk.
 	flushTimeout = 30 * time.Second
 
@@ -32,10 +34,7 @@ const (
 	discardedDirectory = "discarded"
 )
 
-var (
-	appliedStateKey       = []byte{ReservedKeyPrefix, 'a'}
-	errUnsupportedVersion = errors.New("unsupported format version")
-)
+var appliedStateKey = []byte{ReservedKeyPrefix, 'a'}
 
 // appliedState describes the contents of a database.
 type appliedState struct {
@@ -113,8 +112,20 @@ func NewDatabaseOptions() *pebble.Options {
 	return options
 }
 
+// checkPebbleVersion precedes pebble.Open, whose error for a newer format cannot be told from damage.
+func (s *store) checkPebbleVersion(directory string) error {
+	marker, _ := atomicfs.ReadMarker(s.fs, directory, "format-version") // pebble.Open reports a damaged marker.
+	if version, err := strconv.ParseUint(marker, 10, 64); err == nil && version > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("%w: %s has Pebble format version %d, expected at most %d", format.ErrUnsupported, directory, version, pebble.FormatNewest)
+	}
+	return nil
+}
+
 func (s *store) openDatabase(name string) (*database, error) {
 	if err := durable.CreateDirectory(s.fs, s.getPath(name)); err != nil {
+		return nil, err
+	}
+	if err := s.checkPebbleVersion(s.getPath(name)); err != nil {
 		return nil, err
 	}
 	d := &database{onDamage: func() { s.group.applier.tasks.Push(applyTask{}) }}
@@ -153,7 +164,7 @@ func (s *store) open() (appliedState, error) {
 
 // isEnvironmentError reports whether err says nothing about the contents of the database.
 func isEnvironmentError(err error) bool {
-	causes := []error{errUnsupportedVersion, fs.ErrPermission, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EROFS}
+	causes := []error{format.ErrUnsupported, fs.ErrPermission, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EROFS}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -190,14 +201,14 @@ func (s *store) readAppliedState(reader pebble.Reader) (appliedState, error) {
 	if err := stored.UnmarshalVT(value); err != nil {
 		return appliedState{}, fmt.Errorf("decode applied state: %w", err)
 	}
-	if stored.FormatVersion != stateFormatVersion {
-		return appliedState{}, fmt.Errorf("%w %d of the applied state, expected %d", errUnsupportedVersion, stored.FormatVersion, stateFormatVersion)
+	if err := format.CheckVersion("the applied state", stored.FormatVersion); err != nil {
+		return appliedState{}, err
 	}
 	return appliedState{entryID: entryID{term: stored.Term, index: stored.Index}, membership: stored.Membership}, nil
 }
 
 func writeAppliedState(batch *pebble.Batch, state appliedState) error {
-	value, err := (&consensuspb.AppliedState{FormatVersion: stateFormatVersion, Index: state.index, Term: state.term, Membership: state.membership}).MarshalVT()
+	value, err := (&consensuspb.AppliedState{FormatVersion: format.Current, Index: state.index, Term: state.term, Membership: state.membership}).MarshalVT()
 	if err != nil {
 		return err
 	}

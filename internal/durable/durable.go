@@ -29,3 +29,20 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 	}
 	return SyncDirectory(fs, parent)
 }
+
+// ReplaceFile durably gives path this content. A crash leaves the old content or the new.
+func ReplaceFile(fs vfs.FS, path string, content []byte) error {
+	temporaryPath := path + ".new"
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}

@@ -7,14 +7,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
-
-// formatVersion is the version of jobpb.Record and jobpb.Result.
-const formatVersion = 1
 
 // HasEnded reports whether the job is in one of the three final states.
 func HasEnded(record *jobpb.Record) bool { return record.State > jobpb.State_STATE_RUNNING }
@@ -24,8 +22,8 @@ func decodeRecord(stored *metadatapb.Job) (*jobpb.Record, error) {
 	if err := record.UnmarshalVT(stored.Body); err != nil {
 		return nil, rpc.Errorf(rpc.Corrupt, "decode record of job %s: %w", stored.Id, err)
 	}
-	if record.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("record of job %s has unsupported format version %d", stored.Id, record.FormatVersion)
+	if err := format.CheckVersion("a job's record", record.FormatVersion); err != nil {
+		return nil, fmt.Errorf("job %s: %w", stored.Id, err)
 	}
 	record.Revision = stored.Revision
 	return record, nil
@@ -58,7 +56,7 @@ func ListRecords(ctx context.Context, records *metadata.Client, ownerID uint64, 
 
 // PutRecord replaces the revision that record was read from, and updates record.Revision.
 func PutRecord(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
-	record.FormatVersion = formatVersion
+	record.FormatVersion = format.Current
 	body, err := record.MarshalVT()
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -106,7 +107,7 @@ func GetOutputLocation(plan *jobpb.Plan, task *jobpb.Task) (*clusterpb.Bucket, s
 
 // NewRow returns the row that records result for task.
 func NewRow(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result) (*metadatapb.TaskResult, error) {
-	result.FormatVersion = formatVersion
+	result.FormatVersion = format.Current
 	if input := task.Input.GetObject(); input != nil {
 		result.InputEtag = input.FormatETag()
 	}
@@ -124,8 +125,8 @@ func DecodeResult(row *metadatapb.TaskResult) (*jobpb.Result, error) {
 	if err := result.UnmarshalVT(row.Body); err != nil {
 		return nil, rpc.Errorf(rpc.Corrupt, "decode result of job %s: %w", row.JobId, err)
 	}
-	if result.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("result of job %s has unsupported format version %d", row.JobId, result.FormatVersion)
+	if err := format.CheckVersion("a job's result", result.FormatVersion); err != nil {
+		return nil, fmt.Errorf("job %s: %w", row.JobId, err)
 	}
 	return result, nil
 }

@@ -10,7 +10,11 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/durable"
+	"github.com/mobula-store/mobula/internal/format"
 )
 
 // The entries of a data directory.
@@ -48,31 +52,38 @@ func encodeIdentity(text string) string {
 	return fmt.Sprintf("%s\n%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
 }
 
-// claimDataDirectory refuses the directory of another node or cluster, whose Raft votes and copies this
-// node would take for its own. An absent or damaged identity file is rewritten, so a damaged disk can recover.
+// claimDataDirectory refuses a directory of an unknown format, and that of another node or cluster, whose Raft votes and
+// copies this node would take for its own. It raises the format version before anything else is written, so that earlier
+// binaries refuse the directory. An absent or damaged identity file is rewritten, so a damaged disk can recover.
 func claimDataDirectory(directory, clusterID, nodeName string) error {
-	path, expected := filepath.Join(directory, identityFileName), fmt.Sprintf("format=1 cluster=%s node=%s", clusterID, nodeName)
+	path, expectedOwner := filepath.Join(directory, identityFileName), fmt.Sprintf("cluster=%s node=%s", clusterID, nodeName)
 	content, _ := os.ReadFile(path) // An unreadable file is a damaged one.
-	stored, _, _ := strings.Cut(string(content), "\n")
-	switch {
-	case string(content) != encodeIdentity(stored):
-		return os.WriteFile(path, []byte(encodeIdentity(expected)), 0o600)
-	case stored != expected:
-		return fmt.Errorf("data directory %s belongs to %q, expected %q", directory, stored, expected)
+	if stored, _, _ := strings.Cut(string(content), "\n"); string(content) == encodeIdentity(stored) {
+		var version uint32
+		_, _ = fmt.Sscanf(stored, "format=%d", &version) // 0 is unsupported.
+		if err := format.CheckVersion("data directory "+directory, version); err != nil {
+			return err
+		}
+		if _, owner, _ := strings.Cut(stored, " "); owner != expectedOwner {
+			return fmt.Errorf("data directory %s belongs to %q, expected %q", directory, owner, expectedOwner)
+		}
+		if version == format.Current {
+			return nil
+		}
 	}
-	return nil
+	return durable.ReplaceFile(vfs.Default, path, []byte(encodeIdentity(fmt.Sprintf("format=%d %s", format.Current, expectedOwner))))
 }
 
 // loadDiskID returns the directory's random ID, which is not 0. A lost or damaged ID is replaced, which only delays the collection of some orphans.
 func loadDiskID(directory string, logger *slog.Logger) (id uint64) {
-	const format = "format=1 disk=%x"
+	const layout = "format=1 disk=%x"
 	path := filepath.Join(directory, diskIDFileName)
 	content, _ := os.ReadFile(path)
-	if _, err := fmt.Sscanf(string(content), format, &id); err == nil && string(content) == encodeIdentity(fmt.Sprintf(format, id)) {
+	if _, err := fmt.Sscanf(string(content), layout, &id); err == nil && string(content) == encodeIdentity(fmt.Sprintf(layout, id)) {
 		return id
 	}
 	id = rand.Uint64() | 1
-	if err := os.WriteFile(path, []byte(encodeIdentity(fmt.Sprintf(format, id))), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(encodeIdentity(fmt.Sprintf(layout, id))), 0o600); err != nil {
 		logger.Warn("disk ID was not saved", "error", err)
 	}
 	return id

@@ -646,6 +646,8 @@ type Command struct {
 	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// Installed before the operation if the map is still at version 0.
 	InitialRows []*Row `protobuf:"bytes,3,rep,name=initial_rows,json=initialRows,proto3" json:"initial_rows,omitempty"`
+	// Set by the replica that proposes the command. Absent in version 1.
+	FormatVersion uint32 `protobuf:"varint,17,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// A command without an operation only installs initial_rows.
 	//
 	// Types that are valid to be assigned to Operation:
@@ -721,6 +723,13 @@ func (x *Command) GetInitialRows() []*Row {
 		return x.InitialRows
 	}
 	return nil
+}
+
+func (x *Command) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1677,11 +1686,12 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xcf\t\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xf6\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
-	"\finitial_rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\vinitialRows\x12;\n" +
+	"\finitial_rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\vinitialRows\x12%\n" +
+	"\x0eformat_version\x18\x11 \x01(\rR\rformatVersion\x12;\n" +
 	"\rregister_node\x18\x04 \x01(\v2\x14.mobula.cluster.NodeH\x00R\fregisterNode\x12<\n" +
 	"\x0eset_node_state\x18\x05 \x01(\v2\x14.mobula.cluster.NodeH\x00R\fsetNodeState\x12:\n" +
 	"\fset_replicas\x18\x06 \x01(\v2\x15.mobula.cluster.GroupH\x00R\vsetReplicas\x12@\n" +

@@ -2,13 +2,13 @@ package wal
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
+
+	"github.com/mobula-store/mobula/internal/format"
 )
 
 const (
 	magic              = "MBWL"
-	formatVersion      = 1
 	segmentHeaderBytes = 40
 	frameHeaderBytes   = 16
 	frameAlignment     = 8
@@ -23,7 +23,7 @@ type segmentHeader struct {
 }
 
 func (h segmentHeader) encode() []byte {
-	data := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
+	data := binary.LittleEndian.AppendUint32([]byte(magic), format.Current)
 	for _, field := range []uint64{h.number, h.salt, h.previousLength} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
@@ -31,15 +31,15 @@ func (h segmentHeader) encode() []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 
-// decodeSegmentHeader returns an error only for an intact header of another format version.
+// decodeSegmentHeader returns an error only for an intact header of an unknown format version.
 func decodeSegmentHeader(data []byte) (header segmentHeader, intact bool, err error) {
 	const checksumOffset = segmentHeaderBytes - 4
 	if len(data) < segmentHeaderBytes || string(data[:4]) != magic ||
 		crc32.Checksum(data[:checksumOffset], castagnoli) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
 		return header, false, nil
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
-		return header, false, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	if err := format.CheckVersion("the log segment", binary.LittleEndian.Uint32(data[4:])); err != nil {
+		return header, false, err
 	}
 	return segmentHeader{
 		number:         binary.LittleEndian.Uint64(data[8:]),

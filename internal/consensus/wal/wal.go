@@ -116,7 +116,8 @@ func Open(fs vfs.FS, directory string, segmentBytes int, replay func(payload []b
 		err = log.startSegment()
 	} else {
 		// After a kill or a failed fsync, the page cache can hold frames that the disk does not.
-		// Only a new file makes them durable. It also removes a torn frame.
+		// Only a new file makes them durable. It also removes a torn frame, and takes the current format version.
+		copy(contents, log.header.encode())
 		err = log.installSegment(log.header, contents)
 	}
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/durable"
+	"github.com/mobula-store/mobula/internal/format"
 )
 
 const (
@@ -183,8 +184,8 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	log, _, _ := openLog(t, disk)
 	data, err := disk.UnsafeGetFileDataBuffer(log.getPath(1, segmentSuffix))
 	require.NoError(t, err)
-	data[4] = formatVersion + 1
+	data[4] = format.Current + 1
 	binary.LittleEndian.PutUint32(data[segmentHeaderBytes-4:], crc32.Checksum(data[:segmentHeaderBytes-4], castagnoli))
 	_, _, err = Open(disk, testDirectory, testSegmentBytes, nil)
-	require.ErrorContains(t, err, "format version is 2, expected 1")
+	require.ErrorContains(t, err, "format version 3")
 }

@@ -16,7 +16,7 @@
 // Load, Apply and Publish run on one goroutine. Memory holds only what Load rebuilds from the rows.
 // Queries read the database and Published, and never the Machine.
 //
-// # Layout, format version 1
+// # Layout
 //
 // Numbers are big-endian. <text> is escaped and terminated; a final key or ID is raw.
 //
@@ -52,11 +52,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
-
-// FormatVersion is the version of the rows and of the commands.
-const FormatVersion = 1
 
 // maxCachedRowCount bounds the cache of writer, bucket and job rows.
 const maxCachedRowCount = 1 << 14
@@ -121,8 +119,10 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.rowReader = rowReader{reader: reader}
 	m.cache, m.dirtyRows = map[string]*cachedRow{}, nil
 	m.header = getRow[metadatapb.Header](&m.rowReader, []byte{tableHeader})
-	if m.header != nil && m.header.FormatVersion != FormatVersion {
-		return fmt.Errorf("shard %d has format version %d, expected %d", m.shard, m.header.FormatVersion, FormatVersion)
+	if m.header != nil && m.err == nil {
+		if err := format.CheckVersion(fmt.Sprintf("shard %d", m.shard), m.header.FormatVersion); err != nil {
+			return err
+		}
 	}
 	m.loadPins()
 	m.loadDeferred()
@@ -136,17 +136,15 @@ func (m *Machine) Load(reader pebble.Reader) error {
 // Apply executes an encoded Command and returns an encoded Reply.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]byte, error) {
 	var command metadatapb.Command
+	// The log's checksums have passed, so an undecodable command is of an unknown format.
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
-		return nil, fmt.Errorf("decode the command at index %d: %w", index, err)
+		return nil, fmt.Errorf("%w: decode the command at index %d: %w", format.ErrUnsupported, index, err)
 	}
-	if command.Version != FormatVersion {
-		return nil, fmt.Errorf("the command at index %d has version %d, expected %d", index, command.Version, FormatVersion)
+	if err := format.CheckVersion("a shard command", command.Version); err != nil {
+		return nil, err
 	}
 	m.reader, m.batch, m.index, m.unixMs = batch, batch, index, command.UnixMs
-	if m.header == nil {
-		m.header = &metadatapb.Header{FormatVersion: FormatVersion}
-		m.putRow([]byte{tableHeader}, m.header)
-	}
+	m.ratchetVersion(command.Version)
 
 	var reply metadatapb.Reply
 	reply.WriterExpired = command.Writer != 0 && !m.recordProgress(&command)

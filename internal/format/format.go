@@ -1,0 +1,34 @@
+// Package format numbers the stored formats. One version covers everything that a node stores, and each file,
+// database and log command repeats the version that wrote it, so that no single lost file hides it.
+//
+// A binary reads every version up to its own and writes only its own. Anything else is ErrUnsupported, which is never
+// damage: the reader stops, and discards and repairs nothing. See docs/formats.md.
+package format
+
+import (
+	"errors"
+	"fmt"
+)
+
+// The versions. A released number never changes its meaning.
+const (
+	// Version1 is the format of the first release.
+	Version1 = 1
+	// Version2 is not released yet, and takes all changes until it is.
+	Version2 = 2
+
+	// Current is the version that this binary writes.
+	Current = Version2
+)
+
+// ErrUnsupported marks intact data of a format that this binary does not know.
+var ErrUnsupported = errors.New("unsupported format")
+
+// CheckVersion returns ErrUnsupported unless this binary reads version. subject names the data.
+func CheckVersion(subject string, version uint32) error {
+	if version < Version1 || version > Current {
+		return fmt.Errorf("%w: %s has format version %d, and this binary reads versions %d to %d; run the release that wrote it, or a later one",
+			ErrUnsupported, subject, version, Version1, Current)
+	}
+	return nil
+}
