@@ -11,6 +11,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -49,6 +50,8 @@ type Config struct {
 	DisableRetries bool
 	// TLS configures https endpoints. The default trusts the system's authorities.
 	TLS *tls.Config
+	// Dial, if set, opens the connections.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client calls the gateways of one cluster.
@@ -70,13 +73,16 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("Config.AccessKey and Config.SecretKey are required")
 	}
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
 	c := &Client{
 		config:      config,
 		credentials: aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey},
 		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
 		transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			DialContext:         config.Dial,
 			TLSClientConfig:     config.TLS,
 			TLSHandshakeTimeout: dialTimeout,
 			MaxIdleConnsPerHost: maxIdleConnections,

@@ -21,17 +21,12 @@ const linkProcessName = "link"
 func (c *Cluster) Partition(ctx context.Context, links ...string) error {
 	cuts := []link.Direction{}
 	for _, name := range links {
-		from, to, symmetric := strings.Cut(name, ":")
-		if !symmetric {
-			from, to, _ = strings.Cut(name, ">")
-		}
+		directions := link.ParseDirections(name)
+		from, to := directions[0].From, directions[0].To
 		if _, _, err := c.selectNodes([]string{from, to}); err != nil || from == to || !slices.Contains(sites, from) && !slices.Contains(sites, to) {
 			return fmt.Errorf("link is %q, expected SITE:SITE or SITE>SITE with two of %s, or a node in place of one", name, strings.Join(sites, ", "))
 		}
-		cuts = append(cuts, link.Direction{From: from, To: to})
-		if symmetric {
-			cuts = append(cuts, link.Direction{From: to, To: from})
-		}
+		cuts = append(cuts, directions...)
 	}
 	body, err := json.Marshal(cuts)
 	if err != nil {

@@ -9,6 +9,7 @@ package link
 import (
 	"context"
 	"net"
+	"strings"
 	"sync"
 	"time"
 )
@@ -23,6 +24,15 @@ const (
 
 // Direction is the traffic from one endpoint to another. An endpoint is a site or a node.
 type Direction struct{ From, To string }
+
+// ParseDirections returns both directions of "A:B", or the one of "A>B".
+func ParseDirections(name string) []Direction {
+	if from, to, isSymmetric := strings.Cut(name, ":"); isSymmetric {
+		return []Direction{{from, to}, {to, from}}
+	}
+	from, to, _ := strings.Cut(name, ">")
+	return []Direction{{from, to}}
+}
 
 // Endpoint is one end of a connection.
 type Endpoint struct{ Node, Site string }
@@ -77,7 +87,8 @@ func (e *Emulator) getCut(from, to Endpoint) <-chan struct{} {
 	return nil
 }
 
-func (e *Emulator) waitUntilOpen(ctx context.Context, from, to Endpoint) error {
+// WaitUntilOpen waits until the direction carries traffic. It fails once TCP would have given up.
+func (e *Emulator) WaitUntilOpen(ctx context.Context, from, to Endpoint) error {
 	changed := e.getCut(from, to)
 	if changed == nil {
 		return nil
@@ -98,7 +109,7 @@ func (e *Emulator) waitUntilOpen(ctx context.Context, from, to Endpoint) error {
 func (e *Emulator) Dial(ctx context.Context, from, to Endpoint, address string) (net.Conn, error) {
 	for _, leg := range [][2]Endpoint{{from, to}, {to, from}} {
 		time.Sleep(e.getDelay(from, to))
-		if err := e.waitUntilOpen(ctx, leg[0], leg[1]); err != nil {
+		if err := e.WaitUntilOpen(ctx, leg[0], leg[1]); err != nil {
 			return nil, err
 		}
 	}

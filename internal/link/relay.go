@@ -29,7 +29,7 @@ func (e *Emulator) relayDirection(ctx context.Context, source, destination net.C
 	defer timer.close()
 	for next := range chunks {
 		timer.sleepUntil(next.arrival)
-		if e.waitUntilOpen(ctx, from, to) != nil || len(next.data) == 0 {
+		if e.WaitUntilOpen(ctx, from, to) != nil || len(next.data) == 0 {
 			return
 		}
 		if _, err := destination.Write(next.data); err != nil {

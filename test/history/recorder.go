@@ -27,6 +27,7 @@ type Target struct {
 	Gateways             []Gateway
 	AccessKey, SecretKey string
 	TLS                  *tls.Config
+	Dial                 func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Recorder sends requests and appends them to a history. It is safe for concurrent use.
@@ -68,7 +69,7 @@ func ResumeRecorder(target Target, h *History) (*Recorder, error) {
 	}
 	r.origin = time.Now().Add(-elapsed)
 
-	config := client.Config{AccessKey: target.AccessKey, SecretKey: target.SecretKey, TLS: target.TLS, RoundRobin: true}
+	config := client.Config{AccessKey: target.AccessKey, SecretKey: target.SecretKey, TLS: target.TLS, Dial: target.Dial, RoundRobin: true}
 	for _, gateway := range h.Gateways {
 		single := config
 		single.Endpoints, single.DisableRetries = []string{gateway.URL}, true

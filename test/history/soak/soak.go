@@ -11,6 +11,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"os"
 	"regexp"
 	"slices"
@@ -55,13 +56,17 @@ type Config struct {
 	NodeArguments []string
 	// IsVersioned enables versioning in the bucket.
 	IsVersioned bool
+	// StartCluster starts the cluster, or grows it to this many storage nodes in each data site. The default starts processes.
+	StartCluster func(ctx context.Context, storageNodeCount int) (Cluster, error)
+	// Dial, if set, opens the clients' connections.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 type run struct {
 	Config
 	ctx      context.Context
 	random   *rand.Rand
-	cluster  *devcluster.Cluster
+	cluster  Cluster
 	nodes    []devcluster.NodeStatus
 	gateways []history.Gateway
 	recorder *history.Recorder
@@ -88,6 +93,9 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	if config.RecoveryTimeout == 0 {
 		config.RecoveryTimeout = defaultRecoveryTimeout
 	}
+	if config.StartCluster == nil {
+		config.StartCluster = config.startProcesses
+	}
 	r := &run{Config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0))}
 	defer func() {
 		if r.cluster != nil {
@@ -103,7 +111,7 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 			r.gateways = append(r.gateways, history.Gateway{Site: site, URL: url})
 		}
 	}
-	if r.recorder, err = history.NewRecorder(ctx, history.Target{Gateways: r.gateways, AccessKey: status.AccessKey, SecretKey: status.SecretKey}, config.Seed); err != nil {
+	if r.recorder, err = history.NewRecorder(ctx, history.Target{Gateways: r.gateways, AccessKey: status.AccessKey, SecretKey: status.SecretKey, Dial: config.Dial}, config.Seed); err != nil {
 		return nil, err
 	}
 	if config.IsVersioned {
@@ -125,9 +133,7 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 // growCluster starts the cluster, or adds a storage node to each data site.
 func (r *run) growCluster() (*devcluster.Status, error) {
 	r.storageNodeCount = min(max(r.storageNodeCount+1, devcluster.DefaultStorageNodes), maxStorageNodeCount)
-	cluster, err := devcluster.Up(r.ctx, devcluster.Options{
-		Directory: r.Directory, Binary: r.Binary, StorageNodes: r.storageNodeCount, NodeArguments: slices.Concat(nodeArguments, r.NodeArguments), Attached: true,
-	})
+	cluster, err := r.StartCluster(r.ctx, r.storageNodeCount)
 	if err != nil {
 		return nil, err
 	}
