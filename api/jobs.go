@@ -20,6 +20,17 @@ type Phase struct {
 	ReducerCount int `json:"reducer_count,omitempty"`
 }
 
+// JoinMode says how a single reducer's pieces are concatenated.
+type JoinMode string
+
+// Join modes.
+const (
+	// JoinText adds a newline to each non-empty piece of text that lacks its last one.
+	JoinText JoinMode = "text"
+	// JoinBytes concatenates all pieces exactly.
+	JoinBytes JoinMode = "bytes"
+)
+
 // Limits apply to each task. A nonzero limit is reserved on the task's node;
 // a zero one takes the default, which is only a cap.
 type Limits struct {
@@ -44,6 +55,8 @@ type JobSpec struct {
 	Sidecars     []string `json:"sidecars,omitempty"`
 	Limits       Limits   `json:"limits"`
 	AllowPartial bool     `json:"allow_partial,omitempty"`
+	// Join defaults to JoinText.
+	Join JoinMode `json:"join,omitempty"`
 }
 
 // Asset is a stored object that tasks see, read-only and executable, under its key's base name.
@@ -95,6 +108,8 @@ type JobStatus struct {
 	RemoteInputCount int64    `json:"remote_input_count"`
 	// Waiting says why a running job makes no progress.
 	Waiting string `json:"waiting,omitempty"`
+	// Stderr is unset if no successful task wrote to stderr.
+	Stderr *StderrSummary `json:"stderr,omitempty"`
 	// Error says why the job failed, if no task's result does.
 	Error string `json:"error,omitempty"`
 	// RetryOf is the ID of the job that this one retries.
@@ -108,6 +123,21 @@ type JobStatus struct {
 	Scheduler   string    `json:"scheduler,omitempty"`
 	SubmittedAt time.Time `json:"submitted_at"`
 	EndedAt     time.Time `json:"ended_at,omitzero"`
+}
+
+// StderrSummary describes the successful tasks, of all phases, that wrote to stderr.
+type StderrSummary struct {
+	TaskCount int64 `json:"task_count"`
+	// LastLines are the commonest last lines, in that order.
+	LastLines []StderrLine `json:"last_lines"`
+	// HasLowerBounds is set if there were too many distinct lines to count each exactly.
+	HasLowerBounds bool `json:"has_lower_bounds,omitempty"`
+}
+
+// StderrLine counts the tasks whose stderr ended in Text.
+type StderrLine struct {
+	Text      string `json:"text"`
+	TaskCount int64  `json:"task_count"`
 }
 
 // TaskErrorCode classifies a failed task.
@@ -150,4 +180,6 @@ type TaskResult struct {
 	Output string     `json:"output,omitempty"`
 	Node   string     `json:"node,omitempty"`
 	Error  *TaskError `json:"error,omitempty"`
+	// Stderr is the last 4 KiB of a successful task's standard error.
+	Stderr string `json:"stderr,omitempty"`
 }

@@ -579,6 +579,7 @@ components:
         sidecars: {type: array, items: {type: string}, description: SUFFIX or OLD=NEW.}
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean}
+        join: {type: string, enum: [text, bytes], default: text, description: "With bytes, unterminated text gains no newline before a single reducer."}
     Phase:
       type: object
       required: [type, command]
@@ -699,6 +700,7 @@ components:
         retry_count: {type: integer}
         remote_input_count: {type: integer}
         waiting: {type: string, description: Why a running job makes no progress.}
+        stderr: {$ref: "#/components/schemas/StderrSummary"}
         error: {type: string, description: "Why the job failed, if no task's result says so."}
         retry_of: {type: string}
         owner: {type: string}
@@ -708,6 +710,18 @@ components:
         scheduler: {type: string}
         submitted_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time}
+    StderrSummary:
+      type: object
+      description: The successful tasks, of all phases, that wrote to stderr.
+      properties:
+        task_count: {type: integer}
+        last_lines: {type: array, items: {$ref: "#/components/schemas/StderrLine"}, description: The commonest first.}
+        has_lower_bounds: {type: boolean, description: There were too many distinct lines to count each exactly.}
+    StderrLine:
+      type: object
+      properties:
+        text: {type: string}
+        task_count: {type: integer}
     ResultLine:
       type: object
       properties:
@@ -726,6 +740,7 @@ components:
         output: {type: string}
         node: {type: string}
         error: {$ref: "#/components/schemas/TaskError"}
+        stderr: {type: string, description: The last 4 KiB of a successful task's stderr.}
     TaskError:
       type: object
       properties:

@@ -36,6 +36,14 @@ func TestJobCommands(t *testing.T) {
 		assert.Equal(t, "A\nC\nGATTACA\nbad\n", requireSuccess(t, "run", "--reduce", "sort -u", "--reducers", "3", "--reduce", "sort", inputs))
 	})
 
+	t.Run("join and stderr", func(t *testing.T) {
+		assert.Equal(t, "1111", requireSuccess(t, "run", "--join", "bytes", "--map", "printf 1", "--reduce", "cat", inputs))
+		stdout, stderr := runCommand(t, exitSuccess, "", "run", "--map", `printf 1; printf 'a\033b\n' >&2`, "--reduce", "cat", inputs)
+		assert.Equal(t, "1\n1\n1\n1\n", stdout)
+		assert.Contains(t, stderr, "4 successful tasks wrote to stderr")
+		assert.Contains(t, stderr, ` 4 | a\x1bb`)
+	})
+
 	t.Run("assets, init and sidecars", func(t *testing.T) {
 		script := writeTree(t, map[string]string{"tool.sh": ""}) + "/tool.sh"
 		for _, version := range []string{"1", "2", "2"} {

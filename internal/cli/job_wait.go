@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
@@ -67,8 +68,26 @@ func printOutputs(in *invocation, id string) error {
 	return reportOutcome(in, status)
 }
 
-// reportOutcome prints the failure summary of a job that did not succeed, and returns its exit status.
+// printStderrSummary shows what successful tasks wrote to stderr, which may be the only sign of a hidden failure.
+func printStderrSummary(output io.Writer, status *api.JobStatus) {
+	summary := status.Stderr
+	if summary == nil {
+		return
+	}
+	fmt.Fprintf(output, "%s wrote to stderr; 'mobula job results --json %s' shows each. The commonest last lines:\n",
+		english.Plural(int(summary.TaskCount), "successful task", ""), status.ID)
+	bound := ""
+	if summary.HasLowerBounds {
+		bound = "+"
+	}
+	for _, line := range summary.LastLines {
+		fmt.Fprintf(output, "%7d%s | %s\n", line.TaskCount, bound, escapeLines(line.Text))
+	}
+}
+
+// reportOutcome prints the summaries of stderr and of failures, and returns the job's exit status.
 func reportOutcome(in *invocation, status *api.JobStatus) error {
+	printStderrSummary(in.stderr, status)
 	if status.State == api.JobSucceeded {
 		return nil
 	}

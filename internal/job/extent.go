@@ -37,6 +37,8 @@ type Extent struct {
 	Source         Source
 	// Checksum is that of blob.Range.
 	Checksum uint32
+	// terminatesText makes copyExtents add a newline to text that lacks its last one.
+	terminatesText bool
 }
 
 // Source is the record that references a blob.
@@ -173,18 +175,26 @@ func copyExtents(ctx context.Context, objects *object.Service, list func(ctx con
 	return group.Wait()
 }
 
-func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, output io.Writer) (err error) {
+func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, output io.Writer) error {
 	for index, extent := range b.extents {
-		if b.data[index] != nil {
-			_, err = output.Write(b.data[index])
-		} else {
-			err = CopyExtent(ctx, objects, extent, output)
+		write := writeExtent
+		if extent.terminatesText {
+			write = terminateText
 		}
-		if err != nil {
+		if err := write(ctx, objects, extent, b.data[index], output); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// writeExtent writes data, or reads the bytes of extent if data is nil.
+func writeExtent(ctx context.Context, objects *object.Service, extent Extent, data []byte, output io.Writer) error {
+	if data == nil {
+		return CopyExtent(ctx, objects, extent, output)
+	}
+	_, err := output.Write(data)
+	return err
 }
 
 // fetch reads the small extents from their nearest copies, and those that failed from their second nearest.

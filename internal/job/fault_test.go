@@ -147,11 +147,13 @@ func TestSuccessorContinuesFromTheRows(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))
 	numbers := f.putNumbers(100)
-	id := f.submitJob(f.newSpec(mapPhase(randomOutput)))
+	id := f.submitJob(f.newSpec(mapPhase(randomOutput + "; echo warning >&2")))
 	require.Equal(t, "east-gateway-1", f.waitForStatus(id, isUnderWay).Scheduler)
 	f.cluster.KillNode("east-gateway-1")
 	f.useGateway(clustertest.West)
-	require.Equal(t, "west-gateway-1", f.requireOneOutputPerInput(id, numbers).Scheduler)
+	status := f.requireOneOutputPerInput(id, numbers)
+	require.Equal(t, "west-gateway-1", status.Scheduler)
+	require.Equal(t, []api.StderrLine{{Text: "warning", TaskCount: 100}}, status.Stderr.LastLines)
 }
 
 func TestJobWaitsWhileTheSitesAreCut(t *testing.T) {

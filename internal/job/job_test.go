@@ -34,6 +34,7 @@ func TestJobsOnAHealthyCluster(t *testing.T) {
 		"partial reduce": testPartialReduce, "sidecars": testSidecars,
 		"assets and init": testAssetsAndInit, "cancel": testCancel, "token": testToken, "rights": testRights, "long key": testLongKey,
 		"shuffle ranges": testShuffleRanges, "expiry by snapshot": testExpiryBySnapshot, "retry rights": testRetryRights, "shell": testShell,
+		"join": testJoin, "stderr": testStderrOfSuccessfulTasks,
 		"changed output": testChangedOutput, "retention": testRetention, "abandoned submission": testAbandonedSubmission,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,7 +68,7 @@ func testMap(f *fixture) {
 
 func testPhaseCombinations(f *fixture) {
 	f.putObjects(map[string]string{"in/a": "x\t1\ny\t2\n", "in/b": "", "in/c": "x\t3\nz\t4", "in/d": "\ny\t5\n"})
-	concatenation := "x\t1\ny\t2\nx\t3\nz\t4\ny\t5\n"
+	concatenation := "x\t1\ny\t2\nx\t3\nz\t4\n\ny\t5\n"
 	const groupValues = `awk 'NF {values[$1] = values[$1] $2} END {for (key in values) print key, values[key]}'`
 	for _, test := range []struct {
 		expected string

@@ -69,7 +69,7 @@ func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult
 	if err != nil {
 		return nil, err
 	}
-	result := &api.TaskResult{InputETag: body.InputEtag, Node: body.NodeName, Status: string(api.JobSucceeded)}
+	result := &api.TaskResult{InputETag: body.InputEtag, Node: body.NodeName, Status: string(api.JobSucceeded), Stderr: body.Stderr}
 	if row.Phase == 0 {
 		result.Input = parseInputRowKey(row.Task).String()
 	} else {

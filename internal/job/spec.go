@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -68,7 +69,7 @@ func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 	if plan.Limits, err = parseLimits(spec.Limits, nil); err != nil {
 		return nil, err
 	}
-	for _, parse := range []func(*api.JobSpec) error{parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput} {
+	for _, parse := range []func(*api.JobSpec) error{parsed.parseJoin, parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput} {
 		if err := parse(spec); err != nil {
 			return nil, err
 		}
@@ -99,6 +100,18 @@ func parsePhases(phases []api.Phase) ([]*jobpb.Stage, error) {
 		stage.Commands = append(stage.Commands, phase.Command)
 	}
 	return stages, nil
+}
+
+func (p *parsedSpec) parseJoin(spec *api.JobSpec) error {
+	p.plan.JoinsBytes = spec.Join == api.JoinBytes
+	switch {
+	case spec.Join == "" || spec.Join == api.JoinText:
+	case !p.plan.JoinsBytes:
+		return rpc.Errorf(rpc.Invalid, "join %.200q is neither text nor bytes", spec.Join)
+	case !slices.ContainsFunc(p.plan.Stages, func(stage *jobpb.Stage) bool { return stage.ReducerCount == 1 }):
+		return rpc.Errorf(rpc.Invalid, "join bytes requires a reduce phase with a single reducer")
+	}
+	return nil
 }
 
 // listPhases is the inverse of parsePhases.

@@ -107,6 +107,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		RetryCount:       progress.GetRetryCount(),
 		RemoteInputCount: progress.GetRemoteInputCount(),
 		Waiting:          progress.GetWaiting(),
+		Stderr:           formatStderrSummary(progress.GetStderr()),
 		Error:            record.Error,
 		RetryOf:          record.RetryOfId,
 		Owner:            record.OwnerName,

@@ -149,6 +149,8 @@ func NewCommittedOutcome(row *metadatapb.TaskResult) (*jobpb.Outcome, error) {
 	outcome := &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, RemoteInput: result.RemoteInput}
 	if row.Failed {
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_FAILED
+	} else if result.Stderr != "" {
+		outcome.HasStderr, outcome.StderrLastLine = true, getLastLine(result.Stderr)
 	}
 	return outcome, nil
 }

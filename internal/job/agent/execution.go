@@ -24,6 +24,8 @@ type execution struct {
 	plan     *jobpb.Plan
 	ctx      context.Context
 	cleanups []func()
+	// stderr collects the ends of the stderr of the commands that succeeded.
+	stderr bytes.Buffer
 
 	// The fields below exist once startInput has been called.
 	abort        context.CancelCauseFunc
@@ -76,6 +78,9 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	if partitions != nil && err == nil && result.Failure == nil {
 		result.PartitionSizes, err = partitions.writePartitions(output)
 		result.PartitionChecksums = partitions.computeChecksums()
+	}
+	if result.Failure == nil {
+		result.Stderr = job.FormatStderr(e.stderr.Bytes())
 	}
 	for _, cleanup := range e.cleanups {
 		cleanup()
@@ -174,7 +179,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 	inputName := cmp.Or(job.GetFileName(e.attempt.task.Input.GetKey()), "input")
 	for index, command := range stage.Commands {
 		var intermediate *spool
-		next.Command, next.Stdout = command, output
+		next.Command, next.Stdout, next.Stderr = command, output, &e.stderr
 		if j.shell != nil {
 			next.Shell = j.shell.markStarted()
 		}

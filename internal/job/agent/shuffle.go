@@ -7,6 +7,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/job"
 )
 
 const (
@@ -33,6 +34,7 @@ type partitioner struct {
 	bufferedSize int
 	runSize      int
 	partialLine  []byte
+	detector     job.TextDetector
 	spill        *spool
 	// runOffsets[run][partition] is the offset in spill at which that partition of that run starts; a last element ends the run.
 	runOffsets [][]int64
@@ -46,6 +48,7 @@ func newPartitioner(partitionCount int, spill *spool) *partitioner {
 }
 
 func (p *partitioner) Write(data []byte) (int, error) {
+	_, _ = p.detector.Write(data)
 	for remainder := data; len(remainder) > 0 && p.err == nil; {
 		line, next, isComplete := bytes.Cut(remainder, []byte{'\n'})
 		remainder = next
@@ -55,10 +58,10 @@ func (p *partitioner) Write(data []byte) (int, error) {
 		case !isComplete:
 			p.partialLine = append(p.partialLine, line...)
 		case len(p.partialLine) > 0:
-			p.err = p.addLine(append(p.partialLine, line...))
+			p.err = p.addLine(append(p.partialLine, line...), "\n")
 			p.partialLine = p.partialLine[:0]
 		default:
-			p.err = p.addLine(line)
+			p.err = p.addLine(line, "\n")
 		}
 	}
 	if p.err != nil {
@@ -67,10 +70,10 @@ func (p *partitioner) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (p *partitioner) addLine(line []byte) error {
+func (p *partitioner) addLine(line []byte, terminator string) error {
 	partition := &p.partitions[computePartition(line, len(p.partitions))]
-	*partition = append(append(*partition, line...), '\n')
-	if p.bufferedSize += len(line) + 1; p.bufferedSize < p.runSize {
+	*partition = append(append(*partition, line...), terminator...)
+	if p.bufferedSize += len(line) + len(terminator); p.bufferedSize < p.runSize {
 		return nil
 	}
 	if err := p.spill.moveToDisk(); err != nil {
@@ -89,10 +92,14 @@ func (p *partitioner) addLine(line []byte) error {
 	return nil
 }
 
-// writePartitions terminates the last line, writes the partitions to output in order and returns their sizes.
+// writePartitions terminates the last line of text, writes the partitions to output in order and returns their sizes.
 func (p *partitioner) writePartitions(output io.Writer) ([]int64, error) {
 	if len(p.partialLine) > 0 {
-		if err := p.addLine(p.partialLine); err != nil {
+		terminator := ""
+		if p.detector.IsText() {
+			terminator = "\n"
+		}
+		if err := p.addLine(p.partialLine, terminator); err != nil {
 			return nil, err
 		}
 	}

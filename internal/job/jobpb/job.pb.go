@@ -474,7 +474,9 @@ type Plan struct {
 	SnapshotId      string   `protobuf:"bytes,13,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	SnapshotIndexes []uint64 `protobuf:"varint,14,rep,packed,name=snapshot_indexes,json=snapshotIndexes,proto3" json:"snapshot_indexes,omitempty"`
 	// Cover every key that the job reads.
-	ReadScopes    []*ReadScope `protobuf:"bytes,30,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`
+	ReadScopes []*ReadScope `protobuf:"bytes,30,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`
+	// A single reducer reads its pieces exactly, and unterminated text gains no newline.
+	JoinsBytes    bool `protobuf:"varint,15,opt,name=joins_bytes,json=joinsBytes,proto3" json:"joins_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *Plan) GetReadScopes() []*ReadScope {
 	return nil
 }
 
+func (x *Plan) GetJoinsBytes() bool {
+	if x != nil {
+		return x.JoinsBytes
+	}
+	return false
+}
+
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero until the inputs have been listed.
@@ -625,8 +634,10 @@ type Progress struct {
 	RemoteInputCount int64  `protobuf:"varint,6,opt,name=remote_input_count,json=remoteInputCount,proto3" json:"remote_input_count,omitempty"`
 	Stage            uint32 `protobuf:"varint,7,opt,name=stage,proto3" json:"stage,omitempty"`
 	Waiting          string `protobuf:"bytes,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unset if no successful task wrote to stderr, and in a checkpoint.
+	Stderr        *StderrSummary `protobuf:"bytes,9,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -715,6 +726,128 @@ func (x *Progress) GetWaiting() string {
 	return ""
 }
 
+func (x *Progress) GetStderr() *StderrSummary {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+// StderrSummary describes the successful tasks, of all stages, that wrote to stderr.
+type StderrSummary struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TaskCount int64                  `protobuf:"varint,1,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
+	// The commonest first.
+	LastLines []*StderrLine `protobuf:"bytes,2,rep,name=last_lines,json=lastLines,proto3" json:"last_lines,omitempty"`
+	// There were too many distinct lines to count each exactly.
+	HasLowerBounds bool `protobuf:"varint,3,opt,name=has_lower_bounds,json=hasLowerBounds,proto3" json:"has_lower_bounds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StderrSummary) Reset() {
+	*x = StderrSummary{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StderrSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StderrSummary) ProtoMessage() {}
+
+func (x *StderrSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StderrSummary.ProtoReflect.Descriptor instead.
+func (*StderrSummary) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StderrSummary) GetTaskCount() int64 {
+	if x != nil {
+		return x.TaskCount
+	}
+	return 0
+}
+
+func (x *StderrSummary) GetLastLines() []*StderrLine {
+	if x != nil {
+		return x.LastLines
+	}
+	return nil
+}
+
+func (x *StderrSummary) GetHasLowerBounds() bool {
+	if x != nil {
+		return x.HasLowerBounds
+	}
+	return false
+}
+
+type StderrLine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	TaskCount     int64                  `protobuf:"varint,2,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StderrLine) Reset() {
+	*x = StderrLine{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StderrLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StderrLine) ProtoMessage() {}
+
+func (x *StderrLine) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StderrLine.ProtoReflect.Descriptor instead.
+func (*StderrLine) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StderrLine) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *StderrLine) GetTaskCount() int64 {
+	if x != nil {
+		return x.TaskCount
+	}
+	return 0
+}
+
 // Record is the body of a job's metadata record.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -753,7 +886,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +898,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +911,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -933,7 +1066,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1078,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1091,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Failure) GetCode() string {
@@ -1002,13 +1135,15 @@ type Result struct {
 	PartitionSizes []int64 `protobuf:"varint,6,rep,packed,name=partition_sizes,json=partitionSizes,proto3" json:"partition_sizes,omitempty"`
 	// The CRC-32C of each partition, if that saves reducers a read of the whole blob.
 	PartitionChecksums []uint32 `protobuf:"fixed32,7,rep,packed,name=partition_checksums,json=partitionChecksums,proto3" json:"partition_checksums,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The end of a successful task's stderr.
+	Stderr        string `protobuf:"bytes,8,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1155,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1168,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -1085,6 +1220,13 @@ func (x *Result) GetPartitionChecksums() []uint32 {
 	return nil
 }
 
+func (x *Result) GetStderr() string {
+	if x != nil {
+		return x.Stderr
+	}
+	return ""
+}
+
 // ReusedOutput is an earlier job's committed output, which a retry copies instead of running the task.
 type ReusedOutput struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1096,7 +1238,7 @@ type ReusedOutput struct {
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1250,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1263,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -1157,7 +1299,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1311,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1324,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -1249,7 +1391,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1403,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1416,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -1323,7 +1465,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1477,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1490,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -1401,20 +1543,23 @@ func (x *ExchangeRequest) GetOutputQuota() *OutputQuota {
 }
 
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Kind          OutcomeKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=mobula.job.OutcomeKind" json:"kind,omitempty"`
-	RemoteInput   bool                   `protobuf:"varint,3,opt,name=remote_input,json=remoteInput,proto3" json:"remote_input,omitempty"`
-	DurationUs    int64                  `protobuf:"varint,4,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
-	Message       string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
-	Replacement   *Task                  `protobuf:"bytes,6,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Attempt     uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Kind        OutcomeKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=mobula.job.OutcomeKind" json:"kind,omitempty"`
+	RemoteInput bool                   `protobuf:"varint,3,opt,name=remote_input,json=remoteInput,proto3" json:"remote_input,omitempty"`
+	DurationUs  int64                  `protobuf:"varint,4,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
+	Message     string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Replacement *Task                  `protobuf:"bytes,6,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// Of the committed row.
+	HasStderr      bool   `protobuf:"varint,7,opt,name=has_stderr,json=hasStderr,proto3" json:"has_stderr,omitempty"`
+	StderrLastLine string `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1571,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1584,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -1484,6 +1629,20 @@ func (x *Outcome) GetReplacement() *Task {
 	return nil
 }
 
+func (x *Outcome) GetHasStderr() bool {
+	if x != nil {
+		return x.HasStderr
+	}
+	return false
+}
+
+func (x *Outcome) GetStderrLastLine() string {
+	if x != nil {
+		return x.StderrLastLine
+	}
+	return ""
+}
+
 // ExchangeResponse is a bare acknowledgement if window is zero.
 type ExchangeResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1500,7 +1659,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1671,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1684,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -1572,7 +1731,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1743,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1756,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -1617,7 +1776,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1788,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1801,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -1676,7 +1835,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1847,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1860,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -1764,7 +1923,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1935,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1948,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -1858,7 +2017,7 @@ type ShellResponse struct {
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2029,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2042,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -1939,7 +2098,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2110,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2123,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -1992,7 +2151,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2163,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2176,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -2065,7 +2224,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xe6\x04\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x87\x05\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -2084,7 +2243,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"snapshotId\x12)\n" +
 	"\x10snapshot_indexes\x18\x0e \x03(\x04R\x0fsnapshotIndexes\x126\n" +
 	"\vread_scopes\x18\x1e \x03(\v2\x15.mobula.job.ReadScopeR\n" +
-	"readScopes\"\x9b\x02\n" +
+	"readScopes\x12\x1f\n" +
+	"\vjoins_bytes\x18\x0f \x01(\bR\n" +
+	"joinsBytes\"\xce\x02\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -2095,7 +2256,19 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"retryCount\x12,\n" +
 	"\x12remote_input_count\x18\x06 \x01(\x03R\x10remoteInputCount\x12\x14\n" +
 	"\x05stage\x18\a \x01(\rR\x05stage\x12\x18\n" +
-	"\awaiting\x18\b \x01(\tR\awaiting\"\xd2\x05\n" +
+	"\awaiting\x18\b \x01(\tR\awaiting\x121\n" +
+	"\x06stderr\x18\t \x01(\v2\x19.mobula.job.StderrSummaryR\x06stderr\"\x8f\x01\n" +
+	"\rStderrSummary\x12\x1d\n" +
+	"\n" +
+	"task_count\x18\x01 \x01(\x03R\ttaskCount\x125\n" +
+	"\n" +
+	"last_lines\x18\x02 \x03(\v2\x16.mobula.job.StderrLineR\tlastLines\x12(\n" +
+	"\x10has_lower_bounds\x18\x03 \x01(\bR\x0ehasLowerBounds\"?\n" +
+	"\n" +
+	"StderrLine\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
+	"\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xd2\x05\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -2126,7 +2299,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\x97\x02\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xaf\x02\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2135,7 +2308,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\fremote_input\x18\x04 \x01(\bR\vremoteInput\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.mobula.job.FailureR\afailure\x12'\n" +
 	"\x0fpartition_sizes\x18\x06 \x03(\x03R\x0epartitionSizes\x12/\n" +
-	"\x13partition_checksums\x18\a \x03(\aR\x12partitionChecksums\"a\n" +
+	"\x13partition_checksums\x18\a \x03(\aR\x12partitionChecksums\x12\x16\n" +
+	"\x06stderr\x18\b \x01(\tR\x06stderr\"a\n" +
 	"\fReusedOutput\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\"\xae\x02\n" +
@@ -2160,7 +2334,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\v2\x10.mobula.job.PlanR\x04plan\x128\n" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12:\n" +
-	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\xe2\x01\n" +
+	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\xab\x02\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -2168,7 +2342,10 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vduration_us\x18\x04 \x01(\x03R\n" +
 	"durationUs\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x122\n" +
-	"\vreplacement\x18\x06 \x01(\v2\x10.mobula.job.TaskR\vreplacement\"\xc5\x01\n" +
+	"\vreplacement\x18\x06 \x01(\v2\x10.mobula.job.TaskR\vreplacement\x12\x1d\n" +
+	"\n" +
+	"has_stderr\x18\a \x01(\bR\thasStderr\x12(\n" +
+	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\"\xc5\x01\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -2239,7 +2416,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -2250,60 +2427,64 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*OutputQuota)(nil),             // 6: mobula.job.OutputQuota
 	(*Plan)(nil),                    // 7: mobula.job.Plan
 	(*Progress)(nil),                // 8: mobula.job.Progress
-	(*Record)(nil),                  // 9: mobula.job.Record
-	(*Failure)(nil),                 // 10: mobula.job.Failure
-	(*Result)(nil),                  // 11: mobula.job.Result
-	(*ReusedOutput)(nil),            // 12: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 13: mobula.job.Task
-	(*Assignment)(nil),              // 14: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 15: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 16: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 17: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 18: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 19: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 20: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 21: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 22: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 23: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 24: mobula.job.AssetResponse
-	(*metadatapb.NamedKey)(nil),     // 25: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 26: mobula.cluster.Bucket
-	(*blobpb.Blob)(nil),             // 27: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 28: mobula.metadata.PinnedObject
+	(*StderrSummary)(nil),           // 9: mobula.job.StderrSummary
+	(*StderrLine)(nil),              // 10: mobula.job.StderrLine
+	(*Record)(nil),                  // 11: mobula.job.Record
+	(*Failure)(nil),                 // 12: mobula.job.Failure
+	(*Result)(nil),                  // 13: mobula.job.Result
+	(*ReusedOutput)(nil),            // 14: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 15: mobula.job.Task
+	(*Assignment)(nil),              // 16: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 17: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 18: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 19: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 20: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 21: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 22: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 23: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 24: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 25: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 26: mobula.job.AssetResponse
+	(*metadatapb.NamedKey)(nil),     // 27: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 28: mobula.cluster.Bucket
+	(*blobpb.Blob)(nil),             // 29: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 30: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	25, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	26, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	26, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	27, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	28, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	28, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
-	7,  // 7: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 8: mobula.job.Record.state:type_name -> mobula.job.State
-	8,  // 9: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	10, // 10: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	27, // 11: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	11, // 12: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	28, // 13: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	28, // 14: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	12, // 15: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	10, // 16: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 17: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	14, // 18: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 19: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	1,  // 20: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	13, // 21: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	16, // 22: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 23: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	13, // 24: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	10, // 25: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 26: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 7: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	10, // 8: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	7,  // 9: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 10: mobula.job.Record.state:type_name -> mobula.job.State
+	8,  // 11: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	12, // 12: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	29, // 13: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	13, // 14: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	30, // 15: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	30, // 16: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	14, // 17: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	12, // 18: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 19: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	16, // 20: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 21: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	1,  // 22: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	15, // 23: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	18, // 24: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 25: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	15, // 26: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	12, // 27: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 28: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -2317,7 +2498,7 @@ func file_internal_job_jobpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

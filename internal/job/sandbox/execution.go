@@ -78,10 +78,11 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.limitFailure != nil {
 		failure = e.limitFailure
 	}
+	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.stderr[max(0, len(e.stderr)-stderrTailBytes):]}
 	if failure != nil {
-		failure.Stderr = e.stderr[max(0, len(e.stderr)-stderrTailBytes):]
+		failure.Stderr, reply.Stderr = reply.Stderr, nil
 	}
-	return &sandboxpb.Reply{Stdout: e.stdout, Failure: failure}, nil
+	return reply, nil
 }
 
 func (e *execution) startStages() (err error) {

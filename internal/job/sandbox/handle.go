@@ -29,6 +29,8 @@ type runnerHandle struct {
 	requests  frameWriter
 	replies   frameReader
 	replyFile *os.File
+	// taskStderr is the end of the last task's stderr, if it succeeded. It aliases the buffer of the next reply.
+	taskStderr []byte
 	// diagnostics is the runner's own stderr.
 	diagnostics *os.File
 	// process is a pidfd. An os.File lets kill race with stop.
@@ -236,6 +238,7 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		if reply.Failure.GetCode() == string(api.MemoryLimitExceeded) {
 			h.hasNewOOMKills()
 		}
+		h.taskStderr = reply.Stderr
 		return reply.Failure, nil
 	}
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,8 @@ type Task struct {
 	InputURL string
 	// Stdout receives the output as it is produced.
 	Stdout io.Writer
+	// Stderr, if set, receives the end of the stderr of a task that succeeds.
+	Stderr *bytes.Buffer
 	// Shell, if set, replaces Command, Stdin and Stdout.
 	Shell *Shell
 }
@@ -196,6 +199,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		return s.handleError(err)
 	}
 	if result == nil {
+		if task.Stderr != nil {
+			task.Stderr.Write(runner.taskStderr)
+		}
 		return nil, nil
 	}
 	return &api.TaskError{

@@ -62,6 +62,8 @@ type machine struct {
 	unfinishedCount int
 	counts          stageCounts
 	retryCount      int64
+	// stderr covers the rows of all stages.
+	stderr job.StderrCounter
 	// The samples of the current stage give a task's expected duration.
 	sampleCount, sampleSize int64
 	sampleDuration          time.Duration
@@ -141,6 +143,7 @@ func (m *machine) finishTask(t *task, outcome *jobpb.Outcome) {
 	*t = task{state: taskFinished}
 	m.unfinishedCount--
 	m.counts.add(outcome)
+	m.stderr.Add(outcome)
 }
 
 func (m *machine) removeAttempt(a *attempt) {

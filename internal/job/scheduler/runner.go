@@ -273,6 +273,6 @@ func (r *runner) getProgress() *jobpb.Progress {
 	return &jobpb.Progress{
 		InputCount: r.inputCount, SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage,
-		Waiting: cmp.Or(r.machine.describeWaiting(), r.describeQuotaWait()),
+		Waiting: cmp.Or(r.machine.describeWaiting(), r.describeQuotaWait()), Stderr: r.machine.stderr.Summarize(),
 	}
 }

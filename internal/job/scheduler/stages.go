@@ -146,6 +146,9 @@ func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 				}
 				finished[string(row.Task)] = struct{}{}
 				counts.add(outcome)
+				if outcome.HasStderr {
+					r.post(func() { r.machine.stderr.Add(outcome) })
+				}
 			}
 			return nil
 		})
@@ -282,7 +285,7 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 	succeededCount := min(counts[0].Succeeded, progress.InputCount)
 	record.Progress = &jobpb.Progress{
 		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
-		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage,
+		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
 	}
 	hasFailure := false
 	for stage := range uint32(len(record.Plan.Stages)) {

@@ -359,7 +359,9 @@ type Reply struct {
 	Stdout  []byte                 `protobuf:"bytes,1,opt,name=stdout,proto3" json:"stdout,omitempty"`
 	Failure *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	// error is the system's. The runner exits after sending it.
-	Error         []byte `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error []byte `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// stderr is the end of the task's stderr, unless failure holds it.
+	Stderr        []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *Reply) GetFailure() *Failure {
 func (x *Reply) GetError() []byte {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *Reply) GetStderr() []byte {
+	if x != nil {
+		return x.Stderr
 	}
 	return nil
 }
@@ -515,11 +524,12 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"h\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x80\x01\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\fR\x05error\"l\n" +
+	"\x05error\x18\x03 \x01(\fR\x05error\x12\x16\n" +
+	"\x06stderr\x18\x04 \x01(\fR\x06stderr\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
