@@ -17,16 +17,14 @@ package consensus
 // Leases add no packet and no log entry. test/model/leases.pml models this file.
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sys/unix"
-
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -43,13 +41,7 @@ const (
 // bootTime is a reading of one machine's CLOCK_BOOTTIME, which also counts time spent suspended.
 type bootTime = time.Duration
 
-func readBootClock() bootTime {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
-	}
-	return bootTime(now.Nano())
-}
+func readBootClock() bootTime { return wait.ReadBootClock() }
 
 type leases struct {
 	// leaseExpiry ends this replica's lease.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/agent"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -93,6 +94,8 @@ type Config struct {
 
 	// Logger defaults to text on stderr.
 	Logger *slog.Logger
+	// TaskSimulator, if set, replaces the sandboxes.
+	TaskSimulator agent.Simulator
 	// FS, if set, holds the Raft log, the databases and the copies in place of the data directory's file system.
 	FS vfs.FS
 	// Listener, HTTPListener and Dial replace the corresponding addresses, for nodes that share a process.

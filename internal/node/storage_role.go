@@ -30,6 +30,10 @@ func (n *Node) openSandboxes() error {
 	if n.Store == nil || n.config.DisableTasks {
 		return nil
 	}
+	if n.config.TaskSimulator != nil {
+		n.taskResources = agent.Resources{Millicores: 4000, MemoryBytes: 16 << 30, DiskBytes: 1 << 40}
+		return nil
+	}
 	privatePaths := []string{n.config.ConfigDirectory, n.config.DataDirectory}
 	if n.config.HTTPKeyFile != "" {
 		privatePaths = append(privatePaths, n.config.HTTPKeyFile)
@@ -61,11 +65,11 @@ func (n *Node) startStorage() error {
 		// Placement takes a capacity of 0 for unknown, and this store's usage is known.
 		status.CapacityBytes, status.FreeBytes, status.CopyCount = max(usage.CapacityBytes, 1), usage.FreeBytes, usage.CopyCount
 	})
-	if n.Sandboxes == nil {
+	if n.Sandboxes == nil && n.config.TaskSimulator == nil {
 		return nil
 	}
 	taskAgent, err := agent.New(agent.Config{
-		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Logger: n.logger,
+		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Simulator: n.config.TaskSimulator, Logger: n.logger,
 		Resources: n.taskResources, NodesPerMachine: n.config.NodesPerMachine, Directory: n.getDataPath(agentDirectoryName),
 	})
 	if err != nil {

@@ -54,6 +54,8 @@ type Config struct {
 	// Directory holds cached assets and remote inputs, and is emptied at start. It is on the
 	// file system of Store and Sandboxes.
 	Directory string
+	// Simulator, if set, replaces Sandboxes.
+	Simulator Simulator
 }
 
 // Agent runs the tasks that schedulers send to this node.

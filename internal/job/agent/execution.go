@@ -90,6 +90,9 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 
 func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 	task := &e.attempt.task
+	if e.agent.config.Simulator != nil {
+		return nil, e.simulateStage(output)
+	}
 	if task.Stage > 0 {
 		return e.runCommands(sandbox.Task{Stdin: e.startReduceInput()}, output)
 	}
