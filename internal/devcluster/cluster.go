@@ -131,6 +131,9 @@ func (c *Cluster) createCluster(ctx context.Context, shardCount int, useTLS bool
 
 func (c *Cluster) getConfigDirectory() string { return filepath.Join(c.directory, "config") }
 
+// SetBinary selects the executable of the processes that start from now on.
+func (c *Cluster) SetBinary(path string) { c.binary = path }
+
 // GetDataDirectory returns a node's data directory.
 func (c *Cluster) GetDataDirectory(name string) string {
 	return filepath.Join(c.directory, "nodes", name)

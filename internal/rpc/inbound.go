@@ -4,12 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"time"
 )
 
 // acceptRetryInterval follows an error such as a full file descriptor table.
 const acceptRetryInterval = 50 * time.Millisecond
+
+// refusalWarningInterval separates the warnings about refused peers, which redial several times a second.
+const refusalWarningInterval = 10 * time.Second
 
 // handler decodes and serves one request. It runs on the connection's reader.
 type handler func(connection *inboundConnection, header frameHeader, payload []byte)
@@ -47,7 +51,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	received, err := stream.performHandshake(ctx, tls.Server(stream.socket, t.config.GetTLS()), own)
 	cancel()
 	if err != nil {
-		t.config.Logger.Debug("handshake failed", "remote_address", connection.RemoteAddr(), "error", err)
+		t.logHandshakeFailure(connection, err)
 		_ = connection.Close()
 		return
 	}
@@ -57,6 +61,15 @@ func (t *Transport) serveConnection(connection net.Conn) {
 		peer.failure.CompareAndSwap(failure, &connectionFailure{err: failure.err, class: failure.class})
 	}
 	t.serveStream(stream, received.Peer.ID)
+}
+
+// logHandshakeFailure warns of a refusal, which only an operator can end. Other failures are routine.
+func (t *Transport) logHandshakeFailure(connection net.Conn, err error) {
+	level := slog.LevelDebug
+	if errors.Is(err, errOtherVersion) {
+		t.refusalWarnings.Do(func() { level = slog.LevelWarn })
+	}
+	t.config.Logger.Log(t.ctx, level, "handshake failed", "remote_address", connection.RemoteAddr(), "error", err)
 }
 
 func (t *Transport) serveStream(stream *stream, from NodeID) {

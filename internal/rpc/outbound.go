@@ -88,6 +88,7 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 		err = fmt.Errorf("the address belongs to node %s", received.Peer.Name)
 	}
 	if err != nil {
+		transport.logHandshakeFailure(connection, err)
 		_ = connection.Close()
 		return nil, err
 	}

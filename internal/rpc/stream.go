@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -21,6 +22,8 @@ const (
 	// bulkReadBufferSize saves system calls on connections that carry chunks.
 	bulkReadBufferSize = 256 << 10
 )
+
+var errOtherVersion = errors.New("refused a node of another version")
 
 // socket lies under TLS, which would make a system call for each 16 KiB record.
 type socket struct {
@@ -97,7 +100,8 @@ func (s *stream) performHandshake(ctx context.Context, secure *tls.Conn, own gre
 		return greeting{}, fmt.Errorf("decode greeting: %w", err)
 	}
 	if received.Version != protocolVersion {
-		return greeting{}, fmt.Errorf("peer %s has protocol version %d, expected %d", received.Peer.Name, received.Version, protocolVersion)
+		return received, fmt.Errorf("%w: peer %s has protocol version %d, expected %d; all nodes must run compatible releases",
+			errOtherVersion, received.Peer.Name, received.Version, protocolVersion)
 	}
 	if own.Class == Bulk || received.Class == Bulk {
 		s.socket.reader = bufio.NewReaderSize(s.socket.reader, bulkReadBufferSize)

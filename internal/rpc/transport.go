@@ -21,6 +21,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 )
 
 // NodeID identifies a node. It is a hash of the node's name, and never zero.
@@ -79,8 +81,9 @@ type Transport struct {
 	peers    sync.Map // NodeID -> *peerState
 	handlers sync.Map // method ID -> handler
 	// outbound holds the connections that monitorConnections watches.
-	outbound       sync.Map // *outboundConnection -> struct{}
-	monitorWakeups chan struct{}
+	outbound        sync.Map // *outboundConnection -> struct{}
+	monitorWakeups  chan struct{}
+	refusalWarnings rate.Sometimes
 
 	work            chan func()
 	idleWorkerCount atomic.Int32
@@ -98,6 +101,7 @@ func NewTransport(config Config) *Transport {
 	}
 	t := &Transport{config: config, work: make(chan func()), monitorWakeups: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.refusalWarnings.Interval = refusalWarningInterval
 	t.SetPeer(config.Self)
 	go t.monitorConnections()
 	return t

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -61,7 +62,7 @@ func BuildBinary(path string, flags ...string) error {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
-	build := exec.Command("go", append(append([]string{"build", "-trimpath", "-o", path}, flags...), "github.com/mobula-store/mobula/cmd/mobula")...)
+	build := exec.Command("go", slices.Concat([]string{"build"}, flags, []string{"-trimpath", "-o", path, "github.com/mobula-store/mobula/cmd/mobula"})...)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
