@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -44,7 +43,7 @@ type runner struct {
 	ended chan struct{}
 	final *jobpb.Record
 
-	recordMutex sync.Mutex
+	recordMutex wait.Mutex
 	record      *jobpb.Record
 
 	events *wait.Queue[func()]
