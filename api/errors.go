@@ -3,6 +3,13 @@ package api
 // PathPrefix starts every path of the API.
 const PathPrefix = "/_mobula/v1/"
 
+// A signed AddressingHeader with the value PathStyle declares that the request's host names no bucket.
+// A call of the API needs it on a DNS name that the gateway does not know as its own.
+const (
+	AddressingHeader = "X-Amz-Mobula-Addressing"
+	PathStyle        = "path"
+)
+
 // Error codes of the API. A rejected signature has its S3 code instead.
 const (
 	CodeInvalidRequest     = "InvalidRequest"

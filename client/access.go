@@ -8,6 +8,9 @@ import (
 	"github.com/mobula-store/mobula/api"
 )
 
+// escapeSegment keeps a name with a slash from selecting another operation. It leaves every valid name unchanged.
+func escapeSegment(name string) string { return url.PathEscape(name) }
+
 func (c *Client) callWithoutReply(ctx context.Context, method, path string, query url.Values) error {
 	_, err := callAPI[struct{}](ctx, c, request{method: method, path: path, query: query}, nil)
 	return err
@@ -16,7 +19,7 @@ func (c *Client) callWithoutReply(ctx context.Context, method, path string, quer
 // DeleteUser deletes a user with their keys and grants, and fails their running jobs. Their buckets pass to
 // newOwner; if that is empty, the user must own none. It requires an administrator.
 func (c *Client) DeleteUser(ctx context.Context, user, newOwner string) error {
-	return c.callWithoutReply(ctx, http.MethodDelete, "admin/users/"+user, url.Values{"transfer_to": {newOwner}})
+	return c.callWithoutReply(ctx, http.MethodDelete, "admin/users/"+escapeSegment(user), url.Values{"transfer_to": {newOwner}})
 }
 
 // AddAccessKey creates another key for user, or for the caller if user is empty. Only an administrator may name another user.
@@ -35,27 +38,27 @@ func (c *Client) ListAccessKeys(ctx context.Context, user string) ([]api.AccessK
 
 // RevokeAccessKey revokes one of the caller's keys, or any key for an administrator.
 func (c *Client) RevokeAccessKey(ctx context.Context, accessKey string) error {
-	return c.callWithoutReply(ctx, http.MethodDelete, "keys/"+accessKey, nil)
+	return c.callWithoutReply(ctx, http.MethodDelete, "keys/"+escapeSegment(accessKey), nil)
 }
 
 // CreateGroup creates a group unless it exists. It requires an administrator.
 func (c *Client) CreateGroup(ctx context.Context, group string) error {
-	return c.callWithoutReply(ctx, http.MethodPut, "admin/groups/"+group, nil)
+	return c.callWithoutReply(ctx, http.MethodPut, "admin/groups/"+escapeSegment(group), nil)
 }
 
 // DeleteGroup deletes a group and its grants. It requires an administrator.
 func (c *Client) DeleteGroup(ctx context.Context, group string) error {
-	return c.callWithoutReply(ctx, http.MethodDelete, "admin/groups/"+group, nil)
+	return c.callWithoutReply(ctx, http.MethodDelete, "admin/groups/"+escapeSegment(group), nil)
 }
 
 // AddGroupMember adds user to group. It requires an administrator.
 func (c *Client) AddGroupMember(ctx context.Context, group, user string) error {
-	return c.callWithoutReply(ctx, http.MethodPut, "admin/groups/"+group+"/members/"+user, nil)
+	return c.callWithoutReply(ctx, http.MethodPut, "admin/groups/"+escapeSegment(group)+"/members/"+escapeSegment(user), nil)
 }
 
 // RemoveGroupMember removes user from group. It requires an administrator.
 func (c *Client) RemoveGroupMember(ctx context.Context, group, user string) error {
-	return c.callWithoutReply(ctx, http.MethodDelete, "admin/groups/"+group+"/members/"+user, nil)
+	return c.callWithoutReply(ctx, http.MethodDelete, "admin/groups/"+escapeSegment(group)+"/members/"+escapeSegment(user), nil)
 }
 
 // ListGroups returns all groups by name.
@@ -90,7 +93,7 @@ func (c *Client) ListGrants(ctx context.Context, bucket string) ([]api.Grant, er
 
 // SetQuota changes the limits that quota sets, and returns the user's limits. It requires an administrator.
 func (c *Client) SetQuota(ctx context.Context, user string, quota api.Quota) (*api.Quota, error) {
-	return callAPI[api.Quota](ctx, c, request{method: http.MethodPut, path: "admin/quotas/" + user}, quota)
+	return callAPI[api.Quota](ctx, c, request{method: http.MethodPut, path: "admin/quotas/" + escapeSegment(user)}, quota)
 }
 
 // GetUsage returns the usage and quota of user, who is chosen as in AddAccessKey.

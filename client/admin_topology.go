@@ -17,31 +17,31 @@ func (c *Client) requestChange(ctx context.Context, path string, change api.Chan
 
 // DrainNode plans, or starts, the move of a node's copies and replicas to other nodes. It requires an administrator.
 func (c *Client) DrainNode(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
-	return c.requestChange(ctx, "nodes/"+name+"/drain", change)
+	return c.requestChange(ctx, "nodes/"+escapeSegment(name)+"/drain", change)
 }
 
 // UndrainNode plans, or carries out, the return of a draining node to service. It requires an administrator.
 func (c *Client) UndrainNode(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
-	return c.requestChange(ctx, "nodes/"+name+"/undrain", change)
+	return c.requestChange(ctx, "nodes/"+escapeSegment(name)+"/undrain", change)
 }
 
 // RemoveNode plans, or carries out, the permanent removal of a node. It requires an administrator.
 func (c *Client) RemoveNode(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
-	return c.requestChange(ctx, "nodes/"+name+"/remove", change)
+	return c.requestChange(ctx, "nodes/"+escapeSegment(name)+"/remove", change)
 }
 
 // RemoveSite plans, or carries out, the removal of a data site, after which the other confirms writes alone. It requires an administrator.
 func (c *Client) RemoveSite(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
-	return c.requestChange(ctx, "sites/"+name+"/remove", change)
+	return c.requestChange(ctx, "sites/"+escapeSegment(name)+"/remove", change)
 }
 
 // AddSite plans, or starts, the restoration of a removed site. ClusterStatus.TwoSiteDurability reports its end. It requires an administrator.
 func (c *Client) AddSite(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
-	return c.requestChange(ctx, "sites/"+name+"/add", change)
+	return c.requestChange(ctx, "sites/"+escapeSegment(name)+"/add", change)
 }
 
 // SetBucketSettings applies settings to a bucket's new objects at once, and to its existing ones in the background. It requires an administrator.
 func (c *Client) SetBucketSettings(ctx context.Context, bucket string, settings api.BucketSettings) error {
-	_, err := callAPI[api.BucketSettings](ctx, c, request{method: http.MethodPut, path: "admin/buckets/" + bucket + "/settings", holdTime: changeHoldTime}, settings)
+	_, err := callAPI[api.BucketSettings](ctx, c, request{method: http.MethodPut, path: "admin/buckets/" + escapeSegment(bucket) + "/settings", holdTime: changeHoldTime}, settings)
 	return err
 }

@@ -10,10 +10,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/mobula-store/mobula/api"
 )
 
 const (
@@ -82,6 +85,9 @@ func (a *attempt) buildRequest(r *request) (*http.Request, error) {
 	}).WithContext(a.ctx)
 	for name, value := range r.header {
 		outgoing.Header.Set(name, value)
+	}
+	if !a.endpoint.isAddress || strings.HasPrefix(r.path, api.PathPrefix) {
+		outgoing.Header.Set(api.AddressingHeader, api.PathStyle)
 	}
 	outgoing.ContentLength = int64(len(r.data))
 	if r.section != nil {

@@ -98,7 +98,7 @@ func New(config Config) (*Client, error) {
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" {
 			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", text)
 		}
-		c.endpoints = append(c.endpoints, &endpoint{scheme: parsed.Scheme, host: parsed.Host})
+		c.endpoints = append(c.endpoints, &endpoint{scheme: parsed.Scheme, host: parsed.Host, isAddress: net.ParseIP(parsed.Hostname()) != nil})
 	}
 	return c, nil
 }

@@ -32,7 +32,9 @@ func measureAge(timestamp int64) time.Duration { return time.Duration(readClock(
 // endpoint is one gateway. Timestamps are from readClock; zero means never.
 type endpoint struct {
 	scheme, host string
-	lastReply    atomic.Int64
+	// isAddress is set if host is an IP address, which cannot be taken for a bucket's name.
+	isAddress bool
+	lastReply atomic.Int64
 	// failedAt is the last failure or readiness probe of a failed endpoint, and zero for a working one.
 	failedAt     atomic.Int64
 	healthChecks singleflight.Group

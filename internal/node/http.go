@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -34,7 +33,6 @@ const (
 )
 
 const (
-	apiPathPrefix     = "/_mobula/v1/"
 	readinessTimeout  = 2 * time.Second
 	readHeaderTimeout = 30 * time.Second
 	idleTimeout       = 5 * time.Minute
@@ -72,14 +70,14 @@ func (n *Node) startGateway() error {
 			response.Header().Set("Connection", "close")
 		}
 		switch path := request.URL.Path; {
-		case strings.HasPrefix(path, apiPathPrefix):
+		case s3Handler.IsAPICall(request):
 			monitoredAPI.ServeHTTP(response, request)
-		case path == HealthPath && isUnsignedRead(request):
+		case path == HealthPath && s3Handler.IsAnonymousRead(request):
 			serveHealth(response, request)
-		case path == ReadyPath && isUnsignedRead(request):
+		case path == ReadyPath && s3Handler.IsAnonymousRead(request):
 			// A gateway reads from other nodes' replicas while its own are out of service.
 			n.writeReadiness(response, request, false)
-		case console.HasPath(path) && isUnsignedRead(request):
+		case console.HasPath(path) && s3Handler.IsAnonymousRead(request):
 			consoleHandler.ServeHTTP(response, request)
 		default:
 			monitoredS3.ServeHTTP(response, request)
@@ -99,12 +97,6 @@ func (n *Node) startMonitor() *monitor.Monitor {
 
 func serveHealth(response http.ResponseWriter, _ *http.Request) {
 	writeJSON(response, http.StatusOK, map[string]bool{"healthy": true})
-}
-
-// isUnsignedRead excludes signed requests: with virtual-hosted addressing, their path is an object's key.
-func isUnsignedRead(request *http.Request) bool {
-	return (request.Method == http.MethodGet || request.Method == http.MethodHead) &&
-		request.Header.Get("Authorization") == "" && request.URL.RawQuery == ""
 }
 
 func (n *Node) startProfiler() error {

@@ -11,8 +11,10 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"path"
 	"reflect"
 	"strconv"
+	"strings"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -119,11 +121,19 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 			}
 		})
 	}
-	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+	rejectPath := func(response http.ResponseWriter, request *http.Request) {
 		h.writeError(&call{Request: request, response: response},
-			rpc.Errorf(rpc.Absent, "the API has no operation %s %q", request.Method, request.URL.Path))
+			rpc.Errorf(rpc.Absent, "the API has no operation %s %q", request.Method, request.URL.EscapedPath()))
+	}
+	mux.HandleFunc("/", rejectPath)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		// The mux would redirect a dot segment to another operation, and a signature does not tell an encoded slash from a slash.
+		if decoded := request.URL.Path; decoded != path.Clean(decoded) || strings.Count(decoded, "/") != strings.Count(request.URL.EscapedPath(), "/") {
+			rejectPath(response, request)
+			return
+		}
+		mux.ServeHTTP(response, request)
 	})
-	return mux
 }
 
 func (h *handler) authorize(c *call, required access) (err error) {

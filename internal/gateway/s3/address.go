@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 )
 
 // SetDomains declares the endpoint's DNS names, so that exactly BUCKET.DOMAIN is a virtual-hosted request.
@@ -25,8 +26,8 @@ func (e *exchange) resolveAddress() error {
 	firstSegment, remainder, _ := strings.Cut(path, "/")
 	host := normalizeHostName(e.request.Host)
 	bucket, certain := matchDomain(host, e.domains)
-	if e.query.IsVersion2() {
-		bucket = "" // The signature does not cover the host.
+	if e.query.IsVersion2() || declaresPathStyle(e.request) {
+		bucket = "" // Signature Version 2 does not cover the host.
 	} else if !certain {
 		var err error
 		if bucket, err = e.inferHostBucket(host, firstSegment); err != nil {
@@ -40,6 +41,9 @@ func (e *exchange) resolveAddress() error {
 	if firstSegment == "" && path != "" {
 		return newBadRequest("InvalidBucketName", "the bucket name in path %q is empty", e.request.URL.Path)
 	}
+	if firstSegment == reservedSegment {
+		return newReservedPathError()
+	}
 	e.bucketName, e.key = firstSegment, remainder
 	return nil
 }
@@ -49,16 +53,23 @@ func normalizeHostName(host string) string {
 	return strings.ToLower(strings.TrimSuffix((&url.URL{Host: host}).Hostname(), "."))
 }
 
+// isEndpointName reports whether host is known to name the gateway itself, so that no client can mean a bucket by it.
+func isEndpointName(host string, domains []string) bool {
+	if !strings.Contains(host, ".") || host == "s3.localhost" || slices.Contains(domains, host) {
+		return true
+	}
+	if last := host[len(host)-1]; last < '0' || last > '9' {
+		return false
+	}
+	_, err := netip.ParseAddr(host)
+	return err == nil
+}
+
 // matchDomain returns the bucket that host names, or "" for path style. It is not certain of
 // a dotted name in an unknown domain, unless domains is configured.
 func matchDomain(host string, domains []string) (bucket string, certain bool) {
-	if !strings.Contains(host, ".") || host == "s3.localhost" || slices.Contains(domains, host) {
+	if isEndpointName(host, domains) {
 		return "", true
-	}
-	if last := host[len(host)-1]; '0' <= last && last <= '9' {
-		if _, err := netip.ParseAddr(host); err == nil {
-			return "", true
-		}
 	}
 	for index := range len(host) {
 		if host[index] != '.' {
@@ -75,33 +86,43 @@ func matchDomain(host string, domains []string) (bucket string, certain bool) {
 
 // inferHostBucket decides the addressing style for a host in an unknown domain. The host names a bucket
 // if it starts with one that the caller owns, so nobody can redirect other users' requests by creating a bucket.
+// If it starts with another bucket that the caller may use, either reading could misdirect a write, so the request is refused.
 func (e *exchange) inferHostBucket(host, firstSegment string) (string, error) {
 	clusterMap := e.objects.Member.GetMap()
-	bucket := e.findOwnedHostBucket(clusterMap, host)
+	isOwned := func(bucket *clusterpb.Bucket) bool { return bucket.OwnerId == e.user.Id }
+	bucket := findHostBucket(clusterMap, host, isOwned)
 	if bucket == "" && clusterMap.GetBucket(firstSegment) == nil {
 		var err error
 		if clusterMap, err = e.objects.RefreshMap(e.ctx); err != nil {
 			return "", err
 		}
-		bucket = e.findOwnedHostBucket(clusterMap, host)
+		bucket = findHostBucket(clusterMap, host, isOwned)
 	}
-	if bucket == "" {
-		if firstSegment == "" && !e.isListBuckets() {
-			bucket, _, _ = strings.Cut(host, ".")
+	isUsable := func(bucket *clusterpb.Bucket) bool { return e.isAllowed(clusterMap, bucket, "", accessAnyGrant) }
+	if bucket != "" {
+		if other := clusterMap.GetBucket(firstSegment); other != nil && isUsable(other) {
+			return "", newAmbiguityError(host, bucket, firstSegment)
 		}
 		return bucket, nil
 	}
-	if other := clusterMap.GetBucket(firstSegment); other != nil && e.isAllowed(clusterMap, other, "", accessAnyGrant) {
-		return "", newBadRequest("InvalidRequest", "the address is ambiguous: host %q names bucket %q and the path names bucket %q; "+
-			"use the gateway's IP address, or start the gateway with --http-domain", host, bucket, firstSegment)
+	if shared := findHostBucket(clusterMap, host, isUsable); shared != "" && firstSegment != "" {
+		return "", newAmbiguityError(host, shared, firstSegment)
+	}
+	if firstSegment == "" && !e.isListBuckets() {
+		bucket, _, _ = strings.Cut(host, ".")
 	}
 	return bucket, nil
 }
 
-// findOwnedHostBucket returns the longest sequence of leading labels that names a bucket of the caller.
-func (e *exchange) findOwnedHostBucket(clusterMap *cluster.Map, host string) string {
+func newAmbiguityError(host, hostBucket, pathBucket string) error {
+	return newBadRequest("InvalidRequest", "the address is ambiguous: host %q names bucket %q and the path names bucket %.80q; "+
+		"use the gateway's IP address, or start the gateway with --http-domain", host, hostBucket, pathBucket)
+}
+
+// findHostBucket returns the longest sequence of leading labels that names a selected bucket.
+func findHostBucket(clusterMap *cluster.Map, host string, isSelected func(*clusterpb.Bucket) bool) string {
 	for end := strings.LastIndexByte(host, '.'); end > 0; end = strings.LastIndexByte(host[:end], '.') {
-		if bucket := clusterMap.GetBucket(host[:end]); bucket != nil && bucket.OwnerId == e.user.Id {
+		if bucket := clusterMap.GetBucket(host[:end]); bucket != nil && isSelected(bucket) {
 			return bucket.Name
 		}
 	}

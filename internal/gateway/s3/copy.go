@@ -17,7 +17,7 @@ import (
 // errChecksumRequiresRead ends a copy on the storage nodes in favor of one through the gateway.
 var errChecksumRequiresRead = errors.New("the source has no checksum of the requested algorithm")
 
-// parseCopySource parses [/]BUCKET/KEY[?versionId=ID], percent-encoded. As in S3, "+" stands for itself.
+// parseCopySource parses [/]BUCKET/KEY[?versionId=ID], percent-encoded. As in S3, "+" stands for a space.
 func parseCopySource(text string) (bucketName, key, versionID string, err error) {
 	encoded, versionID, hasVersion := strings.Cut(text, "?versionId=")
 	if hasVersion {
@@ -25,7 +25,7 @@ func parseCopySource(text string) (bucketName, key, versionID string, err error)
 			return "", "", "", err
 		}
 	}
-	path, err := url.PathUnescape(encoded)
+	path, err := url.QueryUnescape(encoded)
 	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucketName == "" || key == "" {
 		return "", "", "", newBadRequest("InvalidArgument", "x-amz-copy-source is %q; expected BUCKET/KEY, percent-encoded", text)

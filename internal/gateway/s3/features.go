@@ -28,6 +28,7 @@ var supportedHeaders = map[string][]string{
 	"X-Amz-Expected-Bucket-Owner":           nil,
 	"X-Amz-Max-Parts":                       nil,
 	"X-Amz-Metadata-Directive":              nil,
+	"X-Amz-Mobula-Addressing":               {"path"},
 	"X-Amz-Mp-Object-Size":                  nil,
 	"X-Amz-Object-Attributes":               nil,
 	"X-Amz-Part-Number-Marker":              nil,

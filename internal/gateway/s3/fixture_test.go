@@ -199,6 +199,11 @@ func TestAPI(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"buckets":                testBuckets,
 		"user isolation":         testUserIsolation,
+		"reserved keys":          testReservedKeys,
+		"S3 is never the API":    testS3RequestsNeverCallTheAPI,
+		"names in API paths":     testNamesStayOnePathSegment,
+		"shared bucket's host":   testSharedBucketInUnknownDomain,
+		"copy source encoding":   testCopySourceEncoding,
 		"virtual hosts":          testVirtualHosts,
 		"unimplemented features": testUnimplementedFeatures,
 		"presigned URLs":         testPresignedURLs,

@@ -142,7 +142,7 @@ func testUnusualKeys(t *testing.T, f *fixture) {
 	}
 	for _, key := range keys {
 		f.requireObject(key, []byte(key))
-		_, err := f.east.CopyObject(f.ctx, &awss3.CopyObjectInput{Bucket: f.bucket, Key: aws.String("copy"), CopySource: aws.String(*f.bucket + "/" + url.PathEscape(key))})
+		_, err := f.east.CopyObject(f.ctx, &awss3.CopyObjectInput{Bucket: f.bucket, Key: aws.String("copy"), CopySource: aws.String(*f.bucket + "/" + url.QueryEscape(key))})
 		require.NoError(t, err)
 		f.requireObject("copy", []byte(key))
 	}

@@ -74,7 +74,7 @@ func FuzzParseCopySource(f *testing.F) {
 		if key == "" || validateKey(key) != nil {
 			return
 		}
-		bucketName, actual, _, err := parseCopySource("/runs/" + url.PathEscape(key) + "?versionId=null")
+		bucketName, actual, _, err := parseCopySource("/runs/" + url.QueryEscape(key) + "?versionId=null")
 		require.NoError(t, err)
 		require.Equal(t, []string{"runs", key}, []string{bucketName, actual})
 	})

@@ -2,6 +2,7 @@
 
 const encoder = new TextEncoder();
 const emptyPayloadHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+const signedHeaders = "host;x-amz-date;x-amz-mobula-addressing";
 const requestTimeoutMilliseconds = 15_000;
 
 export class ApiError extends Error {
@@ -24,7 +25,7 @@ async function sendRequest({ accessKey, secretKey }, path, query = "") {
   const url = `/_mobula/v1/${path}`;
   const timestamp = new Date().toISOString().replace(/[-:]|\.\d+/g, "");
   const scope = [timestamp.slice(0, 8), "mobula", "s3", "aws4_request"];
-  const canonicalRequest = ["GET", url, query, `host:${location.host}`, `x-amz-date:${timestamp}`, "", "host;x-amz-date", emptyPayloadHash].join("\n");
+  const canonicalRequest = ["GET", url, query, `host:${location.host}`, `x-amz-date:${timestamp}`, "x-amz-mobula-addressing:path", "", signedHeaders, emptyPayloadHash].join("\n");
   const digest = encodeHex(await crypto.subtle.digest("SHA-256", encoder.encode(canonicalRequest)));
   let signature = encoder.encode(`AWS4${secretKey}`);
   for (const text of [...scope, ["AWS4-HMAC-SHA256", timestamp, scope.join("/"), digest].join("\n")]) {
@@ -35,7 +36,8 @@ async function sendRequest({ accessKey, secretKey }, path, query = "") {
     signal: AbortSignal.timeout(requestTimeoutMilliseconds),
     headers: {
       "X-Amz-Date": timestamp,
-      Authorization: `AWS4-HMAC-SHA256 Credential=${accessKey}/${scope.join("/")}, SignedHeaders=host;x-amz-date, Signature=${encodeHex(signature)}`,
+      "X-Amz-Mobula-Addressing": "path",
+      Authorization: `AWS4-HMAC-SHA256 Credential=${accessKey}/${scope.join("/")}, SignedHeaders=${signedHeaders}, Signature=${encodeHex(signature)}`,
     },
   });
   if (response.ok) return response;
