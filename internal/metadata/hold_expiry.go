@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 )
@@ -47,15 +50,18 @@ func (s *Server) expireHolds(ctx context.Context, local *replica) {
 	}
 }
 
+// proposeExpiry uses one command for each hold, which bounds the work of an entry.
 func (r *replica) proposeExpiry(ctx context.Context, holds []shard.Hold) error {
-	command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli()}
+	var group errgroup.Group
 	for _, hold := range holds {
-		encoded, err := newEndHold(hold.SnapshotID, hold.Attempt, true).MarshalVT()
-		if err != nil {
+		group.Go(func() error {
+			encoded, err := newEndHold(hold.SnapshotID, hold.Attempt, true).MarshalVT()
+			if err == nil {
+				command := &metadatapb.Command{Version: format.Current, UnixMs: time.Now().UnixMilli(), Mutations: [][]byte{encoded}}
+				_, err = r.proposeCommand(ctx, command, consensus.Majority)
+			}
 			return err
-		}
-		command.Mutations = append(command.Mutations, encoded)
+		})
 	}
-	_, err := r.proposeCommand(ctx, command, consensus.Majority)
-	return err
+	return group.Wait()
 }

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -50,7 +50,7 @@ type Snapshot struct {
 // PinSnapshot pins the selected objects as they stood at one instant during the call.
 // After an error it releases the pins in the background; ListSnapshots shows any that remain.
 func (c *Client) PinSnapshot(ctx context.Context, request SnapshotRequest) (*Snapshot, error) {
-	if err := shard.ValidateSelectors(request.Selectors); err != nil {
+	if err := shard.ValidateNewSelectors(request.Selectors); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	snapshot, err := c.runBarrier(ctx, request)
@@ -73,7 +73,7 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 	snapshot := &Snapshot{ID: request.ID, Indexes: make([]uint64, len(c.shards))}
 	priority := time.Now().UnixNano() / int64(barrierEpoch)
 	for attempt, timeout := uint32(1), minHoldTimeout; ; attempt, timeout = attempt+1, min(2*timeout, maxHoldTimeout) {
-		start, startErr := readLeaseClock()
+		start := wait.ReadBootClock()
 		var anyQueued atomic.Bool
 		err := c.forEachShard(ctx, func(ctx context.Context, shardID uint32) (err error) {
 			snapshot.Indexes[shardID], err = c.beginHold(ctx, shardID, &anyQueued, &metadatapb.BeginHold{
@@ -87,7 +87,7 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 		}
 		// A hold is a lease that starts after start. If all were granted in half of its term, none had lapsed by then,
 		// and nobody needs to wait for the second phase. The grant of a queued hold is not yet durable in both sites.
-		if end, endErr := readLeaseClock(); errors.Join(startErr, endErr) == nil && end-start < timeout/2 && !anyQueued.Load() {
+		if wait.ReadBootClock()-start < timeout/2 && !anyQueued.Load() {
 			c.runInBackground("end snapshot holds", func(ctx context.Context) error { return c.endHolds(ctx, request.ID, attempt, directMajority) })
 			return snapshot, nil
 		}
@@ -95,13 +95,6 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 			return snapshot, err
 		}
 	}
-}
-
-// readLeaseClock reads the monotonic clock that counts suspended time.
-func readLeaseClock() (time.Duration, error) {
-	var now unix.Timespec
-	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
-	return time.Duration(now.Nano()), err
 }
 
 // addPinKeys sends long lists of keys ahead of the barrier, and returns for each shard the keys that travel with its hold.
@@ -163,19 +156,20 @@ func (c *Client) matchSelectors(ctx context.Context, snapshot *Snapshot, selecto
 	var mutex sync.Mutex
 	matched := make([]bool, selectorCount)
 	err := c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
-		answer, err := c.runQuery(ctx, lookupMethod, &metadatapb.Query{
-			Shard: shardID, MinimumIndex: snapshot.Indexes[shardID],
-			Operation: &metadatapb.Query_MatchSelectors{MatchSelectors: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
+		return scanShard(ctx, c, shardID, &metadatapb.Query{
+			MinimumIndex: snapshot.Indexes[shardID],
+			Operation:    &metadatapb.Query_MatchSelectors{MatchSelectors: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
+		}, (*metadatapb.Answer).GetMatched, func(page []bool) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for position, hasMatch := range page {
+				matched[position] = matched[position] || hasMatch
+			}
+			if !slices.Contains(matched, false) {
+				cancel()
+			}
+			return nil
 		})
-		mutex.Lock()
-		defer mutex.Unlock()
-		for position, hasMatch := range answer.GetMatched() {
-			matched[position] = matched[position] || hasMatch
-		}
-		if !slices.Contains(matched, false) {
-			cancel()
-		}
-		return err
 	})
 	if !slices.Contains(matched, false) {
 		return matched, nil
@@ -228,7 +222,7 @@ func (c *Client) LocatePinnedObject(ctx context.Context, snapshotID string, key 
 	return pinned[0], nil
 }
 
-// ReleaseSnapshot removes the pins and unlinks the versions that only they retained. It is idempotent.
+// ReleaseSnapshot removes the pins. The shards then unlink the versions that only they retained. It is idempotent.
 func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
 	return c.applyInSteps(ctx, func([]byte) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleasePin{ReleasePin: id}}

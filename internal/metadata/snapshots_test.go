@@ -10,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 func nameKeys(keys ...string) (named []*metadatapb.NamedKey) {
@@ -17,6 +18,13 @@ func nameKeys(keys ...string) (named []*metadatapb.NamedKey) {
 		named = append(named, &metadatapb.NamedKey{Bucket: testBucket, Key: key})
 	}
 	return named
+}
+
+func (f *fixture) waitForGarbageCount(expected int) {
+	for len(f.listGarbage(firstNode)) < expected {
+		require.NoError(f.t, wait.Sleep(f.ctx, 10*time.Millisecond))
+	}
+	require.Len(f.t, f.listGarbage(firstNode), expected)
 }
 
 func TestSnapshotRetainsMatchingVersionsOnly(t *testing.T) {
@@ -50,7 +58,7 @@ func TestSnapshotRetainsMatchingVersionsOnly(t *testing.T) {
 	for range 2 {
 		require.NoError(t, f.west.ReleaseSnapshot(f.ctx, snapshot.ID))
 	}
-	require.Len(t, f.listGarbage(firstNode), 8)
+	f.waitForGarbageCount(8)
 	_, err = f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("named"))
 	require.ErrorIs(t, err, ErrNoSuchSnapshot)
 
@@ -76,7 +84,7 @@ func TestSnapshotOfLongKeyList(t *testing.T) {
 	}
 	require.Empty(t, f.listGarbage(firstNode))
 	require.NoError(t, f.west.ReleaseSnapshot(f.ctx, snapshot.ID))
-	require.Len(t, f.listGarbage(firstNode), len(stored))
+	f.waitForGarbageCount(len(stored))
 }
 
 // Each writer sweeps its keys in order, over all shards. At any one instant the sizes

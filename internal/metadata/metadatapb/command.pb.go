@@ -200,7 +200,7 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Zero in a replica's own commands, which carry only EndHold and resolutions.
+	// Zero in a replica's own commands, which carry only EndHold, resolutions and obsolete rows.
 	Writer uint64 `protobuf:"fixed64,2,opt,name=writer,proto3" json:"writer,omitempty"`
 	Node   uint32 `protobuf:"fixed32,3,opt,name=node,proto3" json:"node,omitempty"`
 	// The proposer's clock. No promise depends on it.
@@ -209,7 +209,9 @@ type Command struct {
 	// Encoded Mutation messages.
 	Mutations [][]byte `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Applied before mutations, whether or not the writer has expired.
-	Resolutions   []*Resolution `protobuf:"bytes,20,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	Resolutions []*Resolution `protobuf:"bytes,20,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// Keys of rows that shard.FindObsoleteRows has returned.
+	ObsoleteRows  [][]byte `protobuf:"bytes,60,rep,name=obsolete_rows,json=obsoleteRows,proto3" json:"obsolete_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,13 @@ func (x *Command) GetMutations() [][]byte {
 func (x *Command) GetResolutions() []*Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *Command) GetObsoleteRows() [][]byte {
+	if x != nil {
+		return x.ObsoleteRows
 	}
 	return nil
 }
@@ -2211,7 +2220,7 @@ var File_internal_metadata_metadatapb_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xfc\x01\n" +
+	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xa1\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x12\n" +
@@ -2219,7 +2228,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x125\n" +
 	"\bprogress\x18\x05 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x1c\n" +
 	"\tmutations\x18\x06 \x03(\fR\tmutations\x12=\n" +
-	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\"\x9f\x01\n" +
+	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\x12#\n" +
+	"\robsolete_rows\x18< \x03(\fR\fobsoleteRows\"\x9f\x01\n" +
 	"\n" +
 	"Resolution\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +

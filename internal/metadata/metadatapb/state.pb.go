@@ -628,7 +628,8 @@ type RetainedVersion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Object   *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	PinCount uint32                 `protobuf:"varint,4,opt,name=pin_count,json=pinCount,proto3" json:"pin_count,omitempty"`
+	// The SupersededVersion rows and RetainedList elements that name it.
+	PinCount uint32 `protobuf:"varint,4,opt,name=pin_count,json=pinCount,proto3" json:"pin_count,omitempty"`
 	// The key still has the version, whose row there owns the copies. object only names it.
 	Kept          bool `protobuf:"varint,20,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -693,7 +694,61 @@ func (x *RetainedVersion) GetKept() bool {
 	return false
 }
 
-// RetainedList names the versions of one key that one pin retains: at most one for each attempt.
+// SupersededVersion names a version that some pin may read.
+type SupersededVersion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BlobId *blobpb.WriteID        `protobuf:"bytes,1,opt,name=blob_id,json=blobId,proto3" json:"blob_id,omitempty"`
+	// The version was current from this index until the one in the row's key.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersededVersion) Reset() {
+	*x = SupersededVersion{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersededVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersededVersion) ProtoMessage() {}
+
+func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
+func (*SupersededVersion) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
+	if x != nil {
+		return x.BlobId
+	}
+	return nil
+}
+
+func (x *SupersededVersion) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// RetainedList is of format 1. It names the versions of one key that one pin retains: at most one for each attempt.
 type RetainedList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	BlobIds []*blobpb.WriteID      `protobuf:"bytes,1,rep,name=blob_ids,json=blobIds,proto3" json:"blob_ids,omitempty"`
@@ -705,7 +760,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +772,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +785,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -767,7 +822,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +834,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +847,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -854,7 +909,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +921,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +934,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -950,7 +1005,10 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x1b\n" +
 	"\tpin_count\x18\x04 \x01(\rR\bpinCount\x12\x12\n" +
-	"\x04kept\x18\x14 \x01(\bR\x04kept\"\\\n" +
+	"\x04kept\x18\x14 \x01(\bR\x04kept\"X\n" +
+	"\x11SupersededVersion\x12-\n" +
+	"\ablob_id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x06blobId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\\\n" +
 	"\fRetainedList\x12/\n" +
 	"\bblob_ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\ablobIds\x12\x1b\n" +
 	"\tpin_index\x18\x02 \x01(\x04R\bpinIndex\"\xf0\x01\n" +
@@ -987,41 +1045,43 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
-	(PinState)(0),           // 0: mobula.metadata.PinState
-	(*Header)(nil),          // 1: mobula.metadata.Header
-	(*Writer)(nil),          // 2: mobula.metadata.Writer
-	(*BucketState)(nil),     // 3: mobula.metadata.BucketState
-	(*JobState)(nil),        // 4: mobula.metadata.JobState
-	(*KeyRange)(nil),        // 5: mobula.metadata.KeyRange
-	(*Pin)(nil),             // 6: mobula.metadata.Pin
-	(*RetainedVersion)(nil), // 7: mobula.metadata.RetainedVersion
-	(*RetainedList)(nil),    // 8: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),    // 9: mobula.metadata.PendingWrite
-	(*PendingList)(nil),     // 10: mobula.metadata.PendingList
-	(*Progress)(nil),        // 11: mobula.metadata.Progress
-	(*PhaseCount)(nil),      // 12: mobula.metadata.PhaseCount
-	(*Selector)(nil),        // 13: mobula.metadata.Selector
-	(*Object)(nil),          // 14: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),  // 15: mobula.blob.WriteID
-	(*Mutation)(nil),        // 16: mobula.metadata.Mutation
+	(PinState)(0),             // 0: mobula.metadata.PinState
+	(*Header)(nil),            // 1: mobula.metadata.Header
+	(*Writer)(nil),            // 2: mobula.metadata.Writer
+	(*BucketState)(nil),       // 3: mobula.metadata.BucketState
+	(*JobState)(nil),          // 4: mobula.metadata.JobState
+	(*KeyRange)(nil),          // 5: mobula.metadata.KeyRange
+	(*Pin)(nil),               // 6: mobula.metadata.Pin
+	(*RetainedVersion)(nil),   // 7: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil), // 8: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),      // 9: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),      // 10: mobula.metadata.PendingWrite
+	(*PendingList)(nil),       // 11: mobula.metadata.PendingList
+	(*Progress)(nil),          // 12: mobula.metadata.Progress
+	(*PhaseCount)(nil),        // 13: mobula.metadata.PhaseCount
+	(*Selector)(nil),          // 14: mobula.metadata.Selector
+	(*Object)(nil),            // 15: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),    // 16: mobula.blob.WriteID
+	(*Mutation)(nil),          // 17: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
-	11, // 0: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	12, // 1: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	12, // 0: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	13, // 1: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
 	0,  // 2: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	13, // 3: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	14, // 3: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
 	5,  // 4: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	14, // 5: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	15, // 6: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	16, // 7: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	9,  // 8: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 5: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	16, // 6: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	16, // 7: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	17, // 8: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	10, // 9: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1037,7 +1097,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

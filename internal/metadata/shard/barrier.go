@@ -3,20 +3,28 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// A hold is a shared lock on the keys of a pin. A mutation of such a key is stored as deferred,
+// A hold is a shared lock on the keys that a pin's filters accept.
+// A mutation of such a key is stored as deferred,
 // and the entry that ends its last hold applies it. A staged write waits in the pending table instead.
 //
 // A new hold queues behind a deferred mutation of its keys, unless one of that mutation's blockers
 // is a barrier at least as young. So a barrier waits only for older ones, which excludes deadlock
 // across shards, and a mutation's youngest blocker never gets younger, which excludes starvation.
 
-// maxDeferredCount bounds the mutations that wait for holds.
-const maxDeferredCount = 1 << 15
+const (
+	// maxDeferredCount bounds the mutations that wait for holds.
+	maxDeferredCount = 1 << 15
+	// maxHoldCount bounds the holds, each of which is tested against every mutation.
+	maxHoldCount = 1024
+	// maxHoldTestCount bounds the product of holds and waiting mutations, which the end of a hold tests against each other.
+	maxHoldTestCount = 1 << 18
+)
 
 // Hold identifies a queued or granted hold, for the replica that proposes its expiry.
 type Hold struct {
@@ -30,12 +38,12 @@ type deferredMutation struct {
 	mutation *metadatapb.Mutation
 }
 
-func hasHold(pin *metadatapb.Pin) bool {
+func hasHold(pin *pinState) bool {
 	return pin.State == metadatapb.PinState_PIN_STATE_QUEUED || pin.State == metadatapb.PinState_PIN_STATE_HELD
 }
 
 // compareBarriers orders pins oldest first. The ID makes the order independent of restarts.
-func compareBarriers(first, second *metadatapb.Pin) int {
+func compareBarriers(first, second *pinState) int {
 	return cmp.Or(cmp.Compare(first.Priority, second.Priority), cmp.Compare(first.SnapshotId, second.SnapshotId))
 }
 
@@ -55,35 +63,48 @@ func (m *Machine) loadDeferred() {
 }
 
 // changesPinnedKey reports whether mutation can change the version of a key that pin covers.
-func (m *Machine) changesPinnedKey(mutation *metadatapb.Mutation, pin *metadatapb.Pin) bool {
+func (m *Machine) changesPinnedKey(mutation *metadatapb.Mutation, pin *pinState) bool {
 	bucketID := mutation.Bucket.GetId()
 	switch operation := mutation.Operation.(type) {
 	case *metadatapb.Mutation_PutObject:
-		return m.isPinned(pin, bucketID, operation.PutObject.Object.Key)
+		return m.holdsKey(pin, bucketID, operation.PutObject.Object.Key)
 	case *metadatapb.Mutation_DeleteObject:
-		return m.isPinned(pin, bucketID, operation.DeleteObject.Key)
+		return m.holdsKey(pin, bucketID, operation.DeleteObject.Key)
 	case *metadatapb.Mutation_CompleteUpload:
-		return m.isPinned(pin, bucketID, operation.CompleteUpload.Object.Key)
+		return m.holdsKey(pin, bucketID, operation.CompleteUpload.Object.Key)
 	case *metadatapb.Mutation_CommitResult:
-		return operation.CommitResult.Output != nil && m.isPinned(pin, bucketID, operation.CommitResult.Output.Key)
+		return operation.CommitResult.Output != nil && m.holdsKey(pin, bucketID, operation.CommitResult.Output.Key)
 	case *metadatapb.Mutation_DeletePrefix:
 		return mayPinPrefix(pin, bucketID, operation.DeletePrefix.Prefix)
 	}
 	return false
 }
 
+func (m *Machine) holdsKey(pin *pinState, bucketID uint64, key string) bool {
+	return m.mayPinKey(pin, bucketID, key) && (!m.isReplayingFormat1() || m.isPinned(pin.Pin, bucketID, key))
+}
+
 // findYoungestBlocker returns the youngest granted hold that mutation must wait for, or nil.
-func (m *Machine) findYoungestBlocker(mutation *metadatapb.Mutation) *metadatapb.Pin {
+func (m *Machine) findYoungestBlocker(mutation *metadatapb.Mutation) *pinState {
+	return m.findYoungestHold(func(pin *pinState) bool { return m.changesPinnedKey(mutation, pin) })
+}
+
+func (m *Machine) findYoungestHold(isBlocker func(*pinState) bool) *pinState {
 	for _, pin := range slices.Backward(m.holds) {
-		if pin.State == metadatapb.PinState_PIN_STATE_HELD && m.changesPinnedKey(mutation, pin) {
+		if pin.State == metadatapb.PinState_PIN_STATE_HELD && isBlocker(pin) {
 			return pin
 		}
 	}
 	return nil
 }
 
+// areHoldsFull reports whether the shard refuses further holds and further mutations that would wait for one.
+func (m *Machine) areHoldsFull() bool {
+	return len(m.holds)*(len(m.deferred)+len(m.pending.writes)) >= maxHoldTestCount && !m.isReplayingFormat1()
+}
+
 func (m *Machine) deferMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
-	if len(m.deferred) >= maxDeferredCount {
+	if len(m.deferred) >= maxDeferredCount || m.areHoldsFull() {
 		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
 	}
 	number := m.allocateNumber()
@@ -98,6 +119,9 @@ func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
 		slices.ContainsFunc(request.Selectors, func(selector *metadatapb.Selector) bool { return m.isFenced(selector.Bucket) }) {
 		return newOutcome(metadatapb.Code_CODE_STALE_BUCKET)
 	}
+	if m.areHoldsFull() || len(m.holds) >= maxHoldCount && !m.isReplayingFormat1() {
+		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
+	}
 	pin := m.ensurePin(request.SnapshotId)
 	if pin.State == metadatapb.PinState_PIN_STATE_RELEASED || pin.Attempt > 0 && request.Attempt <= pin.Attempt {
 		return newOutcome(metadatapb.Code_CODE_NO_SUCH_SNAPSHOT)
@@ -108,28 +132,43 @@ func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
 	m.putPinKeys(pin, request.Keys)
 	pin.State, pin.Attempt, pin.Priority, pin.TimeoutMs = metadatapb.PinState_PIN_STATE_QUEUED, request.Attempt, request.Priority, request.TimeoutMs
 	pin.Selectors, pin.JobId = request.Selectors, request.OpenJobId
+	pin.buildFilters()
 	position, _ := slices.BinarySearchFunc(m.holds, pin, compareBarriers)
 	m.holds, m.holdsChanged = slices.Insert(m.holds, position, pin), true
 	if request.OpenJobId != "" {
 		m.openJob(request.OpenJobId)
 	}
-	if !m.tryGrantHold(pin) {
+	if !m.tryGrantHold(pin, m.listWaiters()) {
 		m.savePin(pin)
 		return &metadatapb.Outcome{QueuedIndex: m.index}
 	}
 	return &metadatapb.Outcome{Index: m.index}
 }
 
-func (m *Machine) tryGrantHold(pin *metadatapb.Pin) bool {
-	hasPrecedence := func(mutation *metadatapb.Mutation) bool {
-		return m.changesPinnedKey(mutation, pin) && m.findYoungestBlocker(mutation).Priority < pin.Priority
+// waiter is a mutation that waits for holds, and the priority of the youngest. A grant never changes that priority.
+type waiter struct {
+	mutation *metadatapb.Mutation
+	priority int64
+}
+
+func (m *Machine) listWaiters() (waiters []waiter) {
+	for _, deferred := range m.deferred {
+		waiters = append(waiters, waiter{deferred.mutation, m.findYoungestBlocker(deferred.mutation).Priority})
 	}
-	if slices.ContainsFunc(m.deferred, func(deferred deferredMutation) bool { return hasPrecedence(deferred.mutation) }) ||
-		slices.ContainsFunc(m.pending.writes, func(write *pendingWrite) bool { return write.Index == 0 && hasPrecedence(write.Mutation) }) {
+	for _, write := range m.pending.writes {
+		if write.Index == 0 {
+			waiters = append(waiters, waiter{write.Mutation, m.findYoungestBlocker(write.Mutation).Priority})
+		}
+	}
+	return waiters
+}
+
+func (m *Machine) tryGrantHold(pin *pinState, waiters []waiter) bool {
+	if slices.ContainsFunc(waiters, func(w waiter) bool { return w.priority < pin.Priority && m.changesPinnedKey(w.mutation, pin) }) {
 		return false
 	}
 	pin.State, pin.Index = metadatapb.PinState_PIN_STATE_HELD, m.index
-	m.indexPin(pin)
+	m.pinsByBucket.addPin(pin)
 	m.savePin(pin)
 	return true
 }
@@ -152,19 +191,20 @@ func (m *Machine) endHold(request *metadatapb.EndHold) *metadatapb.Outcome {
 }
 
 // transitionPin sets pin's state. If pin had a hold, it applies the mutations and then grants the holds that can now proceed.
-func (m *Machine) transitionPin(pin *metadatapb.Pin, state metadatapb.PinState) {
+func (m *Machine) transitionPin(pin *pinState, state metadatapb.PinState) {
 	hadHold := hasHold(pin)
 	pin.State = state
 	m.savePin(pin)
 	if !hadHold {
 		return
 	}
-	m.holds, m.holdsChanged = slices.DeleteFunc(m.holds, func(other *metadatapb.Pin) bool { return other == pin }), true
+	m.holds, m.holdsChanged = slices.DeleteFunc(m.holds, func(other *pinState) bool { return other == pin }), true
 	m.releaseHeldWrites()
 	m.deferred = slices.DeleteFunc(m.deferred, m.tryResumeMutation)
+	listWaiters := sync.OnceValue(m.listWaiters)
 	for _, queued := range m.holds {
 		if queued.State == metadatapb.PinState_PIN_STATE_QUEUED {
-			m.tryGrantHold(queued)
+			m.tryGrantHold(queued, listWaiters())
 		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	tablePin              = 's'
 	tablePinKey           = 'k'
 	tablePinRetained      = 'l'
+	tableSuperseded       = 'm'
+	tableRemovedUpload    = 'i'
 	tableDeferred         = 'd'
 	tablePending          = 'v'
 	tableJob              = 'j'

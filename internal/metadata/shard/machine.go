@@ -1,5 +1,5 @@
 // Package shard is the deterministic state machine of one metadata shard, and its queries.
-// It does no network I/O and reads no clock.
+// It does no network I/O, and Apply reads no clock.
 //
 // # Invariants
 //
@@ -10,6 +10,7 @@
 //   - No write takes effect under a granted hold until the hold ends.
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
 //   - A superseded version stays linked while a pin that matches its key can read it.
+//   - The work of one command is bounded, whatever the shard stores.
 //
 // # Concurrency
 //
@@ -31,13 +32,15 @@
 //	q bucket <key> <version ID>    the ordinal of a version in o or n; the empty ID names a current delete marker
 //	z writer sequence              RetainedVersion, by blob ID
 //	u bucket <key> <upload>        Upload
+//	i bucket <key> <upload>        empty: the upload is gone, and parts of it remain
 //	e bucket <key> <upload>        Object, as a completion committed it
 //	f time (key in e)              empty: the order in which completions expire
 //	c node writer sequence         the key in o, n, p or z that owns this copy
 //	g node writer sequence         empty: the copy awaits deletion
 //	s snapshot                     Pin
 //	k pin bucket key               a named key: 1 if it is for lookup only, else 0
-//	l pin bucket key               RetainedList
+//	m bucket <key> index           SupersededVersion, by the index that superseded it
+//	l pin bucket key               RetainedList; only commands of format 1 write it
 //	d number                       Mutation, deferred by a hold
 //	v slot                         PendingList: staged writes, and the mutations behind them
 //	j job                          Job
@@ -68,21 +71,24 @@ type Machine struct {
 	batch  *pebble.Batch
 	index  uint64
 	unixMs int64
+	// unlinkedPartCount counts the parts of removed uploads.
+	unlinkedPartCount int
 
 	// cache holds the rows that most commands update; each is written once for a command.
 	cache     map[string]*cachedRow
 	dirtyRows []*cachedRow
 
 	header       *metadatapb.Header
-	pins         map[string]*metadatapb.Pin
-	pinsByBucket map[uint64][]*metadatapb.Pin
+	pins         map[string]*pinState
+	pinsByBucket pinIndex
 	// holds has the queued and held pins, oldest barrier first.
-	holds        []*metadatapb.Pin
+	holds        []*pinState
 	holdsChanged bool
 	deferred     []deferredMutation
 	pending      pendingTable
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
 	oldestCompletionMs int64
+	cleanupRevision    uint64
 
 	mutex     sync.Mutex
 	published Published
@@ -100,6 +106,8 @@ type Published struct {
 	HoldsChanged <-chan struct{}
 	// Pending has the pending writes in order. It is replaced, never modified.
 	Pending []*Pending
+	// CleanupRevision changes whenever FindObsoleteRows may find more.
+	CleanupRevision uint64
 }
 
 type cachedRow struct {
@@ -146,6 +154,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 	m.reader, m.batch, m.index, m.unixMs = batch, batch, index, command.UnixMs
 	m.ratchetVersion(command.Version)
 
+	m.unlinkedPartCount = 0
+	m.removeObsoleteRows(command.ObsoleteRows)
+
 	var reply metadatapb.Reply
 	reply.WriterExpired = command.Writer != 0 && !m.recordProgress(&command)
 	for _, resolution := range command.Resolutions {
@@ -170,7 +181,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 func (m *Machine) Publish(appliedIndex uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.published.AppliedIndex = appliedIndex
+	m.published.AppliedIndex, m.published.CleanupRevision = appliedIndex, m.cleanupRevision
 	if m.pending.changed {
 		m.pending.changed, m.published.Pending = false, m.pending.listViews()
 	}

@@ -35,6 +35,7 @@ type model struct {
 	pending  []*modelWrite
 	stagings map[writeID]stagingState
 
+	isFormat1        bool
 	fencedGeneration uint64
 	objects          map[string]writeID
 	// versions holds each key's versions, oldest first. It is in model_versions_test.go.
@@ -57,8 +58,9 @@ type modelPin struct {
 	hold  *metadatapb.BeginHold
 	state metadatapb.PinState
 	// view is nil until the hold is granted.
-	view     map[string]writeID
-	retained []writeID
+	view map[string]writeID
+	// retained ends with the attempt. retainedInFormat1 lasts until the release.
+	retained, retainedInFormat1 []writeID
 	// earlier holds the writes that were pending and not held when the hold was granted.
 	earlier []*modelWrite
 }
@@ -88,7 +90,16 @@ func (p *modelPin) coversKey(key string) bool {
 	return p.selectsKey(key, true) || p.namesKey(key, true)
 }
 
-func (p *modelPin) conflictsWith(mutation *metadatapb.Mutation) bool {
+// mayCoverKey drops a glob if a selector without one shares its outermost prefix.
+func (p *modelPin) mayCoverKey(key string) bool {
+	return p.namesKey(key, true) || !strings.HasSuffix(key, "/") && slices.ContainsFunc(p.hold.Selectors, func(outer *metadatapb.Selector) bool {
+		return strings.HasPrefix(key, outer.Prefix) && slices.ContainsFunc(p.hold.Selectors, func(inner *metadatapb.Selector) bool {
+			return strings.HasPrefix(inner.Prefix, outer.Prefix) && (inner.Glob == "" || strings.HasSuffix(key, "1"))
+		})
+	})
+}
+
+func (m *model) isConflict(p *modelPin, mutation *metadatapb.Mutation) bool {
 	if request := mutation.GetDeletePrefix(); request != nil {
 		return len(p.hold.Keys) > 0 || slices.ContainsFunc(p.hold.Selectors, func(selector *metadatapb.Selector) bool {
 			return strings.HasPrefix(selector.Prefix, request.Prefix) || strings.HasPrefix(request.Prefix, selector.Prefix)
@@ -96,12 +107,12 @@ func (p *modelPin) conflictsWith(mutation *metadatapb.Mutation) bool {
 	}
 	key := mutation.GetPutObject().GetObject().GetKey() + mutation.GetDeleteObject().GetKey() +
 		mutation.GetCompleteUpload().GetObject().GetKey() + mutation.GetCommitResult().GetOutput().GetKey()
-	return key != "" && p.coversKey(key)
+	return key != "" && (p.coversKey(key) || !m.isFormat1 && p.mayCoverKey(key))
 }
 
 func (m *model) listBlockers(mutation *metadatapb.Mutation) (blockers []*modelPin) {
 	for _, pin := range m.pins {
-		if pin.state == metadatapb.PinState_PIN_STATE_HELD && pin.conflictsWith(mutation) {
+		if pin.state == metadatapb.PinState_PIN_STATE_HELD && m.isConflict(pin, mutation) {
 			blockers = append(blockers, pin)
 		}
 	}
@@ -164,7 +175,9 @@ func (m *model) addCopies(mutation *metadatapb.Mutation) {
 func (m *model) deleteObject(key string) {
 	if current, found := m.objects[key]; found {
 		for _, pin := range m.pins {
-			if pin.view[key] == current {
+			if pin.view[key] == current && m.isFormat1 {
+				pin.retainedInFormat1 = append(pin.retainedInFormat1, current)
+			} else if pin.view[key] == current {
 				pin.retained = append(pin.retained, current)
 			}
 		}
@@ -289,7 +302,7 @@ func (m *model) beginHold(hold *metadatapb.BeginHold) metadatapb.Code {
 	} else if hold.Attempt <= pin.hold.Attempt {
 		return metadatapb.Code_CODE_NO_SUCH_SNAPSHOT
 	}
-	pin.hold, pin.state, pin.view = hold, metadatapb.PinState_PIN_STATE_LAPSED, nil
+	pin.hold, pin.state, pin.view, pin.retained = hold, metadatapb.PinState_PIN_STATE_LAPSED, nil, nil
 	m.resumeWaiters()
 	pin.state = metadatapb.PinState_PIN_STATE_QUEUED
 	m.tryGrantHold(pin)
@@ -308,7 +321,7 @@ func (m *model) tryGrantHold(pin *modelPin) {
 		}
 	}
 	if !slices.ContainsFunc(waiting, func(mutation *metadatapb.Mutation) bool {
-		return pin.conflictsWith(mutation) && !slices.ContainsFunc(m.listBlockers(mutation), isAsYoung)
+		return m.isConflict(pin, mutation) && !slices.ContainsFunc(m.listBlockers(mutation), isAsYoung)
 	}) {
 		pin.state, pin.view = metadatapb.PinState_PIN_STATE_HELD, maps.Clone(m.objects)
 		maps.DeleteFunc(pin.view, func(key string, _ writeID) bool { return !pin.coversKey(key) })
@@ -358,7 +371,7 @@ func (m *model) listReferencedCopies() map[copyID]bool {
 		blobIDs = slices.AppendSeq(blobIDs, maps.Values(parts))
 	}
 	for _, pin := range m.pins {
-		blobIDs = append(blobIDs, pin.retained...)
+		blobIDs = slices.Concat(blobIDs, pin.retained, pin.retainedInFormat1)
 	}
 	referenced := map[copyID]bool{}
 	for _, blobID := range blobIDs {

@@ -58,7 +58,7 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 		return m.deferMutation(mutation)
 	case !isStaged(mutation) && !m.hasQueue(mutation):
 		return m.decideMutation(mutation)
-	case len(m.pending.writes) >= maxPendingCount:
+	case len(m.pending.writes) >= maxPendingCount || isHeld && m.areHoldsFull():
 		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
 	}
 	return m.addPending(mutation, isHeld)

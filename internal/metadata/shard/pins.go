@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -12,58 +13,52 @@ const (
 	namedForLookup = 1
 )
 
-func (m *Machine) loadPins() {
-	m.pins, m.pinsByBucket, m.holds = map[string]*metadatapb.Pin{}, map[uint64][]*metadatapb.Pin{}, nil
-	m.scanPrefix([]byte{tablePin}, func(key, value []byte) {
-		pin := decodeRow[metadatapb.Pin](&m.rowReader, key, value)
-		m.pins[pin.SnapshotId] = pin
+// readPins returns all pins by snapshot ID.
+func (r *rowReader) readPins() map[string]*pinState {
+	pins := map[string]*pinState{}
+	r.scanPrefix([]byte{tablePin}, func(key, value []byte) {
+		pin := decodeRow[metadatapb.Pin](r, key, value)
+		pins[pin.SnapshotId] = newPinState(pin)
+	})
+	return pins
+}
+
+func indexPins(pins map[string]*pinState) pinIndex {
+	index := pinIndex{}
+	for _, pin := range slices.SortedFunc(maps.Values(pins), comparePinIndexes) {
 		if pin.Index != 0 {
-			m.indexPin(pin)
+			index.addPin(pin)
 		}
+	}
+	return index
+}
+
+func (m *Machine) loadPins() {
+	m.pins = m.readPins()
+	m.pinsByBucket, m.holds = indexPins(m.pins), nil
+	for _, pin := range m.pins {
 		if hasHold(pin) {
 			m.holds = append(m.holds, pin)
 		}
-	})
+	}
 	slices.SortFunc(m.holds, compareBarriers)
+	m.cleanupRevision++
 }
 
-func listPinBuckets(pin *metadatapb.Pin) []uint64 {
-	var bucketIDs []uint64
-	for _, selector := range pin.Selectors {
-		bucketIDs = append(bucketIDs, selector.Bucket.GetId())
-	}
-	for _, keyRange := range pin.KeyRanges {
-		bucketIDs = append(bucketIDs, keyRange.BucketId)
-	}
-	slices.Sort(bucketIDs)
-	return slices.Compact(bucketIDs)
-}
-
-// indexPin makes pin retain versions. pinsByBucket holds exactly the pins with an index.
-func (m *Machine) indexPin(pin *metadatapb.Pin) {
-	for _, bucketID := range listPinBuckets(pin) {
-		m.pinsByBucket[bucketID] = append(m.pinsByBucket[bucketID], pin)
-	}
-}
-
-// resetPin ends pin's hold and stops it from retaining further versions.
-func (m *Machine) resetPin(pin *metadatapb.Pin, state metadatapb.PinState) {
-	for _, bucketID := range listPinBuckets(pin) {
-		m.pinsByBucket[bucketID] = slices.DeleteFunc(m.pinsByBucket[bucketID], func(other *metadatapb.Pin) bool { return other == pin })
-		if len(m.pinsByBucket[bucketID]) == 0 {
-			delete(m.pinsByBucket, bucketID)
-		}
-	}
+// resetPin ends pin's hold and stops it from retaining versions.
+func (m *Machine) resetPin(pin *pinState, state metadatapb.PinState) {
+	m.pinsByBucket.removePin(pin)
 	pin.Index = 0
+	m.cleanupRevision++
 	m.transitionPin(pin, state)
 }
 
-func (m *Machine) savePin(pin *metadatapb.Pin) { m.putRow(makeNameKey(tablePin, pin.SnapshotId), pin) }
+func (m *Machine) savePin(pin *pinState) { m.putRow(makeNameKey(tablePin, pin.SnapshotId), pin.Pin) }
 
-func (m *Machine) ensurePin(snapshotID string) *metadatapb.Pin {
+func (m *Machine) ensurePin(snapshotID string) *pinState {
 	pin := m.pins[snapshotID]
 	if pin == nil {
-		pin = &metadatapb.Pin{SnapshotId: snapshotID, Number: m.allocateNumber(), CreatedUnixMs: m.unixMs}
+		pin = newPinState(&metadatapb.Pin{SnapshotId: snapshotID, Number: m.allocateNumber(), CreatedUnixMs: m.unixMs})
 		m.pins[snapshotID] = pin
 	}
 	return pin
@@ -86,7 +81,7 @@ func (m *Machine) addPinKeys(request *metadatapb.AddPinKeys) *metadatapb.Outcome
 	return nil
 }
 
-func (m *Machine) putPinKeys(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
+func (m *Machine) putPinKeys(pin *pinState, keys []*metadatapb.NamedKey) {
 	for _, named := range keys {
 		bucketID := named.Bucket.GetId()
 		key := makePinRowKey(tablePinKey, pin.Number, bucketID, named.Key)
@@ -95,7 +90,7 @@ func (m *Machine) putPinKeys(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 		} else if !m.hasRow(key) {
 			m.putValue(key, []byte{namedForLookup})
 		}
-		if keyRange := findKeyRange(pin, bucketID); keyRange != nil {
+		if keyRange := findKeyRange(pin.Pin, bucketID); keyRange != nil {
 			keyRange.First, keyRange.Last = min(keyRange.First, named.Key), max(keyRange.Last, named.Key)
 		} else {
 			pin.KeyRanges = append(pin.KeyRanges, &metadatapb.KeyRange{BucketId: bucketID, First: named.Key, Last: named.Key})
@@ -103,30 +98,7 @@ func (m *Machine) putPinKeys(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 	}
 }
 
-// addToPins lists a version that stops being current in the pins that can read it, and counts them.
-func (m *Machine) addToPins(bucketID uint64, object *metadatapb.Object) (pinCount uint32) {
-	for _, pin := range m.pinsByBucket[bucketID] {
-		if object.Index > pin.Index || m.index <= pin.Index || !m.isPinned(pin, bucketID, object.Key) {
-			continue
-		}
-		key := makePinRowKey(tablePinRetained, pin.Number, bucketID, object.Key)
-		blobIDs := getRow[metadatapb.RetainedList](&m.rowReader, key).GetBlobIds()
-		m.putRow(key, &metadatapb.RetainedList{BlobIds: append(blobIDs, object.Blob.GetId()), PinIndex: pin.Index})
-		pinCount++
-	}
-	return pinCount
-}
-
-// retainVersion transfers a version that its key no longer has to the pins that list it.
-func (m *Machine) retainVersion(bucket *metadatapb.BucketState, object *metadatapb.Object, pinCount uint32) {
-	key := makeRetainedKey(object.Blob.GetId())
-	m.putRow(key, &metadatapb.RetainedVersion{BucketId: bucket.Id, Object: object, PinCount: pinCount})
-	m.linkCopies(object.Blob.GetCopies(), key)
-	bucket.RetainedCount++
-	bucket.RetainedBytes += object.Blob.GetSize()
-}
-
-// releasePin runs one bounded step. The pin is unreadable from the first step on.
+// releasePin runs one bounded step; only a pin with rows of format 1 needs several. The pin is unreadable from the first step on.
 func (m *Machine) releasePin(snapshotID string) *metadatapb.Outcome {
 	pin := m.pins[snapshotID]
 	if pin == nil {
@@ -139,7 +111,7 @@ func (m *Machine) releasePin(snapshotID string) *metadatapb.Outcome {
 			return false
 		}
 		for _, blobID := range decodeRow[metadatapb.RetainedList](&m.rowReader, key, value).BlobIds {
-			m.releaseVersion(makeRetainedKey(blobID))
+			m.releaseVersion(blobID)
 		}
 		m.deleteRow(key)
 		return true
@@ -153,19 +125,4 @@ func (m *Machine) releasePin(snapshotID string) *metadatapb.Outcome {
 	m.deleteRow(makeNameKey(tablePin, snapshotID))
 	delete(m.pins, snapshotID)
 	return nil
-}
-
-func (m *Machine) releaseVersion(key []byte) {
-	version := getReferencedRow[metadatapb.RetainedVersion](&m.rowReader, key)
-	if version.PinCount--; version.PinCount > 0 {
-		m.putRow(key, version)
-		return
-	}
-	if m.deleteRow(key); version.Kept {
-		return
-	}
-	m.unlinkCopies(version.Object.GetBlob().GetCopies())
-	bucket := m.getBucket(version.BucketId, true)
-	bucket.RetainedCount--
-	bucket.RetainedBytes -= version.Object.GetBlob().GetSize()
 }

@@ -13,8 +13,6 @@ const (
 	MaxPageRowCount = 4096
 	// maxPageSize ends a page once its rows have this many bytes.
 	maxPageSize = 2 << 20
-	// maxExaminedRowCount bounds the rows that a filtering scan reads for one page.
-	maxExaminedRowCount = 1 << 16
 )
 
 // queryRun is the execution of one query.

@@ -2,12 +2,18 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
+
+// maxPageDuration ends a page of a scan that matches globs.
+const maxPageDuration = 100 * time.Millisecond
 
 func (q *queryRun) withPin(request *metadatapb.PinQuery, use func(*metadatapb.Pin)) {
 	pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, request.GetSnapshotId()))
@@ -18,15 +24,18 @@ func (q *queryRun) withPin(request *metadatapb.PinQuery, use func(*metadatapb.Pi
 	use(pin)
 }
 
-// resolveVersion returns the version of a key that pin sees, given the key's current and retained versions.
-func (q *queryRun) resolveVersion(pin *metadatapb.Pin, current *metadatapb.Object, retained *metadatapb.RetainedList) *metadatapb.Object {
+// resolveVersion returns the version of a key that pin sees, given the key's current version and its row in tablePinRetained.
+func (q *queryRun) resolveVersion(pin *metadatapb.Pin, bucketID uint64, key string, current *metadatapb.Object, retained *metadatapb.RetainedList) *metadatapb.Object {
 	if current != nil && current.Index <= pin.Index {
 		return current
 	}
-	if retained.GetPinIndex() != pin.Index {
+	var blobID *blobpb.WriteID
+	if retained.GetPinIndex() == pin.Index {
+		blobID = retained.BlobIds[len(retained.BlobIds)-1]
+	} else if blobID = q.findSuperseded(bucketID, key, pin.Index); blobID == nil {
 		return nil
 	}
-	version := getReferencedRow[metadatapb.RetainedVersion](&q.rowReader, makeRetainedKey(retained.BlobIds[len(retained.BlobIds)-1]))
+	version := getReferencedRow[metadatapb.RetainedVersion](&q.rowReader, makeRetainedKey(blobID))
 	if version.Kept {
 		return q.getIndexedVersion(version.BucketId, version.Object.Key, version.Object.FormatVersionID())
 	}
@@ -42,16 +51,16 @@ func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 		}
 		current := getRow[metadatapb.Object](&q.rowReader, makeKey(tableObject, bucketID, named.Key))
 		retained := getRow[metadatapb.RetainedList](&q.rowReader, makePinRowKey(tablePinRetained, pin.Number, bucketID, named.Key))
-		q.answer.Pinned = append(q.answer.Pinned, &metadatapb.PinnedObject{BucketId: bucketID, Key: named.Key, Object: q.resolveVersion(pin, current, retained)})
+		q.answer.Pinned = append(q.answer.Pinned, &metadatapb.PinnedObject{BucketId: bucketID, Key: named.Key, Object: q.resolveVersion(pin, bucketID, named.Key, current, retained)})
 	}
 }
 
 func (q *queryRun) scanPin(pin *metadatapb.Pin) {
 	selectors := slices.DeleteFunc(slices.Clone(pin.Selectors), (*metadatapb.Selector).GetLookupOnly)
-	examinedCount := 0
+	examinedCount, deadline := 0, time.Now().Add(maxPageDuration)
 	scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(selectors), withNamedKeys: true}
 	scan.visitKeys(q.query.Cursor, func(key []byte, pinned *metadatapb.PinnedObject) bool {
-		if examinedCount++; q.isPageFull() || examinedCount > maxExaminedRowCount {
+		if examinedCount++; q.isPageFull() || examinedCount > 1 && time.Now().After(deadline) {
 			q.answer.Cursor = bytes.Clone(key)
 			return false
 		}
@@ -63,14 +72,22 @@ func (q *queryRun) scanPin(pin *metadatapb.Pin) {
 	})
 }
 
-// matchSelectors reports for each selector whether it matches an object of the pin.
+// matchSelectors reports for the selectors of one page whether they match an object of the pin.
+// The cursor is a selector's position, followed by the key at which its scan continues.
 func (q *queryRun) matchSelectors(pin *metadatapb.Pin) {
 	q.answer.Matched = make([]bool, len(pin.Selectors))
-	for position := range pin.Selectors {
+	position, keyCursor := 0, []byte(nil)
+	if len(q.query.Cursor) >= 4 {
+		position, keyCursor = int(binary.BigEndian.Uint32(q.query.Cursor)), q.query.Cursor[4:]
+	}
+	deadline := time.Now().Add(maxPageDuration)
+	for ; position < len(pin.Selectors) && q.answer.Cursor == nil; position, keyCursor = position+1, nil {
 		scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(pin.Selectors[position : position+1])}
-		scan.visitKeys(nil, func(_ []byte, pinned *metadatapb.PinnedObject) bool {
-			q.answer.Matched[position] = pinned != nil
-			return pinned == nil
+		scan.visitKeys(keyCursor, func(key []byte, pinned *metadatapb.PinnedObject) bool {
+			if q.answer.Matched[position] = pinned != nil; pinned == nil && time.Now().After(deadline) {
+				q.answer.Cursor = append(append(binary.BigEndian.AppendUint32(nil, uint32(position)), key...), 0)
+			}
+			return pinned == nil && q.answer.Cursor == nil
 		})
 	}
 }
@@ -98,14 +115,16 @@ func mergeSelectors(selectors []*metadatapb.Selector) []selectorRange {
 	return merged
 }
 
-// pinScan merges three tables by object key: current objects, the pin's retained versions and its named keys.
+// pinScan merges four tables by object key: current objects, superseded versions, and the pin's retained lists and named keys.
 type pinScan struct {
 	*queryRun
 	pin           *metadatapb.Pin
 	ranges        []selectorRange
 	withNamedKeys bool
 
-	objects, retained, named *pebble.Iterator
+	objects, superseded, retained, named *pebble.Iterator
+	// supersededKey is the key in tableObject at which superseded is, or nil.
+	supersededKey []byte
 }
 
 // visitKeys visits each candidate from cursor on, by its key in tableObject, until
@@ -115,12 +134,14 @@ func (s *pinScan) visitKeys(cursor []byte, visit func(key []byte, pinned *metada
 	s.withTableIterator(tableObject, func(objects *pebble.Iterator) {
 		s.withIterator(retainedPrefix, computePrefixEnd(retainedPrefix), func(retained *pebble.Iterator) {
 			s.withIterator(namedPrefix, computePrefixEnd(namedPrefix), func(named *pebble.Iterator) {
-				s.objects, s.retained, s.named = objects, retained, named
-				cursor = selectLaterKey([]byte{tableObject}, cursor)
-				if s.withNamedKeys {
-					s.seekRow(named, slices.Concat(namedPrefix, cursor[1:]))
-				}
-				s.visitRanges(cursor, visit)
+				s.withTableIterator(tableSuperseded, func(superseded *pebble.Iterator) {
+					s.objects, s.superseded, s.retained, s.named = objects, superseded, retained, named
+					cursor = selectLaterKey([]byte{tableObject}, cursor)
+					if s.withNamedKeys {
+						s.seekRow(named, slices.Concat(namedPrefix, cursor[1:]))
+					}
+					s.visitRanges(cursor, visit)
+				})
 			})
 		})
 	})
@@ -153,11 +174,15 @@ func (s *pinScan) visitNamedKeys(upper []byte, visit func([]byte, *metadatapb.Pi
 
 func (s *pinScan) visitRange(lower, upper []byte, selectors []*metadatapb.Selector, visit func([]byte, *metadatapb.PinnedObject) bool) bool {
 	s.seekTables(lower)
+	s.seekSuperseded(makeKey(tableSuperseded, parseNumber(lower), escapeString(string(lower[numberKeySize:]))))
 	var key []byte
 	for s.err == nil {
 		key = append(key[:0], upper...)
 		if s.objects.Valid() && bytes.Compare(s.objects.Key(), key) < 0 {
 			key = append(key[:0], s.objects.Key()...)
+		}
+		if s.supersededKey != nil && bytes.Compare(s.supersededKey, key) < 0 {
+			key = append(key[:0], s.supersededKey...)
 		}
 		for _, iterator := range [...]*pebble.Iterator{s.retained, s.named} {
 			if iterator.Valid() && (key[0] != tableObject || bytes.Compare(iterator.Key()[numberKeySize:], key[1:]) < 0) {
@@ -177,6 +202,13 @@ func (s *pinScan) visitRange(lower, upper []byte, selectors []*metadatapb.Select
 func (s *pinScan) seekTables(key []byte) {
 	s.seekRow(s.objects, key)
 	s.seekRow(s.retained, makeKey(tablePinRetained, s.pin.Number, string(key[1:])))
+}
+
+func (s *pinScan) seekSuperseded(rowKey []byte) {
+	if s.supersededKey = nil; s.seekRow(s.superseded, rowKey) {
+		bucketID, key, _ := parseSupersededKey(s.superseded.Key())
+		s.supersededKey = makeKey(tableObject, bucketID, key)
+	}
 }
 
 // consumeKey advances the iterators that are at key, and returns the key's entry in the snapshot or nil.
@@ -200,10 +232,13 @@ func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *meta
 		retained = decodeRow[metadatapb.RetainedList](&s.rowReader, key, s.getIteratorValue(s.retained))
 		s.retained.Next()
 	}
+	if bytes.Equal(s.supersededKey, key) {
+		s.seekSuperseded(computePrefixEnd(makeSupersededPrefix(bucketID, name)))
+	}
 	if !included {
 		return nil
 	}
-	object := s.resolveVersion(s.pin, current, retained)
+	object := s.resolveVersion(s.pin, bucketID, name, current, retained)
 	if object == nil && !isNamed {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -93,4 +94,19 @@ func encodeMessage(t testing.TB, message interface{ MarshalVT() ([]byte, error) 
 func newObject(writer, sequence uint64, key string) *metadatapb.Object {
 	id := &blobpb.WriteID{Shard: testShard, Writer: writer, Sequence: sequence}
 	return &metadatapb.Object{Key: key, Md5: make([]byte, 16), Blob: &blobpb.Blob{Id: id, Size: 10, Copies: []*blobpb.Copy{{Node: 1, Id: id}, {Node: 2, Id: id}}}}
+}
+
+// runCleanup does the leader's cleanup, and returns the number of its commands. Each is delivered twice.
+func (r *testReplica) runCleanup(index uint64) (commandCount int) {
+	for cursor := []byte{}; cursor != nil; {
+		r.commitBatch()
+		rowKeys, next, err := FindObsoleteRows(r.database, cursor)
+		require.NoError(r.t, err)
+		if cursor = next; len(rowKeys) > 0 {
+			commandCount++
+			r.applyCommand(index, &metadatapb.Command{Version: format.Current, ObsoleteRows: rowKeys})
+			r.applyCommand(index, &metadatapb.Command{Version: format.Current, ObsoleteRows: rowKeys})
+		}
+	}
+	return commandCount
 }

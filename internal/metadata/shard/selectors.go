@@ -10,15 +10,43 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// Every replica matches selectors while it applies writes, so their cost is bounded.
+// These bound the cost of matching one key in a query.
 const (
 	// MaxSelectorCount bounds the selectors of one snapshot.
 	MaxSelectorCount = 10000
 	// MaxGlobExpansionCount bounds the product of the sizes of a glob's {a,b} groups.
 	MaxGlobExpansionCount = 4096
+	// maxSelectorBytes bounds the size of a pin's row, and maxTotalExpansionCount the sum of the globs' products.
+	maxSelectorBytes       = 4 << 20
+	maxTotalExpansionCount = 1 << 18
 )
 
-// ValidateSelectors checks the syntax and the bounds of a snapshot's selectors.
+// ValidateNewSelectors checks the syntax and the bounds of a new snapshot's selectors.
+func ValidateNewSelectors(selectors []*metadatapb.Selector) error {
+	size, expansionCount := 0, 0
+	for _, selector := range selectors {
+		size += len(selector.Prefix) + len(selector.Glob)
+		expansionCount += countExpansions(selector.Glob)
+	}
+	if size > maxSelectorBytes {
+		return fmt.Errorf("the prefixes and globs have %d bytes, the limit is %d", size, maxSelectorBytes)
+	}
+	if expansionCount > maxTotalExpansionCount {
+		return fmt.Errorf("the globs have %d combinations of alternatives in all, the limit is %d", expansionCount, maxTotalExpansionCount)
+	}
+	return ValidateSelectors(selectors)
+}
+
+// countExpansions returns an upper bound for the combinations of glob's alternatives, or a number above MaxGlobExpansionCount.
+func countExpansions(glob string) int {
+	count := 1
+	for _, group := range strings.Split(glob, "{")[1:] {
+		count = min(count*(1+strings.Count(group, ",")), MaxGlobExpansionCount+1)
+	}
+	return count
+}
+
+// ValidateSelectors checks what every format requires of a snapshot's selectors.
 func ValidateSelectors(selectors []*metadatapb.Selector) error {
 	if len(selectors) > MaxSelectorCount {
 		return fmt.Errorf("snapshot has %d prefixes and globs, the limit is %d", len(selectors), MaxSelectorCount)
@@ -30,11 +58,8 @@ func ValidateSelectors(selectors []*metadatapb.Selector) error {
 		if !doublestar.ValidatePattern(selector.Glob) {
 			return fmt.Errorf("glob %q is malformed", selector.Glob)
 		}
-		expansionCount := 1
-		for _, group := range strings.Split(selector.Glob, "{")[1:] {
-			if expansionCount *= 1 + strings.Count(group, ","); expansionCount > MaxGlobExpansionCount {
-				return fmt.Errorf("glob %q has more than %d combinations of alternatives", selector.Glob, MaxGlobExpansionCount)
-			}
+		if countExpansions(selector.Glob) > MaxGlobExpansionCount {
+			return fmt.Errorf("glob %q has more than %d combinations of alternatives", selector.Glob, MaxGlobExpansionCount)
 		}
 	}
 	return nil
@@ -58,18 +83,12 @@ func findKeyRange(pin *metadatapb.Pin, bucketID uint64) *metadatapb.KeyRange {
 	return nil
 }
 
-// isPinned reports whether pin selects or names key.
+// isPinned reports whether pin selects or names key. Its cost depends on the globs, so Apply uses mayPinKey.
 func (r *rowReader) isPinned(pin *metadatapb.Pin, bucketID uint64, key string) bool {
-	if matchAnySelector(pin.Selectors, bucketID, key) {
-		return true
-	}
-	keyRange := findKeyRange(pin, bucketID)
-	return keyRange != nil && keyRange.First <= key && key <= keyRange.Last && r.hasRow(makePinRowKey(tablePinKey, pin.Number, bucketID, key))
+	return matchAnySelector(pin.Selectors, bucketID, key) || r.isNamed(pin, findKeyRange(pin, bucketID), key)
 }
 
-// mayPinPrefix reports whether pin may select or name a key that starts with prefix.
-func mayPinPrefix(pin *metadatapb.Pin, bucketID uint64, prefix string) bool {
-	return findKeyRange(pin, bucketID) != nil || slices.ContainsFunc(pin.Selectors, func(selector *metadatapb.Selector) bool {
-		return selector.Bucket.Id == bucketID && (strings.HasPrefix(selector.Prefix, prefix) || strings.HasPrefix(prefix, selector.Prefix))
-	})
+// isNamed reports whether pin names key in the bucket of keyRange, which may be nil.
+func (r *rowReader) isNamed(pin *metadatapb.Pin, keyRange *metadatapb.KeyRange, key string) bool {
+	return keyRange != nil && keyRange.First <= key && key <= keyRange.Last && r.hasRow(makePinRowKey(tablePinKey, pin.Number, keyRange.BucketId, key))
 }

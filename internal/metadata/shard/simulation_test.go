@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -62,6 +63,8 @@ func TestSimulationMatchesModel(t *testing.T) {
 				s.writers = append(s.writers, &simulatedWriter{id: s.random.Uint64()})
 			}
 			for step := range 1500 {
+				// Every third seed upgrades a shard that has pins of format 1.
+				s.model.isFormat1 = seed%3 == 0 && step < 700
 				if s.runStep(); step%25 == 0 {
 					s.checkState()
 				}
@@ -143,6 +146,9 @@ func (s *simulation) deliverPacket(delivered packet) {
 	for _, resolution := range delivered.command.Resolutions {
 		s.model.resolveStaged(resolution)
 	}
+	if delivered.command.Version = format.Current; s.model.isFormat1 {
+		delivered.command.Version = format.Version1
+	}
 	outcomes := s.restarting.applyCommand(s.index, delivered.command)
 	require.Equal(s.t, outcomes, s.steady.applyCommand(s.index, delivered.command))
 	for position, mutation := range delivered.mutations {
@@ -150,6 +156,8 @@ func (s *simulation) deliverPacket(delivered packet) {
 		require.Equal(s.t, expected, outcomes[position].GetCode(), "mutation %v", mutation)
 		s.codeCounts[expected]++
 	}
+	// The model retains exactly what the pins read.
+	require.Equal(s.t, s.restarting.runCleanup(s.index), s.steady.runCleanup(s.index))
 }
 
 func (s *simulation) generateMutation(writer *simulatedWriter) *metadatapb.Mutation {

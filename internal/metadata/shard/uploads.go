@@ -13,11 +13,14 @@ const (
 	CompletionLifetime = 24 * time.Hour
 	// maxExpiredCompletionsPerCommand bounds the work that a command does besides its mutations.
 	maxExpiredCompletionsPerCommand = 64
+	// maxUnlinkedPartsPerCommand bounds the parts that one command unlinks. The leader's cleanup unlinks the rest.
+	maxUnlinkedPartsPerCommand = 2048
 )
 
 func (m *Machine) createUpload(bucketID uint64, upload *metadatapb.Upload) {
 	key := makeUploadKey(tableUpload, bucketID, upload.Key, upload.Id)
-	if !m.hasRow(key) && !m.hasRow(makeUploadKey(tableCompletion, bucketID, upload.Key, upload.Id)) {
+	if !m.hasRow(key) && !m.hasRow(makeUploadKey(tableCompletion, bucketID, upload.Key, upload.Id)) &&
+		!m.hasRow(makeUploadKey(tableRemovedUpload, bucketID, upload.Key, upload.Id)) {
 		upload.CreatedUnixMs = max(upload.CreatedUnixMs, m.header.ClockUnixMs)
 		m.putRow(key, upload)
 	}
@@ -57,13 +60,32 @@ func (m *Machine) unlinkPart(bucketID uint64, part *metadatapb.Part) {
 
 // removeUpload deletes an upload and unlinks its parts.
 func (m *Machine) removeUpload(bucketID uint64, key, uploadID string) (partCount int) {
-	m.scanPrefix(makeUploadKey(tablePart, bucketID, key, uploadID), func(partKey, value []byte) {
+	m.deleteRow(makeUploadKey(tableUpload, bucketID, key, uploadID))
+	prefix := makeUploadKey(tablePart, bucketID, key, uploadID)
+	stopKey := m.scanRange(prefix, computePrefixEnd(prefix), func(partKey, value []byte) bool {
+		if m.unlinkedPartCount >= maxUnlinkedPartsPerCommand && !m.isReplayingFormat1() {
+			return false
+		}
 		m.unlinkPart(bucketID, decodeRow[metadatapb.Part](&m.rowReader, partKey, value))
 		m.deleteRow(partKey)
+		m.unlinkedPartCount++
 		partCount++
+		return true
 	})
-	m.deleteRow(makeUploadKey(tableUpload, bucketID, key, uploadID))
+	if stopKey != nil {
+		m.putValue(makeUploadKey(tableRemovedUpload, bucketID, key, uploadID), nil)
+		m.cleanupRevision++
+	}
 	return partCount
+}
+
+// resumeUploadRemoval unlinks more of the parts that removeUpload has left.
+func (m *Machine) resumeUploadRemoval(rowKey []byte) {
+	if m.hasRow(rowKey) {
+		m.deleteRow(rowKey)
+		key, uploadID := parseUploadKey(rowKey)
+		m.removeUpload(parseNumber(rowKey), key, uploadID)
+	}
 }
 
 func (m *Machine) abortUpload(bucketID uint64, name *metadatapb.UploadName) *metadatapb.Outcome {
