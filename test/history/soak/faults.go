@@ -30,6 +30,7 @@ var faults = map[string]func(*run) error{
 	"resume-alone":   func(r *run) error { return r.pauseMetadata(true) },
 	"metadata-burst": (*run).pauseMetadataBriefly,
 	"gateway-burst":  (*run).interruptGateways,
+	"job-burst":      (*run).interruptJobs,
 	"cut-metadata":   (*run).cutMetadataNodes,
 	"cut-witness":    (*run).cutWitness,
 	"cut-data-sites": (*run).cutDataSites,

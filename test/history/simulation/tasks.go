@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"context"
+	"crypto/md5"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+// simulateTask prints what the map and reduce commands of package history print. The length of a map's
+// nonce varies, so that outputs lie on both sides of any size limit. A few tasks are slow enough to be run twice.
+func simulateTask(ctx context.Context, inputURL string, stdin io.Reader, stdout io.Writer) error {
+	input, err := io.ReadAll(stdin)
+	if err != nil {
+		return err
+	}
+	if inputURL == "" {
+		_, err = fmt.Fprintf(stdout, "%x\n%s", rand.Uint64(), input)
+		return err
+	}
+	duration := rand.N(100 * time.Millisecond)
+	if rand.N(50) == 0 {
+		duration *= 50
+	}
+	var output []byte
+	nonce := fmt.Sprintf("%0*x", 1<<rand.N(10), rand.Uint32())
+	for line := range 6 {
+		output = fmt.Appendf(output, "p%d\t%s %x %s %d\n", rand.N(32), inputURL, md5.Sum(input), nonce, line)
+	}
+	if err = wait.Sleep(ctx, duration); err == nil {
+		_, err = stdout.Write(output)
+	}
+	return err
+}
