@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -47,17 +48,22 @@ type attempt struct {
 }
 
 // sendAttempt returns a 2xx response, whose body the caller closes, or an error.
-func (c *Client) sendAttempt(ctx context.Context, target *endpoint, r *request) (*http.Response, error) {
-	a := &attempt{client: c, endpoint: target, timeout: progressTimeout + r.holdTime}
+func (r *retrier) sendAttempt(ctx context.Context, call *request) (*http.Response, error) {
+	c, target := r.client, r.endpoint
+	a := &attempt{client: c, endpoint: target, timeout: progressTimeout + call.holdTime}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.waitingSince.Store(readClock())
 	a.timer = time.AfterFunc(time.Hour, a.checkProgress)
 	a.timer.Reset(silenceInterval) // checkProgress must not run before a.timer is set.
 
-	outgoing, err := a.buildRequest(r)
+	outgoing, err := a.buildRequest(call)
 	if err != nil {
 		a.Close()
 		return nil, err
+	}
+	if r.invocationID != "" {
+		outgoing.Header["Amz-Sdk-Invocation-Id"] = []string{r.invocationID}
+		outgoing.Header["Amz-Sdk-Request"] = []string{"attempt=" + strconv.Itoa(r.attemptCount)}
 	}
 	response, err := c.transport.RoundTrip(outgoing)
 	if err != nil {

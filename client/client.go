@@ -5,8 +5,8 @@
 // endpoint if there is one, and resumes a reply that is cut short. A reader returns io.EOF only
 // after the whole reply has arrived and, unless it is a range, has matched its checksum.
 //
-// As with every S3 client, an attempt that got no reply may still be applied later, even after a
-// resent one has succeeded. Set Config.DisableRetries to make each call one request.
+// The attempts of a write share an invocation ID, so none takes effect after the call has returned
+// success or a 4xx. Set Config.DisableRetries to make each call one request.
 package client
 
 import (

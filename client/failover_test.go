@@ -72,7 +72,7 @@ func TestAvoidsFailedEndpointUntilItIsReady(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 }
 
-func TestRejectionAfterLostReplyIsNotDefinitive(t *testing.T) {
+func TestResentWriteIsNotRejectedByItself(t *testing.T) {
 	t.Parallel()
 	direct, bucket := newBucket(t)
 	// If health checks failed too, the client could abandon a slow request before the gateway has executed it.
@@ -84,8 +84,10 @@ func TestRejectionAfterLostReplyIsNotDefinitive(t *testing.T) {
 	createOnly := client.PutOptions{IfAbsent: true}
 
 	_, err := newClient(t, client.Config{}, losing, testCluster.WestURL).PutObject(t.Context(), bucket, "key", nil, createOnly)
+	require.NoError(t, err)
+	_, err = newClient(t, client.Config{}, losing, testCluster.WestURL).PutObject(t.Context(), bucket, "key", nil, createOnly)
 	require.Equal(t, "PreconditionFailed", client.GetErrorCode(err))
-	assert.False(t, client.IsRejected(err))
+	assert.False(t, client.IsRejected(err), "an earlier attempt may have been applied and then replaced")
 	_, err = direct.PutObject(t.Context(), bucket, "key", nil, createOnly)
 	assert.True(t, client.IsRejected(err))
 

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"encoding/xml"
@@ -55,6 +56,9 @@ type retrier struct {
 	failureCount       int
 	internalErrorCount int
 	resent             bool
+	// invocationID and attemptCount let the cluster apply a write once, however often it is sent.
+	invocationID string
+	attemptCount int
 }
 
 // send sends r to the next endpoint, once.
@@ -63,7 +67,10 @@ func (r *retrier) send(ctx context.Context, outgoing *request) (*http.Response, 
 		outgoing.onResend()
 	}
 	r.endpoint = r.client.chooseEndpoint(r.endpoint)
-	response, err := r.client.sendAttempt(ctx, r.endpoint, outgoing)
+	if r.attemptCount++; r.attemptCount == 1 && outgoing.method != http.MethodGet && outgoing.method != http.MethodHead {
+		r.invocationID = cryptorand.Text()
+	}
+	response, err := r.sendAttempt(ctx, outgoing)
 	if err == nil && r.endpoint.failedAt.Load() != 0 {
 		r.endpoint.failedAt.Store(0)
 	}

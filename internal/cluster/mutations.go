@@ -21,7 +21,12 @@ func (m *Member) propose(ctx context.Context, command *clusterpb.Command) (*clus
 			return nil, err
 		}
 	}
-	command.Id, command.BaseVersion = []byte(rand.Text()), m.GetMap().version
+	if command.BaseVersion = m.GetMap().version; command.Id == nil {
+		command.Id = []byte(rand.Text())
+	}
+	if err := attachAttempt(ctx, command); err != nil {
+		return nil, err
+	}
 	response, err := consensus.Route(ctx, m.router, ControlGroup, func(ctx context.Context, replica rpc.NodeID) (*clusterpb.ProposeResponse, error) {
 		return proposeMethod.Call(ctx, m.transport, replica, &clusterpb.ProposeRequest{Command: command, Cursor: m.buildCursor()})
 	})

@@ -147,6 +147,11 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	if outcome, exists, err := getValue(batch, encodeOutcomeKey(command.Id)); err != nil || exists {
 		return outcome, err
 	}
+	if isVoid, err := hasLaterAttempt(batch, command); err != nil {
+		return nil, err
+	} else if isVoid {
+		return encodeOutcome(nil, rpc.Errorf(rpc.NotReady, "attempt %d of the request is void, because a later one has begun", command.AttemptNumber))
+	}
 	version := s.working.version + 1
 	if command.BaseVersion+retainedOutcomeCount < version {
 		return encodeOutcome(nil, rpc.Errorf(rpc.NotReady, "control command of map version %d expired at version %d", command.BaseVersion, version))

@@ -56,6 +56,9 @@ type GroupConfig struct {
 	// unknown. The leader changes the voters to match. It must not block.
 	GetReplicas  func() []rpc.NodeID
 	StateMachine StateMachine
+	// EncodeClockCommand, if set, returns a command that the leader appends ahead of proposals, so that the
+	// state machine knows the time of each to within clockInterval. It must not block.
+	EncodeClockCommand func() []byte
 }
 
 // Durability is the condition under which a proposal is confirmed.

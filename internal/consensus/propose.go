@@ -21,6 +21,8 @@ const (
 	lossTimeout = 3 * heartbeatInterval
 	// proposalTimeout bounds the wait for a proposal while there is a leader.
 	proposalTimeout = 10 * time.Second
+	// clockInterval is the least time between two clock commands of one term.
+	clockInterval = 500 * time.Millisecond
 )
 
 // proposalBatch is the commands of one entry.
@@ -53,6 +55,9 @@ type proposer struct {
 	lastProposalProgress             time.Duration
 	// appendQueue holds the entries that this leader has accepted in this iteration.
 	appendQueue []*raftpb.Entry
+	// The last clock command was appended at clockCommandTime, in clockCommandTerm.
+	clockCommandTime bootTime
+	clockCommandTerm uint64
 }
 
 func (r *replica) takeProposals() {
@@ -121,11 +126,23 @@ func (r *replica) sendBatch(batch *proposalBatch) {
 	encodeCommandHeader(batch.data, r.group.incarnation, batch.sequence)
 	r.sent = append(r.sent, batch)
 	if r.isLeader() {
-		r.appendQueue = append(r.appendQueue, &raftpb.Entry{Term: new(batch.term), Data: batch.data})
+		r.queueEntry(batch.data)
 		return
 	}
 	envelope := r.loop.reserveEnvelope(r.getPeer(r.status.Leader), len(batch.data), sendNow)
 	envelope.Proposals = append(envelope.Proposals, &consensuspb.Proposal{Term: batch.term, Data: batch.data, AllSites: batch.durability == AllSites})
+}
+
+// queueEntry accepts a proposal on the leader. The clock command has no proposer, so nobody awaits its result.
+func (r *replica) queueEntry(data []byte) {
+	term := r.status.Term
+	if encode := r.group.config.EncodeClockCommand; encode != nil && (r.clockCommandTerm != term || r.loop.clock-r.clockCommandTime >= bootTime(clockInterval)) {
+		r.clockCommandTime, r.clockCommandTerm = r.loop.clock, term
+		header := make([]byte, commandHeaderBytes)
+		encodeCommandHeader(header, 0, 0)
+		r.appendQueue = append(r.appendQueue, &raftpb.Entry{Term: &term, Data: appendField(header, encode())})
+	}
+	r.appendQueue = append(r.appendQueue, &raftpb.Entry{Term: &term, Data: data})
 }
 
 // receiveProposals accepts forwarded batches. The proposer resends those that are dropped.
@@ -140,7 +157,7 @@ func (r *replica) receiveProposals(p *peer, proposals []*consensuspb.Proposal) {
 			continue
 		}
 		p.proposalIncarnation, p.proposalSequence = incarnation, sequence
-		r.appendQueue = append(r.appendQueue, &raftpb.Entry{Term: &proposal.Term, Data: proposal.Data})
+		r.queueEntry(proposal.Data)
 		p.awaitedIndex = r.log.getLastIndex() + uint64(len(r.appendQueue))
 	}
 }

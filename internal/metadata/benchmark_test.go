@@ -48,7 +48,7 @@ func putRecord(ctx context.Context, client *Client, key string, staged bool) err
 	if !staged {
 		return client.PutObject(ctx, ticket, testBucket, object, nil)
 	}
-	put, err := client.StagePut(ticket, testBucket, object, []uint64{1, 1})
+	put, err := client.StagePut(context.Background(), ticket, testBucket, object, []uint64{1, 1})
 	if err == nil {
 		err = put.Wait(ctx)
 	}

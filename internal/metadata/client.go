@@ -66,6 +66,7 @@ type shardClient struct {
 	mutations   batcher[[]byte, *metadatapb.Reply]
 	lookups     batcher[*metadatapb.NamedKey, *metadatapb.Answer]
 	resolutions resolutionQueue
+	clock       shardClock
 	// reporting is set while the progress reporter has a command in flight.
 	reporting atomic.Bool
 }
@@ -218,6 +219,7 @@ func (c *Client) sendCommand(ctx context.Context, shardID uint32, mutations [][]
 		return nil, fmt.Errorf("decode the reply of shard %d: %w", shardID, err)
 	}
 	w.recordReply(command, reply)
+	c.shards[shardID].clock.recordTime(response.TimeMs)
 	return reply, nil
 }
 

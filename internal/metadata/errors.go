@@ -35,12 +35,14 @@ var (
 	errTooManyDeferred = rpc.Errorf(rpc.Overloaded, "too many writes wait for job snapshots or staged writes")
 	errStagingAborted  = rpc.Errorf(rpc.NotReady, "staged write was aborted")
 	errUnverified      = rpc.Errorf(rpc.SiteUnreachable, "write was applied while one of its storage nodes was unreachable, and is not yet durable in both sites")
+	errLate            = rpc.Errorf(rpc.NotReady, "write reached the log after its deadline")
 	errClientClosed    = rpc.Errorf(rpc.NotReady, "metadata client is closed")
 )
 
 var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_STALE_BUCKET:        ErrStaleBucket,
 	metadatapb.Code_CODE_STALE_PLACEMENT:     ErrStalePlacement,
+	metadatapb.Code_CODE_LATE:                errLate,
 	metadatapb.Code_CODE_OVERLOADED:          errTooManyDeferred,
 	metadatapb.Code_CODE_SEQUENCE_CLOSED:     ErrTicketExpired,
 	metadatapb.Code_CODE_WRITER_EXPIRED:      ErrTicketExpired,
@@ -67,6 +69,8 @@ func convertCode(code metadatapb.Code, message string) error {
 		return nil
 	case metadatapb.Code_CODE_INVALID:
 		return rpc.Errorf(rpc.Invalid, "%s", message)
+	case metadatapb.Code_CODE_ATTEMPT_VOID:
+		return rpc.Errorf(rpc.NotReady, "%s", message)
 	}
 	if err := errorsByCode[code]; err != nil {
 		return err

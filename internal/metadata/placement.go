@@ -43,11 +43,11 @@ func computePlacementEpoch(clusterMap *cluster.Map, mutation *metadatapb.Mutatio
 	return epoch
 }
 
-// applyMutation is sendMutation under the topology fence. After ErrStalePlacement the member's map is fresh.
+// applyMutation is sendAttempt under the topology fence. After ErrStalePlacement the member's map is fresh.
 func (c *Client) applyMutation(ctx context.Context, ticket *Ticket, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
 	mutation.PlacementEpoch = computePlacementEpoch(c.member.GetMap(), mutation)
 	for {
-		outcome, err := c.sendMutation(ctx, ticket, mutation, mode)
+		outcome, err := c.sendAttempt(ctx, ticket, mutation, mode)
 		if !errors.Is(err, ErrStalePlacement) {
 			return outcome, err
 		}

@@ -55,7 +55,7 @@ type Server struct {
 
 type replica struct {
 	group    *consensus.Group
-	machine  *shard.Machine
+	machine  *timedMachine
 	resolver *resolver
 	cancel   context.CancelFunc
 }
@@ -119,12 +119,13 @@ func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 }
 
 func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
-	groupID, machine := cluster.GetShardGroup(shardID), shard.NewMachine(shardID)
+	groupID, machine := cluster.GetShardGroup(shardID), &timedMachine{Machine: shard.NewMachine(shardID)}
 	group, err := s.host.StartGroup(consensus.GroupConfig{
-		ID:            groupID,
-		InitialVoters: s.member.GetMap().GetInitialVoters(groupID),
-		GetReplicas:   func() []rpc.NodeID { return s.member.GetAssignedReplicas(groupID) },
-		StateMachine:  machine,
+		ID:                 groupID,
+		InitialVoters:      s.member.GetMap().GetInitialVoters(groupID),
+		GetReplicas:        func() []rpc.NodeID { return s.member.GetAssignedReplicas(groupID) },
+		StateMachine:       machine,
+		EncodeClockCommand: machine.encodeClockCommand,
 	})
 	if err != nil {
 		return fmt.Errorf("start shard %d: %w", shardID, err)
@@ -168,7 +169,7 @@ func (s *Server) handlePropose(ctx context.Context, _ rpc.NodeID, request *metad
 	if err != nil {
 		return nil, err
 	}
-	return &metadatapb.ProposeResponse{Reply: reply, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder)}, nil
+	return &metadatapb.ProposeResponse{Reply: reply, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder), TimeMs: local.machine.readClock()}, nil
 }
 
 func (r *replica) proposeCommand(ctx context.Context, command *metadatapb.Command, durability consensus.Durability) ([]byte, error) {

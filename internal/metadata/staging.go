@@ -31,11 +31,14 @@ type StagedPut struct {
 
 // StagePut proposes object as the key's next version, without blocking. incarnations has
 // one element for each copy. ticket belongs to the key's shard and has carried no mutation.
-func (c *Client) StagePut(ticket *Ticket, bucket *metadatapb.BucketRef, object *metadatapb.Object, incarnations []uint64) (*StagedPut, error) {
+func (c *Client) StagePut(ctx context.Context, ticket *Ticket, bucket *metadatapb.BucketRef, object *metadatapb.Object, incarnations []uint64) (*StagedPut, error) {
 	mutation := &metadatapb.Mutation{
 		Bucket: bucket, Operation: &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object, Incarnations: incarnations}},
 	}
 	mutation.PlacementEpoch = computePlacementEpoch(c.member.GetMap(), mutation)
+	if err := c.attachAttempt(ctx, ticket.ID.Shard, mutation); err != nil {
+		return nil, err
+	}
 	encoded, err := encodeMutation(ticket.ID, mutation)
 	if err != nil {
 		return nil, err

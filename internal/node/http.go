@@ -20,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/console"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/gateway/s3"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -118,7 +119,7 @@ func (n *Node) startProfiler() error {
 // serveHTTP serves handler until the node closes. Requests in progress then have drain to finish.
 func (n *Node) serveHTTP(name string, listener net.Listener, drain time.Duration, handler http.Handler) {
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, ConnContext: invocation.RecordConnection,
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
 	n.runListener(name, func() error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -17,6 +18,9 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 		return w.err
 	}
 	if w.stored == nil && w.large != nil {
+		if err := invocation.GetAttempt(w.ctx).Prolong(); err != nil {
+			return err
+		}
 		// Syncing or replacing a large copy takes time in proportion to its size, so it has no timeout.
 		if w.stored, err = w.large.commitCopies(w.ctx, digest.Size, digest.Checksum); err != nil {
 			if len(w.copies.durable) == 0 {
@@ -60,9 +64,9 @@ func (w *Writer) newObject(stored *blobpb.Blob, attributes *metadatapb.Attribute
 }
 
 // CommitObject makes the bytes durable in both sites and makes them the key's current version.
-// For a small unconditional write the two steps run in parallel.
+// For the first attempt of a small unconditional write the two steps run in parallel.
 func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *metadatapb.Condition) (object *metadatapb.Object, err error) {
-	if condition == nil && w.copies.proposed == nil && !w.copies.service.DisableParallelCommit {
+	if condition == nil && w.copies.proposed == nil && !invocation.GetAttempt(w.ctx).IsRetry() && !w.copies.service.DisableParallelCommit {
 		w.staged = &stagedWrite{writer: w, attributes: attributes}
 		defer w.staged.abort()
 	}

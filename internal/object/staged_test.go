@@ -95,7 +95,7 @@ func (f *stagingFixture) startWrite(key, content string, receivers ...string) ab
 	}
 	write := abandonedWrite{ticket: ticket, object: &metadatapb.Object{Key: key, Blob: stored, Md5: digest[:]}}
 	var err error
-	write.put, err = f.east.Metadata.StagePut(ticket, f.ref, write.object, incarnations)
+	write.put, err = f.east.Metadata.StagePut(f.t.Context(), ticket, f.ref, write.object, incarnations)
 	require.NoError(f.t, err)
 	return write
 }

@@ -640,12 +640,15 @@ func (x *TopologyChange) GetForced() bool {
 
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, and the same in every resend.
+	// Random, unless the command begins a retry, and the same in every resend.
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The proposer's map version when it created the command.
 	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// Installed before the operation if the map is still at version 0.
 	InitialRows []*Row `protobuf:"bytes,3,rep,name=initial_rows,json=initialRows,proto3" json:"initial_rows,omitempty"`
+	// As in invocation.Attempt. The command is void once a later attempt has begun.
+	InvocationId  uint64 `protobuf:"fixed64,70,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	AttemptNumber uint32 `protobuf:"varint,71,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
 	// Set by the replica that proposes the command. Absent in version 1.
 	FormatVersion uint32 `protobuf:"varint,17,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// A command without an operation only installs initial_rows.
@@ -723,6 +726,20 @@ func (x *Command) GetInitialRows() []*Row {
 		return x.InitialRows
 	}
 	return nil
+}
+
+func (x *Command) GetInvocationId() uint64 {
+	if x != nil {
+		return x.InvocationId
+	}
+	return 0
+}
+
+func (x *Command) GetAttemptNumber() uint32 {
+	if x != nil {
+		return x.AttemptNumber
+	}
+	return 0
 }
 
 func (x *Command) GetFormatVersion() uint32 {
@@ -1686,11 +1703,14 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xf6\t\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xc2\n" +
+	"\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
-	"\finitial_rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\vinitialRows\x12%\n" +
+	"\finitial_rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\vinitialRows\x12#\n" +
+	"\rinvocation_id\x18F \x01(\x06R\finvocationId\x12%\n" +
+	"\x0eattempt_number\x18G \x01(\rR\rattemptNumber\x12%\n" +
 	"\x0eformat_version\x18\x11 \x01(\rR\rformatVersion\x12;\n" +
 	"\rregister_node\x18\x04 \x01(\v2\x14.mobula.cluster.NodeH\x00R\fregisterNode\x12<\n" +
 	"\x0eset_node_state\x18\x05 \x01(\v2\x14.mobula.cluster.NodeH\x00R\fsetNodeState\x12:\n" +

@@ -113,6 +113,9 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 			monitored := monitor.GetRequest(response)
 			response.Header().Set(monitor.RequestIDHeader, monitored.ID)
 			monitored.Operation, monitored.User = name, c.user.GetName()
+			if err == nil && route.changesMap() {
+				err = h.beginAttempt(c)
+			}
 			if err == nil {
 				err = route.serve(c)
 			}

@@ -31,6 +31,13 @@ func Errorf(status int, code, format string, arguments ...any) *Error {
 	return &Error{Status: status, Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// Signer describes a verified signature.
+type Signer struct {
+	AccessKeyID string
+	// SignedAt is the time of verification for a presigned URL, whose own time says nothing about the request.
+	SignedAt time.Time
+}
+
 // Authenticator verifies requests against the access keys in the cluster map. It is safe for concurrent use.
 type Authenticator struct {
 	// findAccount returns a nil user if the access key definitely does not exist.
@@ -124,6 +131,9 @@ func (a *Authenticator) Verify(request *http.Request, query Query, payload *Payl
 	}
 	if err := payload.initialize(request, &claim, key); err != nil {
 		return nil, err
+	}
+	if payload.Signer = (Signer{claim.accessKeyID, claim.signedAt}); claim.presigned {
+		payload.Signer.SignedAt = a.getTime()
 	}
 	return user, nil
 }

@@ -28,6 +28,8 @@ const (
 type Payload struct {
 	// Size is the declared number of bytes, or -1.
 	Size int64
+	// Signer describes the request's signature.
+	Signer Signer
 
 	source    io.Reader
 	chunks    *chunkReader

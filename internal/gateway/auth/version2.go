@@ -58,7 +58,9 @@ func (a *Authenticator) verifyVersion2(request *http.Request, query Query, paylo
 		return nil, Errorf(http.StatusForbidden, "SignatureDoesNotMatch", "the Signature Version 2 does not match the request; "+
 			"it requires a path-style URL and exactly the signed Content-Type. %s", version4Advice)
 	}
-	return user, payload.initialize(request, &claim{payloadHash: unsignedPayload}, nil)
+	err = payload.initialize(request, &claim{payloadHash: unsignedPayload}, nil)
+	payload.Signer = Signer{query.Get("AWSAccessKeyId"), now}
+	return user, err
 }
 
 // buildVersion2Text returns the string to sign, or an error if it would not determine the request.

@@ -138,14 +138,18 @@ func (e *exchange) copyObject() error {
 	if err != nil {
 		return source.convertError(err)
 	}
-	e.setNewVersionHeader(version)
 	e.setVersionHeader(sourceVersionIDHeader, source.bucket, source.version)
+	e.answerCopy(version)
+	return nil
+}
+
+func (e *exchange) answerCopy(version *metadatapb.Object) {
+	e.setNewVersionHeader(version)
 	result := newDocument("CopyObjectResult")
 	result.addTime("LastModified", version.ModifiedUnixMs)
 	result.addETag(version.Md5, version.PartCount)
 	result.addObjectChecksum(version)
 	e.writeDocument(http.StatusOK, result)
-	return nil
 }
 
 func (e *exchange) copyOnStorageNodes(source *copySource, options copyOptions) (*metadatapb.Object, error) {

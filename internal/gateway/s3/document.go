@@ -174,6 +174,10 @@ func (e *exchange) writeDocument(status int, d *document) {
 // runWithKeepAlive calls work, which must not use the response. If work is slow, it sends status 200 and then
 // whitespace, as S3 does; the result or the error then follows in the body.
 func (e *exchange) runWithKeepAlive(work func() error) error {
+	if err := e.attempt.Prolong(); err != nil {
+		return err
+	}
+	e.keepAdmitted()
 	finished := make(chan struct{})
 	var sender sync.WaitGroup
 	sender.Go(func() {

@@ -227,6 +227,11 @@ func TestAPI(t *testing.T) {
 		"version listings":       testVersionListings,
 		"version permissions":    testVersionPermissions,
 		"lifecycle":              testLifecycle,
+		"abandoned attempts":     testAbandonedAttemptsChangeNothing,
+		"abandoned parts":        testAbandonedMultipartAttempts,
+		"abandoned bucket calls": testAbandonedBucketAttempts,
+		"applied attempts":       testRetryFindsEarlierAttempt,
+		"damaged retries":        testRetryAfterDamagedBody,
 		"one create-only winner": testOneCreateOnlyWinner,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, cluster)) })

@@ -22,6 +22,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
@@ -61,6 +62,9 @@ type exchange struct {
 	query     auth.Query
 	body      requestBody
 	user      *clusterpb.User
+	// attempt is set for a write. admissionTimer is set once that may take long.
+	attempt        invocation.Attempt
+	admissionTimer *time.Timer
 
 	bucketName, key string
 	// bucket is set, and authorized, before an operation that declares an access runs.
@@ -127,6 +131,11 @@ func (e *exchange) serveRequest() (err error) {
 		return err
 	}
 	e.monitored.Operation = selected.name
+	return e.runAttempt(selected)
+}
+
+// runOnCurrentBucket repeats selected while its bucket turns out to have been replaced.
+func (e *exchange) runOnCurrentBucket(selected *operation) (err error) {
 	for attempt := 1; ; attempt++ {
 		err = e.runOperation(selected)
 		if !errors.Is(err, object.ErrBucketReplaced) || e.body.started || attempt == maxBucketAttempts {

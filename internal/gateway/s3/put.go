@@ -30,13 +30,17 @@ func (e *exchange) putObject() error {
 	if err != nil {
 		return err
 	}
+	e.answerPut(version)
+	return nil
+}
+
+func (e *exchange) answerPut(version *metadatapb.Object) {
 	e.setETag(version.Md5, 0)
 	e.setNewVersionHeader(version)
-	if attributes.Checksum != nil {
-		e.setChecksumHeader(attributes.Checksum, 0)
+	if checksum := version.Attributes.GetChecksum(); checksum != nil {
+		e.setChecksumHeader(checksum, 0)
 		e.setHeader("x-amz-checksum-type", checksumTypeFullObject)
 	}
-	return nil
 }
 
 // admitUpload makes the checks that need no byte of the body, so that a client that waits for 100 Continue sends none.
@@ -60,6 +64,9 @@ func (e *exchange) admitUpload() (integrityCheck, error) {
 
 // receiveUpload copies the body to writer and verifies it. It returns the checksum to store, if any.
 func (e *exchange) receiveUpload(writer *object.Writer, check integrityCheck) (*metadatapb.ClientChecksum, error) {
+	if size := e.body.payload.Size; size < 0 || size > smallBufferBytes {
+		e.keepAdmitted()
+	}
 	check.attach(&e.body)
 	if _, err := writer.ReadFrom(&e.body); err != nil {
 		return nil, err

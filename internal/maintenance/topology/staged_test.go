@@ -35,7 +35,7 @@ func TestDeadNodeOfAnUndecidableStagedWriteCanBeRemoved(t *testing.T) {
 		stored.Copies = append(stored.Copies, &blobpb.Copy{Node: uint32(rpc.ComputeNodeID(name)), Id: ticket.ID})
 	}
 	record := &metadatapb.Object{Key: "key", Blob: stored, Md5: make([]byte, 16)}
-	put, err := objects.Metadata.StagePut(ticket, metadatapb.NewBucketRef(bucket), record, []uint64{earlierIncarnation, earlierIncarnation})
+	put, err := objects.Metadata.StagePut(t.Context(), ticket, metadatapb.NewBucketRef(bucket), record, []uint64{earlierIncarnation, earlierIncarnation})
 	require.NoError(t, err)
 	require.NoError(t, put.Wait(ctx))
 	ticket.Close()

@@ -89,6 +89,8 @@ const (
 	Code_CODE_STALE_BUCKET    Code = 2
 	Code_CODE_OVERLOADED      Code = 3
 	Code_CODE_STALE_PLACEMENT Code = 40
+	// The mutation arrived after its attempt's deadline.
+	Code_CODE_LATE Code = 70
 	// The mutation waits in the shard for the end of a hold.
 	Code_CODE_DEFERRED Code = 4
 	// These codes say nothing of an earlier delivery of the mutation.
@@ -113,6 +115,10 @@ const (
 	Code_CODE_NO_SUCH_VERSION     Code = 50
 	// The version is a delete marker, which accompanies the code.
 	Code_CODE_DELETE_MARKER Code = 51
+	// Another attempt of the invocation has written the version that accompanies the code.
+	Code_CODE_ALREADY_APPLIED Code = 71
+	// This attempt is not applied, and the outcome of the others is not known.
+	Code_CODE_ATTEMPT_VOID Code = 72
 )
 
 // Enum value maps for Code.
@@ -123,6 +129,7 @@ var (
 		2:  "CODE_STALE_BUCKET",
 		3:  "CODE_OVERLOADED",
 		40: "CODE_STALE_PLACEMENT",
+		70: "CODE_LATE",
 		4:  "CODE_DEFERRED",
 		5:  "CODE_SEQUENCE_CLOSED",
 		6:  "CODE_WRITER_EXPIRED",
@@ -141,6 +148,8 @@ var (
 		17: "CODE_BLOB_CHANGED",
 		50: "CODE_NO_SUCH_VERSION",
 		51: "CODE_DELETE_MARKER",
+		71: "CODE_ALREADY_APPLIED",
+		72: "CODE_ATTEMPT_VOID",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -148,6 +157,7 @@ var (
 		"CODE_STALE_BUCKET":        2,
 		"CODE_OVERLOADED":          3,
 		"CODE_STALE_PLACEMENT":     40,
+		"CODE_LATE":                70,
 		"CODE_DEFERRED":            4,
 		"CODE_SEQUENCE_CLOSED":     5,
 		"CODE_WRITER_EXPIRED":      6,
@@ -166,6 +176,8 @@ var (
 		"CODE_BLOB_CHANGED":        17,
 		"CODE_NO_SUCH_VERSION":     50,
 		"CODE_DELETE_MARKER":       51,
+		"CODE_ALREADY_APPLIED":     71,
+		"CODE_ATTEMPT_VOID":        72,
 	}
 )
 
@@ -211,7 +223,9 @@ type Command struct {
 	// Applied before mutations, whether or not the writer has expired.
 	Resolutions []*Resolution `protobuf:"bytes,20,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	// Keys of rows that shard.FindObsoleteRows has returned.
-	ObsoleteRows  [][]byte `protobuf:"bytes,60,rep,name=obsolete_rows,json=obsoleteRows,proto3" json:"obsolete_rows,omitempty"`
+	ObsoleteRows [][]byte `protobuf:"bytes,60,rep,name=obsolete_rows,json=obsoleteRows,proto3" json:"obsolete_rows,omitempty"`
+	// Set in a command of its own, which the leader appends.
+	Clock         *ClockReading `protobuf:"bytes,70,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +316,229 @@ func (x *Command) GetObsoleteRows() [][]byte {
 	return nil
 }
 
+func (x *Command) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+// ClockReading advances the shard's time.
+type ClockReading struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The leader's wall clock.
+	UnixS         int64 `protobuf:"varint,2,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockReading) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ClockReading) GetUnixS() int64 {
+	if x != nil {
+		return x.UnixS
+	}
+	return 0
+}
+
+// Attempt is the HTTP request that a mutation comes from.
+type Attempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mutation is void if it arrives after this shard time.
+	DeadlineMs int64 `protobuf:"varint,1,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The remaining fields are as in invocation.Attempt, and zero if the client sent no invocation ID.
+	InvocationId  uint64 `protobuf:"fixed64,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	SignedUnixS   int64  `protobuf:"varint,4,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
+	AdmittedMs    int64  `protobuf:"varint,5,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempt) Reset() {
+	*x = Attempt{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempt) ProtoMessage() {}
+
+func (x *Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
+func (*Attempt) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Attempt) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Attempt) GetInvocationId() uint64 {
+	if x != nil {
+		return x.InvocationId
+	}
+	return 0
+}
+
+func (x *Attempt) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Attempt) GetSignedUnixS() int64 {
+	if x != nil {
+		return x.SignedUnixS
+	}
+	return 0
+}
+
+func (x *Attempt) GetAdmittedMs() int64 {
+	if x != nil {
+		return x.AdmittedMs
+	}
+	return 0
+}
+
+// RefuseAttempts fences the mutation's attempt and the earlier ones of its invocation.
+type RefuseAttempts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key in which an earlier attempt may have written a version, or empty.
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefuseAttempts) Reset() {
+	*x = RefuseAttempts{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefuseAttempts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefuseAttempts) ProtoMessage() {}
+
+func (x *RefuseAttempts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefuseAttempts.ProtoReflect.Descriptor instead.
+func (*RefuseAttempts) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RefuseAttempts) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+// AdmitAttempt asks for Outcome.admitted_ms.
+type AdmitAttempt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitAttempt) Reset() {
+	*x = AdmitAttempt{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitAttempt) ProtoMessage() {}
+
+func (x *AdmitAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitAttempt.ProtoReflect.Descriptor instead.
+func (*AdmitAttempt) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{4}
+}
+
 // Resolution decides a staged write. The first one in the log counts.
 type Resolution struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -317,7 +554,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +566,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +579,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resolution) GetWriter() uint64 {
@@ -390,7 +627,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +639,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +652,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetRevision() uint64 {
@@ -478,16 +715,19 @@ type Mutation struct {
 	//	*Mutation_ExpireWriter
 	//	*Mutation_FencePlacement
 	//	*Mutation_SetClock
+	//	*Mutation_RefuseAttempts
+	//	*Mutation_AdmitAttempt
 	Operation isMutation_Operation `protobuf_oneof:"operation"`
 	// The placement epoch of a cluster map that allows the mutation's new copies, or zero.
-	PlacementEpoch uint64 `protobuf:"varint,41,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	PlacementEpoch uint64   `protobuf:"varint,41,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	Attempt        *Attempt `protobuf:"bytes,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +739,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +752,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetWriter() uint64 {
@@ -759,11 +999,36 @@ func (x *Mutation) GetSetClock() int64 {
 	return 0
 }
 
+func (x *Mutation) GetRefuseAttempts() *RefuseAttempts {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_RefuseAttempts); ok {
+			return x.RefuseAttempts
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetAdmitAttempt() *AdmitAttempt {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_AdmitAttempt); ok {
+			return x.AdmitAttempt
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetPlacementEpoch() uint64 {
 	if x != nil {
 		return x.PlacementEpoch
 	}
 	return 0
+}
+
+func (x *Mutation) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
 }
 
 type isMutation_Operation interface {
@@ -870,6 +1135,14 @@ type Mutation_SetClock struct {
 	SetClock int64 `protobuf:"varint,50,opt,name=set_clock,json=setClock,proto3,oneof"`
 }
 
+type Mutation_RefuseAttempts struct {
+	RefuseAttempts *RefuseAttempts `protobuf:"bytes,70,opt,name=refuse_attempts,json=refuseAttempts,proto3,oneof"`
+}
+
+type Mutation_AdmitAttempt struct {
+	AdmitAttempt *AdmitAttempt `protobuf:"bytes,71,opt,name=admit_attempt,json=admitAttempt,proto3,oneof"`
+}
+
 func (*Mutation_PutObject) isMutation_Operation() {}
 
 func (*Mutation_DeleteObject) isMutation_Operation() {}
@@ -918,6 +1191,10 @@ func (*Mutation_FencePlacement) isMutation_Operation() {}
 
 func (*Mutation_SetClock) isMutation_Operation() {}
 
+func (*Mutation_RefuseAttempts) isMutation_Operation() {}
+
+func (*Mutation_AdmitAttempt) isMutation_Operation() {}
+
 type PutObject struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Object    *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -931,7 +1208,7 @@ type PutObject struct {
 
 func (x *PutObject) Reset() {
 	*x = PutObject{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1220,7 @@ func (x *PutObject) String() string {
 func (*PutObject) ProtoMessage() {}
 
 func (x *PutObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1233,7 @@ func (x *PutObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObject.ProtoReflect.Descriptor instead.
 func (*PutObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutObject) GetObject() *Object {
@@ -993,7 +1270,7 @@ type DeleteObject struct {
 
 func (x *DeleteObject) Reset() {
 	*x = DeleteObject{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1282,7 @@ func (x *DeleteObject) String() string {
 func (*DeleteObject) ProtoMessage() {}
 
 func (x *DeleteObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1295,7 @@ func (x *DeleteObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObject.ProtoReflect.Descriptor instead.
 func (*DeleteObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteObject) GetKey() string {
@@ -1063,7 +1340,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1352,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1365,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Expiry) GetOrdinal() uint64 {
@@ -1122,7 +1399,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1411,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1424,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitResult) GetResult() *TaskResult {
@@ -1176,7 +1453,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1465,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1478,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetTags) GetKey() string {
@@ -1234,7 +1511,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1523,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1536,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -1280,7 +1557,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1569,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1582,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -1332,7 +1609,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1621,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1634,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UploadName) GetKey() string {
@@ -1384,7 +1661,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1673,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1686,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -1436,7 +1713,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1725,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1738,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -1490,7 +1767,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1779,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1792,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -1557,7 +1834,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1846,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1859,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -1618,7 +1895,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1907,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1920,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -1707,7 +1984,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1996,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +2009,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -1770,7 +2047,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2059,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2072,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -1828,7 +2105,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2117,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2130,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -1874,7 +2151,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2163,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2176,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -1926,7 +2203,7 @@ func (x *PhaseCount) GetFailed() int64 {
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=mobula.metadata.Code" json:"code,omitempty"`
-	// Explains CODE_INVALID.
+	// Explains CODE_INVALID and CODE_ATTEMPT_VOID.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// DeleteObject and SetTags in a versioned bucket: the affected version, without its blob.
 	// CompleteUpload: the committed object. BeginHold: the pin's index, or zero while the hold is
@@ -1941,14 +2218,16 @@ type Outcome struct {
 	More   bool   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// BeginHold: the index of the entry that queued the hold.
-	QueuedIndex   uint64 `protobuf:"varint,9,opt,name=queued_index,json=queuedIndex,proto3" json:"queued_index,omitempty"`
+	QueuedIndex uint64 `protobuf:"varint,9,opt,name=queued_index,json=queuedIndex,proto3" json:"queued_index,omitempty"`
+	// AdmitAttempt: the shard's time, or zero if the invocation has a fence.
+	AdmittedMs    int64 `protobuf:"varint,70,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2239,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2252,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -2039,6 +2318,13 @@ func (x *Outcome) GetQueuedIndex() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetAdmittedMs() int64 {
+	if x != nil {
+		return x.AdmittedMs
+	}
+	return 0
+}
+
 // Reply is the result of a Command. Mutations that succeeded without a value are left out.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2052,7 +2338,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2350,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2363,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -2113,7 +2399,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2411,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2424,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -2167,14 +2453,16 @@ type ProposeResponse struct {
 	// An encoded Reply.
 	Reply []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	// As in Answer.
-	LeaseHolder   uint32 `protobuf:"fixed32,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	LeaseHolder uint32 `protobuf:"fixed32,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	// The replica's estimate of the shard's time.
+	TimeMs        int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2474,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2487,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -2216,11 +2504,18 @@ func (x *ProposeResponse) GetLeaseHolder() uint32 {
 	return 0
 }
 
+func (x *ProposeResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 var File_internal_metadata_metadatapb_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xa1\x02\n" +
+	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xd6\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x12\n" +
@@ -2229,7 +2524,22 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x1c\n" +
 	"\tmutations\x18\x06 \x03(\fR\tmutations\x12=\n" +
 	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\x12#\n" +
-	"\robsolete_rows\x18< \x03(\fR\fobsoleteRows\"\x9f\x01\n" +
+	"\robsolete_rows\x18< \x03(\fR\fobsoleteRows\x123\n" +
+	"\x05clock\x18F \x01(\v2\x1d.mobula.metadata.ClockReadingR\x05clock\">\n" +
+	"\fClockReading\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x15\n" +
+	"\x06unix_s\x18\x02 \x01(\x03R\x05unixS\"\xac\x01\n" +
+	"\aAttempt\x12\x1f\n" +
+	"\vdeadline_ms\x18\x01 \x01(\x03R\n" +
+	"deadlineMs\x12#\n" +
+	"\rinvocation_id\x18\x02 \x01(\x06R\finvocationId\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\rR\x06number\x12\"\n" +
+	"\rsigned_unix_s\x18\x04 \x01(\x03R\vsignedUnixS\x12\x1f\n" +
+	"\vadmitted_ms\x18\x05 \x01(\x03R\n" +
+	"admittedMs\"\"\n" +
+	"\x0eRefuseAttempts\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x0e\n" +
+	"\fAdmitAttempt\"\x9f\x01\n" +
 	"\n" +
 	"Resolution\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
@@ -2242,7 +2552,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\xc4\v\n" +
+	"registered\"\x8a\r\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -2277,8 +2587,11 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x13acknowledge_garbage\x18\x18 \x01(\v2\x19.mobula.metadata.CopyListH\x00R\x12acknowledgeGarbage\x12%\n" +
 	"\rexpire_writer\x18\x19 \x01(\x06H\x00R\fexpireWriter\x12)\n" +
 	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12\x1d\n" +
-	"\tset_clock\x182 \x01(\x03H\x00R\bsetClock\x12'\n" +
-	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpochB\v\n" +
+	"\tset_clock\x182 \x01(\x03H\x00R\bsetClock\x12J\n" +
+	"\x0frefuse_attempts\x18F \x01(\v2\x1f.mobula.metadata.RefuseAttemptsH\x00R\x0erefuseAttempts\x12D\n" +
+	"\radmit_attempt\x18G \x01(\v2\x1d.mobula.metadata.AdmitAttemptH\x00R\fadmitAttempt\x12'\n" +
+	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpoch\x122\n" +
+	"\aattempt\x18H \x01(\v2\x18.mobula.metadata.AttemptR\aattemptB\v\n" +
 	"\toperation\"\x9a\x01\n" +
 	"\tPutObject\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +
@@ -2353,7 +2666,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"PhaseCount\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\x03R\tsucceeded\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xce\x02\n" +
+	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xef\x02\n" +
 	"\aOutcome\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -2363,7 +2676,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06counts\x18\x06 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12!\n" +
-	"\fqueued_index\x18\t \x01(\x04R\vqueuedIndex\"\x82\x01\n" +
+	"\fqueued_index\x18\t \x01(\x04R\vqueuedIndex\x12\x1f\n" +
+	"\vadmitted_ms\x18F \x01(\x03R\n" +
+	"admittedMs\"\x82\x01\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\x124\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x18.mobula.metadata.OutcomeR\boutcomes\x12%\n" +
@@ -2371,21 +2686,23 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\acommand\x18\x02 \x01(\v2\x18.mobula.metadata.CommandR\acommand\x12\x1a\n" +
-	"\bmajority\x18\x03 \x01(\bR\bmajority\"J\n" +
+	"\bmajority\x18\x03 \x01(\bR\bmajority\"c\n" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12!\n" +
-	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder*k\n" +
+	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs*k\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\x98\x04\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\xd8\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
 	"\x11CODE_STALE_BUCKET\x10\x02\x12\x13\n" +
 	"\x0fCODE_OVERLOADED\x10\x03\x12\x18\n" +
-	"\x14CODE_STALE_PLACEMENT\x10(\x12\x11\n" +
+	"\x14CODE_STALE_PLACEMENT\x10(\x12\r\n" +
+	"\tCODE_LATE\x10F\x12\x11\n" +
 	"\rCODE_DEFERRED\x10\x04\x12\x18\n" +
 	"\x14CODE_SEQUENCE_CLOSED\x10\x05\x12\x17\n" +
 	"\x13CODE_WRITER_EXPIRED\x10\x06\x12\x18\n" +
@@ -2404,7 +2721,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x12CODE_RESULT_EXISTS\x10\x10\x12\x15\n" +
 	"\x11CODE_BLOB_CHANGED\x10\x11\x12\x18\n" +
 	"\x14CODE_NO_SUCH_VERSION\x102\x12\x16\n" +
-	"\x12CODE_DELETE_MARKER\x103B=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
+	"\x12CODE_DELETE_MARKER\x103\x12\x18\n" +
+	"\x14CODE_ALREADY_APPLIED\x10G\x12\x15\n" +
+	"\x11CODE_ATTEMPT_VOID\x10HB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_command_proto_rawDescOnce sync.Once
@@ -2419,102 +2738,110 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),            // 0: mobula.metadata.Verdict
 	(Code)(0),               // 1: mobula.metadata.Code
 	(*Command)(nil),         // 2: mobula.metadata.Command
-	(*Resolution)(nil),      // 3: mobula.metadata.Resolution
-	(*Progress)(nil),        // 4: mobula.metadata.Progress
-	(*Mutation)(nil),        // 5: mobula.metadata.Mutation
-	(*PutObject)(nil),       // 6: mobula.metadata.PutObject
-	(*DeleteObject)(nil),    // 7: mobula.metadata.DeleteObject
-	(*Expiry)(nil),          // 8: mobula.metadata.Expiry
-	(*CommitResult)(nil),    // 9: mobula.metadata.CommitResult
-	(*SetTags)(nil),         // 10: mobula.metadata.SetTags
-	(*FenceBucket)(nil),     // 11: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),    // 12: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),      // 13: mobula.metadata.UploadName
-	(*PutPart)(nil),         // 14: mobula.metadata.PutPart
-	(*PartVersion)(nil),     // 15: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),  // 16: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),      // 17: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),       // 18: mobula.metadata.BeginHold
-	(*EndHold)(nil),         // 19: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),      // 20: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),        // 21: mobula.metadata.CopyList
-	(*PhaseCount)(nil),      // 22: mobula.metadata.PhaseCount
-	(*Outcome)(nil),         // 23: mobula.metadata.Outcome
-	(*Reply)(nil),           // 24: mobula.metadata.Reply
-	(*ProposeRequest)(nil),  // 25: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil), // 26: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),     // 27: mobula.blob.Copy
-	(*BucketRef)(nil),       // 28: mobula.metadata.BucketRef
-	(*Upload)(nil),          // 29: mobula.metadata.Upload
-	(*Job)(nil),             // 30: mobula.metadata.Job
-	(*Object)(nil),          // 31: mobula.metadata.Object
-	(*Condition)(nil),       // 32: mobula.metadata.Condition
-	(*TaskResult)(nil),      // 33: mobula.metadata.TaskResult
-	(*Pair)(nil),            // 34: mobula.metadata.Pair
-	(*Part)(nil),            // 35: mobula.metadata.Part
-	(*blobpb.WriteID)(nil),  // 36: mobula.blob.WriteID
-	(*NamedKey)(nil),        // 37: mobula.metadata.NamedKey
-	(*Selector)(nil),        // 38: mobula.metadata.Selector
-	(*blobpb.Blob)(nil),     // 39: mobula.blob.Blob
+	(*ClockReading)(nil),    // 3: mobula.metadata.ClockReading
+	(*Attempt)(nil),         // 4: mobula.metadata.Attempt
+	(*RefuseAttempts)(nil),  // 5: mobula.metadata.RefuseAttempts
+	(*AdmitAttempt)(nil),    // 6: mobula.metadata.AdmitAttempt
+	(*Resolution)(nil),      // 7: mobula.metadata.Resolution
+	(*Progress)(nil),        // 8: mobula.metadata.Progress
+	(*Mutation)(nil),        // 9: mobula.metadata.Mutation
+	(*PutObject)(nil),       // 10: mobula.metadata.PutObject
+	(*DeleteObject)(nil),    // 11: mobula.metadata.DeleteObject
+	(*Expiry)(nil),          // 12: mobula.metadata.Expiry
+	(*CommitResult)(nil),    // 13: mobula.metadata.CommitResult
+	(*SetTags)(nil),         // 14: mobula.metadata.SetTags
+	(*FenceBucket)(nil),     // 15: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),    // 16: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),      // 17: mobula.metadata.UploadName
+	(*PutPart)(nil),         // 18: mobula.metadata.PutPart
+	(*PartVersion)(nil),     // 19: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),  // 20: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),      // 21: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),       // 22: mobula.metadata.BeginHold
+	(*EndHold)(nil),         // 23: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),      // 24: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),        // 25: mobula.metadata.CopyList
+	(*PhaseCount)(nil),      // 26: mobula.metadata.PhaseCount
+	(*Outcome)(nil),         // 27: mobula.metadata.Outcome
+	(*Reply)(nil),           // 28: mobula.metadata.Reply
+	(*ProposeRequest)(nil),  // 29: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil), // 30: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),     // 31: mobula.blob.Copy
+	(*BucketRef)(nil),       // 32: mobula.metadata.BucketRef
+	(*Upload)(nil),          // 33: mobula.metadata.Upload
+	(*Job)(nil),             // 34: mobula.metadata.Job
+	(*Object)(nil),          // 35: mobula.metadata.Object
+	(*Condition)(nil),       // 36: mobula.metadata.Condition
+	(*TaskResult)(nil),      // 37: mobula.metadata.TaskResult
+	(*Pair)(nil),            // 38: mobula.metadata.Pair
+	(*Part)(nil),            // 39: mobula.metadata.Part
+	(*blobpb.WriteID)(nil),  // 40: mobula.blob.WriteID
+	(*NamedKey)(nil),        // 41: mobula.metadata.NamedKey
+	(*Selector)(nil),        // 42: mobula.metadata.Selector
+	(*blobpb.Blob)(nil),     // 43: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
-	4,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
-	3,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
-	0,  // 2: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	27, // 3: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	28, // 4: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
-	6,  // 5: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
-	7,  // 6: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
-	9,  // 7: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	10, // 8: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	11, // 9: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	12, // 10: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	29, // 11: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	14, // 12: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	16, // 13: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	13, // 14: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	17, // 15: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	18, // 16: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	19, // 17: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	30, // 18: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	20, // 19: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	21, // 20: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	31, // 21: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	32, // 22: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	32, // 23: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	8,  // 24: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	33, // 25: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	31, // 26: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	34, // 27: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	28, // 28: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	13, // 29: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	35, // 30: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	36, // 31: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	15, // 32: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	31, // 33: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	32, // 34: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	37, // 35: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	38, // 36: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	37, // 37: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	39, // 38: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	27, // 39: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	27, // 40: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 41: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	31, // 42: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	33, // 43: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
-	22, // 44: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	23, // 45: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 46: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	8,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
+	7,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
+	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
+	0,  // 3: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
+	31, // 4: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	32, // 5: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	10, // 6: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
+	11, // 7: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
+	13, // 8: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
+	14, // 9: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	15, // 10: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	16, // 11: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	33, // 12: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	18, // 13: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	20, // 14: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	17, // 15: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	21, // 16: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	22, // 17: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	23, // 18: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	34, // 19: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	24, // 20: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	25, // 21: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	5,  // 22: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
+	6,  // 23: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
+	4,  // 24: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
+	35, // 25: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	36, // 26: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	36, // 27: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	12, // 28: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	37, // 29: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	35, // 30: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	38, // 31: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	32, // 32: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	17, // 33: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	39, // 34: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	40, // 35: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	19, // 36: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	35, // 37: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	36, // 38: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	41, // 39: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	42, // 40: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	41, // 41: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	43, // 42: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	31, // 43: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	31, // 44: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 45: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	35, // 46: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	37, // 47: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
+	26, // 48: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	27, // 49: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 50: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -2523,7 +2850,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		return
 	}
 	file_internal_metadata_metadatapb_records_proto_init()
-	file_internal_metadata_metadatapb_command_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_metadata_metadatapb_command_proto_msgTypes[7].OneofWrappers = []any{
 		(*Mutation_PutObject)(nil),
 		(*Mutation_DeleteObject)(nil),
 		(*Mutation_CommitResult)(nil),
@@ -2548,6 +2875,8 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_ExpireWriter)(nil),
 		(*Mutation_FencePlacement)(nil),
 		(*Mutation_SetClock)(nil),
+		(*Mutation_RefuseAttempts)(nil),
+		(*Mutation_AdmitAttempt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2555,7 +2884,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

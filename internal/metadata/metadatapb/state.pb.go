@@ -94,9 +94,14 @@ type Header struct {
 	// New copies that were placed under an earlier epoch are rejected.
 	PlacementEpoch uint64 `protobuf:"varint,10,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// The last set_clock: a lower bound for the times that lifecycle rules count from.
-	ClockUnixMs   int64 `protobuf:"varint,20,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockUnixMs int64 `protobuf:"varint,20,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	// The shard's time, and the leader's wall clock in the last ClockReading.
+	TimeMs      int64 `protobuf:"varint,70,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	LeaderUnixS int64 `protobuf:"varint,71,opt,name=leader_unix_s,json=leaderUnixS,proto3" json:"leader_unix_s,omitempty"`
+	// The latest Fence.signed_unix_s among the expired fences.
+	ExpiredSignedUnixS int64 `protobuf:"varint,72,opt,name=expired_signed_unix_s,json=expiredSignedUnixS,proto3" json:"expired_signed_unix_s,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -157,6 +162,99 @@ func (x *Header) GetClockUnixMs() int64 {
 	return 0
 }
 
+func (x *Header) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Header) GetLeaderUnixS() int64 {
+	if x != nil {
+		return x.LeaderUnixS
+	}
+	return 0
+}
+
+func (x *Header) GetExpiredSignedUnixS() int64 {
+	if x != nil {
+		return x.ExpiredSignedUnixS
+	}
+	return 0
+}
+
+// Fence keeps the other attempts of an invocation from executing.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their answer. Unset for plain success, and in the fence of a refusal.
+	Outcome *Outcome `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The greatest among the retries that have met the fence.
+	Number      uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	SignedUnixS int64  `protobuf:"varint,3,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
+	// The shard time of the last of those retries.
+	TimeMs        int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fence) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Fence) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Fence) GetSignedUnixS() int64 {
+	if x != nil {
+		return x.SignedUnixS
+	}
+	return 0
+}
+
+func (x *Fence) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // Writer is what a shard knows of one writer incarnation.
 type Writer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -173,7 +271,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +283,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +296,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Writer) GetId() uint64 {
@@ -262,7 +360,7 @@ type BucketState struct {
 
 func (x *BucketState) Reset() {
 	*x = BucketState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +372,7 @@ func (x *BucketState) String() string {
 func (*BucketState) ProtoMessage() {}
 
 func (x *BucketState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +385,7 @@ func (x *BucketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
 func (*BucketState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BucketState) GetId() uint64 {
@@ -386,7 +484,7 @@ type JobState struct {
 
 func (x *JobState) Reset() {
 	*x = JobState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +496,7 @@ func (x *JobState) String() string {
 func (*JobState) ProtoMessage() {}
 
 func (x *JobState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +509,7 @@ func (x *JobState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobState.ProtoReflect.Descriptor instead.
 func (*JobState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobState) GetOpen() bool {
@@ -447,7 +545,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +557,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +570,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyRange) GetBucketId() uint64 {
@@ -518,7 +616,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +628,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +641,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pin) GetSnapshotId() string {
@@ -638,7 +736,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +748,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +761,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetainedVersion) GetBucketId() uint64 {
@@ -706,7 +804,7 @@ type SupersededVersion struct {
 
 func (x *SupersededVersion) Reset() {
 	*x = SupersededVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +816,7 @@ func (x *SupersededVersion) String() string {
 func (*SupersededVersion) ProtoMessage() {}
 
 func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +829,7 @@ func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
 func (*SupersededVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
@@ -760,7 +858,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +870,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +883,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -822,7 +920,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +932,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +945,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -909,7 +1007,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1019,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1032,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -948,14 +1046,22 @@ var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\x9d\x01\n" +
+	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\x8d\x02\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12'\n" +
 	"\x0fplacement_epoch\x18\n" +
 	" \x01(\x04R\x0eplacementEpoch\x12\"\n" +
-	"\rclock_unix_ms\x18\x14 \x01(\x03R\vclockUnixMs\"\xaa\x01\n" +
+	"\rclock_unix_ms\x18\x14 \x01(\x03R\vclockUnixMs\x12\x17\n" +
+	"\atime_ms\x18F \x01(\x03R\x06timeMs\x12\"\n" +
+	"\rleader_unix_s\x18G \x01(\x03R\vleaderUnixS\x121\n" +
+	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\"\x90\x01\n" +
+	"\x05Fence\x122\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x18.mobula.metadata.OutcomeR\aoutcome\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\"\n" +
+	"\rsigned_unix_s\x18\x03 \x01(\x03R\vsignedUnixS\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xaa\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x12-\n" +
@@ -1045,43 +1151,46 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),             // 0: mobula.metadata.PinState
 	(*Header)(nil),            // 1: mobula.metadata.Header
-	(*Writer)(nil),            // 2: mobula.metadata.Writer
-	(*BucketState)(nil),       // 3: mobula.metadata.BucketState
-	(*JobState)(nil),          // 4: mobula.metadata.JobState
-	(*KeyRange)(nil),          // 5: mobula.metadata.KeyRange
-	(*Pin)(nil),               // 6: mobula.metadata.Pin
-	(*RetainedVersion)(nil),   // 7: mobula.metadata.RetainedVersion
-	(*SupersededVersion)(nil), // 8: mobula.metadata.SupersededVersion
-	(*RetainedList)(nil),      // 9: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),      // 10: mobula.metadata.PendingWrite
-	(*PendingList)(nil),       // 11: mobula.metadata.PendingList
-	(*Progress)(nil),          // 12: mobula.metadata.Progress
-	(*PhaseCount)(nil),        // 13: mobula.metadata.PhaseCount
-	(*Selector)(nil),          // 14: mobula.metadata.Selector
-	(*Object)(nil),            // 15: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),    // 16: mobula.blob.WriteID
-	(*Mutation)(nil),          // 17: mobula.metadata.Mutation
+	(*Fence)(nil),             // 2: mobula.metadata.Fence
+	(*Writer)(nil),            // 3: mobula.metadata.Writer
+	(*BucketState)(nil),       // 4: mobula.metadata.BucketState
+	(*JobState)(nil),          // 5: mobula.metadata.JobState
+	(*KeyRange)(nil),          // 6: mobula.metadata.KeyRange
+	(*Pin)(nil),               // 7: mobula.metadata.Pin
+	(*RetainedVersion)(nil),   // 8: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil), // 9: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),      // 10: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),      // 11: mobula.metadata.PendingWrite
+	(*PendingList)(nil),       // 12: mobula.metadata.PendingList
+	(*Outcome)(nil),           // 13: mobula.metadata.Outcome
+	(*Progress)(nil),          // 14: mobula.metadata.Progress
+	(*PhaseCount)(nil),        // 15: mobula.metadata.PhaseCount
+	(*Selector)(nil),          // 16: mobula.metadata.Selector
+	(*Object)(nil),            // 17: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),    // 18: mobula.blob.WriteID
+	(*Mutation)(nil),          // 19: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
-	12, // 0: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	13, // 1: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	0,  // 2: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	14, // 3: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	5,  // 4: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	15, // 5: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	16, // 6: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	16, // 7: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	17, // 8: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	10, // 9: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 0: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	14, // 1: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	15, // 2: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	0,  // 3: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	16, // 4: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	6,  // 5: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	17, // 6: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	18, // 7: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	18, // 8: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	19, // 9: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	11, // 10: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1097,7 +1206,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ const (
 	tableActiveJob        = 'a'
 	tableJobState         = 't'
 	tableResult           = 'r'
+	tableFence            = 'F'
+	tableFenceExpiry      = 'G'
 )
 
 const (

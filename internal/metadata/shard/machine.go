@@ -9,6 +9,7 @@
 //   - Each linked copy is in the copy index or, from the entry that unlinks it, in the garbage queue.
 //   - No write takes effect under a granted hold until the hold ends.
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
+//   - No attempt executes after a retry of its invocation has been decided. See attempts.go.
 //   - A superseded version stays linked while a pin that matches its key can read it.
 //   - The work of one command is bounded, whatever the shard stores.
 //
@@ -43,6 +44,8 @@
 //	l pin bucket key               RetainedList; only commands of format 1 write it
 //	d number                       Mutation, deferred by a hold
 //	v slot                         PendingList: staged writes, and the mutations behind them
+//	F invocation target            Fence; without a target, that of a refusal
+//	G time (key in F)              the fence's signing time: the order in which fences expire
 //	j job                          Job
 //	a job                          empty: the job is active
 //	t job                          JobState
@@ -89,6 +92,9 @@ type Machine struct {
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
 	oldestCompletionMs int64
 	cleanupRevision    uint64
+	// fenceCounts has the rows in tableFence of each invocation. oldestFenceMs is at most the time of the oldest, or math.MaxInt64.
+	fenceCounts   map[uint64]uint32
+	oldestFenceMs int64
 
 	mutex     sync.Mutex
 	published Published
@@ -108,6 +114,8 @@ type Published struct {
 	Pending []*Pending
 	// CleanupRevision changes whenever FindObsoleteRows may find more.
 	CleanupRevision uint64
+	// TimeMs is the shard's time.
+	TimeMs int64
 }
 
 type cachedRow struct {
@@ -136,6 +144,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.loadDeferred()
 	m.loadPending()
 	m.loadOldestCompletion()
+	m.loadFences()
 	m.holdsChanged = true
 	m.Publish(0)
 	return m.err
@@ -157,6 +166,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 	m.unlinkedPartCount = 0
 	m.removeObsoleteRows(command.ObsoleteRows)
 
+	if command.Clock != nil {
+		m.advanceClock(command.Clock)
+	}
 	var reply metadatapb.Reply
 	reply.WriterExpired = command.Writer != 0 && !m.recordProgress(&command)
 	for _, resolution := range command.Resolutions {
@@ -169,6 +181,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 		}
 	}
 	m.expireCompletions()
+	m.expireFences()
 	m.flushPending()
 	m.flushCache()
 	if m.err != nil {
@@ -182,6 +195,7 @@ func (m *Machine) Publish(appliedIndex uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.published.AppliedIndex, m.published.CleanupRevision = appliedIndex, m.cleanupRevision
+	m.published.TimeMs = m.header.GetTimeMs()
 	if m.pending.changed {
 		m.pending.changed, m.published.Pending = false, m.pending.listViews()
 	}

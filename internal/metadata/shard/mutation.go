@@ -52,6 +52,16 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 	if m.isPlacementFenced(mutation) {
 		return newOutcome(metadatapb.Code_CODE_STALE_PLACEMENT)
 	}
+	if m.isLate(mutation) {
+		return newOutcome(metadatapb.Code_CODE_LATE)
+	}
+	if isStaged(mutation) {
+		if _, isFenced := m.checkFences(mutation); isFenced {
+			// The writer fetches the fence's answer unstaged, once its copies are no longer in flight.
+			m.setSequenceState(mutation, sequenceAborted)
+			return newOutcome(metadatapb.Code_CODE_STAGING_ABORTED)
+		}
+	}
 	isHeld := m.findYoungestBlocker(mutation) != nil
 	switch {
 	case isHeld && !isStaged(mutation):
@@ -70,8 +80,8 @@ func (m *Machine) newDeferredOutcome() *metadatapb.Outcome {
 
 // decideMutation executes mutation, records its outcome and queues the copies that it did not link.
 func (m *Machine) decideMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
-	outcome := m.executeMutation(mutation)
-	if outcome.GetCode() != metadatapb.Code_CODE_OK {
+	outcome, isExecuted := m.executeAttempt(mutation)
+	if !isExecuted || outcome.GetCode() != metadatapb.Code_CODE_OK {
 		m.queueGarbage(m.getNewCopies(mutation))
 	}
 	m.recordOutcome(mutation, outcome)
@@ -82,6 +92,7 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	bucketID := mutation.Bucket.GetId()
 	switch operation := mutation.Operation.(type) {
 	case *metadatapb.Mutation_PutObject:
+		operation.PutObject.Object.InvocationId = mutation.Attempt.GetInvocationId()
 		return m.putObject(mutation.Bucket, operation.PutObject.Object, operation.PutObject.Condition)
 	case *metadatapb.Mutation_DeleteObject:
 		return m.deleteObject(mutation, operation.DeleteObject)
@@ -131,6 +142,10 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		m.fencePlacement(operation.FencePlacement)
 	case *metadatapb.Mutation_SetClock:
 		m.setClock(operation.SetClock)
+	case *metadatapb.Mutation_RefuseAttempts:
+		return m.refuseAttempts(mutation)
+	case *metadatapb.Mutation_AdmitAttempt:
+		return m.admitAttempt(mutation.Attempt)
 	}
 	return nil
 }
@@ -177,6 +192,13 @@ func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
 		request := operation.PutObject
 		if count := len(request.Incarnations); count > 0 && (request.Condition != nil || count != len(request.Object.GetBlob().GetCopies())) {
 			return fmt.Errorf("staged write has a condition, or its %d incarnations do not match its copies", count)
+		}
+		if isStaged(mutation) && mutation.Attempt.GetNumber() > 1 {
+			return fmt.Errorf("staged write is attempt %d, and a retry cannot be staged", mutation.Attempt.Number)
+		}
+	case *metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
+		if mutation.Attempt.GetInvocationId() == 0 {
+			return errors.New("mutation has no invocation ID")
 		}
 	case *metadatapb.Mutation_BeginHold:
 		return ValidateSelectors(operation.BeginHold.Selectors)

@@ -55,7 +55,8 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 		prefix := makeKey(tableObject, bucketID, operation.DeletePrefix.GetPrefix())
 		return append(spans, consensus.Span{Start: prefix, End: computePrefixEnd(prefix)})
 	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
-		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob, *metadatapb.Mutation_SetClock:
+		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob, *metadatapb.Mutation_SetClock,
+		*metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
 		return spans
 	default:
 		// A fence or the end of a hold can change any answer.

@@ -114,7 +114,7 @@ func (m *Machine) getTime() int64 { return max(m.unixMs, m.header.ClockUnixMs, 1
 
 func (m *Machine) pushDeleteMarker(bucket *metadatapb.BucketState, current *metadatapb.Object, mutation *metadatapb.Mutation) *metadatapb.Outcome {
 	marker := &metadatapb.Object{
-		Key: mutation.GetDeleteObject().Key, DeleteMarker: true, ModifiedUnixMs: m.getTime(),
+		Key: mutation.GetDeleteObject().Key, DeleteMarker: true, ModifiedUnixMs: m.getTime(), InvocationId: mutation.Attempt.GetInvocationId(),
 		VersionId: mutation.Bucket.DeriveVersionID(&blobpb.WriteID{Shard: m.shard, Writer: mutation.Writer, Sequence: mutation.Sequence}),
 	}
 	m.pushVersion(bucket, current, marker)

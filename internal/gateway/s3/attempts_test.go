@@ -1,0 +1,143 @@
+package s3_test
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const enableVersioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+
+// call is a request that can be sent as any attempt of one invocation.
+type call struct {
+	*fixture
+	id, method, path, body string
+	headers                []string
+}
+
+func (f *fixture) newCall(method, path, body string, headers ...string) *call {
+	return &call{f, fmt.Sprint("invocation-", fixtureCount.Add(1)), method, path, body, headers}
+}
+
+// sendAttempt adds the headers after signing, as botocore does.
+func (c *call) sendAttempt(number int) reply {
+	request := c.newSignedRequest(c.method, c.path, c.body, c.headers...)
+	request.Header.Set("amz-sdk-invocation-id", c.id)
+	request.Header.Set("amz-sdk-request", fmt.Sprintf("ttl=20270108T135837Z; attempt=%d; max=5", number))
+	return c.sendRequest(request)
+}
+
+func (c *call) requireAttempt(number, expectedStatus int) reply {
+	c.t.Helper()
+	actual := c.sendAttempt(number)
+	require.Equal(c.t, expectedStatus, actual.status, "attempt %d of %s %s: %.300s", number, c.method, c.path, actual.body)
+	return actual
+}
+
+func testAbandonedAttemptsChangeNothing(t *testing.T, f *fixture) {
+	f.putObject("source", []byte("copied"))
+	for index, test := range []struct {
+		method, query, body string
+		headers             []string
+		status              int
+	}{
+		{method: "PUT", body: "small", status: 200},
+		{method: "PUT", body: strings.Repeat("streamed", 1<<18), status: 200},
+		{method: "PUT", headers: []string{"X-Amz-Copy-Source", *f.bucket + "/source"}, status: 200},
+		{method: "PUT", body: "conditional", headers: []string{"If-Match", "*"}, status: 404},
+		{method: "PUT", headers: []string{"X-Amz-Copy-Source", *f.bucket + "/later-source"}, status: 404},
+		{method: "DELETE", status: 204},
+		{method: "PUT", query: "?tagging", body: "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>", status: 404},
+	} {
+		key := fmt.Sprint("key-", index)
+		write := f.newCall(test.method, "/"+key+test.query, test.body, test.headers...)
+		write.requireAttempt(3, test.status)
+		f.putObject(key, []byte("later"))
+		if strings.HasSuffix(strings.Join(test.headers, ""), "later-source") {
+			f.putObject("later-source", []byte("copied"))
+		}
+		for _, number := range []int{1, 2} {
+			require.Contains(t, []int{test.status, 503}, write.sendAttempt(number).status, "%+.100v", test)
+		}
+		require.Nil(t, f.requireObject(key, []byte("later")).TagCount)
+	}
+
+	batch := f.newCall("POST", "?delete", "<Delete><Object><Key>key-0</Key></Object><Object><Key>absent</Key></Object></Delete>")
+	batch.requireAttempt(2, 200)
+	f.requireAbsent("key-0")
+	f.putObject("key-0", []byte("again"))
+	f.putObject("absent", []byte("again"))
+	batch.requireAttempt(1, 200)
+	f.requireObject("key-0", []byte("again"))
+	f.requireObject("absent", []byte("again"))
+}
+
+func testAbandonedMultipartAttempts(t *testing.T, f *fixture) {
+	creation := f.newCall("POST", "/key?uploads", "")
+	path := "/key?uploadId=" + regexp.MustCompile(`<UploadId>(\w+)`).FindStringSubmatch(creation.requireAttempt(2, 200).body)[1]
+	creation.requireAttempt(1, 503)
+	require.Equal(t, 1, strings.Count(f.requireStatus(200, "GET", "?uploads", "").body, "<UploadId>"))
+
+	completion := f.newCall("POST", path, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+computeETag([]byte("second"))+"</ETag></Part></CompleteMultipartUpload>")
+	part := f.newCall("PUT", path+"&partNumber=1", "first")
+	part.requireAttempt(2, 200)
+	completion.requireAttempt(2, 400)
+	f.requireStatus(200, "PUT", path+"&partNumber=1", "second")
+	part.requireAttempt(1, 200)
+	completion.requireAttempt(1, 503)
+	f.requireAbsent("key")
+	f.requireStatus(200, "POST", path, completion.body)
+	f.requireObject("key", []byte("second"))
+}
+
+func testRetryFindsEarlierAttempt(t *testing.T, f *fixture) {
+	f.requireStatus(200, "PUT", "?versioning", enableVersioning)
+	write := f.newCall("PUT", "/key", "data", "If-None-Match", "*")
+	first := write.requireAttempt(1, 200)
+	deletion := f.newCall("DELETE", "/key", "")
+	marker := deletion.requireAttempt(1, 204)
+	for number := 2; number <= 3; number++ {
+		for _, name := range []string{"ETag", "x-amz-version-id"} {
+			require.Equal(t, first.header.Get(name), write.requireAttempt(number, 200).header.Get(name))
+		}
+		require.Equal(t, marker.header.Get("x-amz-version-id"), deletion.requireAttempt(number, 204).header.Get("x-amz-version-id"))
+	}
+	require.Equal(t, 2, strings.Count(f.requireStatus(200, "GET", "?versions", "").body, "<VersionId>"))
+
+	// The gateway alone would refuse the retry of this copy.
+	f.putObject("source", []byte("moved"))
+	move := f.newCall("PUT", "/destination", "", "X-Amz-Copy-Source", *f.bucket+"/source")
+	expected := move.requireAttempt(1, 200).body
+	f.requireStatus(204, "DELETE", "/source", "")
+	require.Equal(t, expected, move.requireAttempt(2, 200).body)
+}
+
+func testRetryAfterDamagedBody(_ *testing.T, f *fixture) {
+	write := f.newCall("PUT", "/key", "damaged", "Content-MD5", "jXd/OF09/siBXSD3SWAm3A==")
+	write.requireAttempt(2, 400)
+	write.body = "data"
+	write.requireAttempt(1, 503)
+	f.requireAbsent("key")
+	write.requireAttempt(3, 200)
+	f.requireObject("key", []byte("data"))
+}
+
+func testAbandonedBucketAttempts(t *testing.T, f *fixture) {
+	suspension := f.newCall("PUT", "?versioning", strings.Replace(enableVersioning, "Enabled", "Suspended", 1))
+	suspension.requireAttempt(2, 200)
+	f.requireStatus(200, "PUT", "?versioning", enableVersioning)
+	suspension.requireAttempt(1, 503)
+	require.Contains(t, f.requireStatus(200, "GET", "?versioning", "").body, "Enabled")
+
+	write, deletion := f.newCall("PUT", "-new/key", "data"), f.newCall("DELETE", "-new", "")
+	write.requireAttempt(2, 404)
+	deletion.requireAttempt(2, 404)
+	f.requireStatus(200, "PUT", "-new", "")
+	write.requireAttempt(1, 503)
+	deletion.requireAttempt(1, 503)
+	require.Contains(t, f.requireStatus(http.StatusNotFound, "GET", "-new/key", "").body, "NoSuchKey")
+}

@@ -1,0 +1,116 @@
+// Package invocation describes the attempts of one logical request. The AWS SDKs and package client send the same
+// invocation ID with every attempt of a call, and number the attempts. A gateway puts the Attempt of a write in its context,
+// and the clients of the shards and of the control group attach it to what they propose. See journal/resent-writes.md.
+package invocation
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// The request headers, in canonical form. botocore signs neither.
+const (
+	idHeader     = "Amz-Sdk-Invocation-Id"
+	numberHeader = "Amz-Sdk-Request"
+)
+
+// MaxDelay is the longest time from a request's last byte, or from the end of its prolonged work, to its log entry.
+const MaxDelay = 10 * time.Second
+
+// Attempt is one HTTP request of a write.
+type Attempt struct {
+	// ID is a hash of the invocation ID and its scope, or zero if the client sent none.
+	ID uint64
+	// Number starts at 1.
+	Number uint32
+	// SignedAt is by the client's clock, so it orders the attempts of one invocation.
+	SignedAt time.Time
+	// AdmittedMs is a shard time at which the key's shard had no fence against the attempt, or zero.
+	AdmittedMs atomic.Int64
+
+	// connection is nil if the server has not recorded it.
+	connection  syscall.RawConn
+	isProlonged atomic.Bool
+}
+
+type attemptKey struct{}
+
+// Begin initializes the attempt and returns request's context with it. Attempts
+// belong to one invocation only if their scopes, which include the access key, are equal.
+func (a *Attempt) Begin(request *http.Request, signedAt time.Time, scope ...string) context.Context {
+	ctx := request.Context()
+	a.connection, _ = ctx.Value(connectionKey{}).(syscall.RawConn)
+	if values := request.Header[idHeader]; len(values) > 0 && values[0] != "" {
+		a.ID, a.Number, a.SignedAt = hashID(values[0], scope), parseNumber(request.Header.Get(numberHeader)), signedAt
+	}
+	return context.WithValue(ctx, attemptKey{}, a)
+}
+
+// GetAttempt returns ctx's attempt, or nil.
+func GetAttempt(ctx context.Context) *Attempt {
+	attempt, _ := ctx.Value(attemptKey{}).(*Attempt)
+	return attempt
+}
+
+func hashID(id string, scope []string) uint64 {
+	text := append(make([]byte, 0, 256), id...)
+	for _, field := range scope {
+		text = binary.BigEndian.AppendUint32(append(text, field...), uint32(len(field)))
+	}
+	sum := sha256.Sum256(text)
+	return max(binary.BigEndian.Uint64(sum[:]), 1)
+}
+
+// parseNumber parses a header such as "ttl=20270108T135837Z; attempt=2; max=5". An attempt without a number may be a retry.
+func parseNumber(header string) uint32 {
+	for field := range strings.SplitSeq(header, ";") {
+		if text, found := strings.CutPrefix(strings.TrimSpace(field), "attempt="); found {
+			if number, err := strconv.ParseUint(text, 10, 32); err == nil && number > 0 {
+				return uint32(number)
+			}
+		}
+	}
+	return 2
+}
+
+// IsRetry reports whether an earlier attempt may exist. It is false for a nil attempt.
+func (a *Attempt) IsRetry() bool { return a != nil && a.Number > 1 }
+
+// CheckClient returns the time by which a proposal that is made now must be in the log.
+// It fails if the client has closed the connection, or if that time has passed.
+func (a *Attempt) CheckClient() (deadline time.Time, err error) {
+	// The clock is read first, so a pause between the two steps makes the deadline earlier.
+	now := time.Now()
+	isOpen, silence := inspectConnection(a.connection)
+	switch {
+	case !isOpen:
+		return now, rpc.Errorf(rpc.Unreachable, "the client has closed the connection")
+	case a.isProlonged.Load():
+		return now.Add(MaxDelay), nil
+	case silence >= MaxDelay:
+		return now, rpc.Errorf(rpc.NotReady, "the request arrived %v ago, and a write must reach the log within %v", silence, MaxDelay)
+	}
+	return now.Add(MaxDelay - silence), nil
+}
+
+// Prolong is CheckClient before work whose duration has no bound, such as syncing or copying a large object.
+// Later deadlines count from the proposal. It does nothing to a nil attempt.
+func (a *Attempt) Prolong() error {
+	if a == nil {
+		return nil
+	}
+	_, err := a.CheckClient()
+	if err == nil {
+		a.isProlonged.Store(true)
+	}
+	return err
+}

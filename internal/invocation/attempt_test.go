@@ -1,0 +1,56 @@
+package invocation
+
+import (
+	"io"
+	"net"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func beginAttempt(id, numberText string, scope ...string) *Attempt {
+	request := httptest.NewRequest("PUT", "/", nil)
+	request.Header.Set(idHeader, id)
+	request.Header.Set(numberHeader, numberText)
+	return GetAttempt(new(Attempt).Begin(request, time.Now(), scope...))
+}
+
+func TestHeaders(t *testing.T) {
+	for text, expected := range map[string]uint32{
+		"attempt=1": 1, "attempt=1; max=1": 1, "ttl=20270108T135837Z; attempt=3; max=5": 3, "": 2, "attempt=0": 2, "attempt=99999999999": 2,
+	} {
+		require.Equal(t, expected, beginAttempt("id", text).Number, text)
+	}
+	require.False(t, beginAttempt("", "attempt=2").IsRetry())
+	require.Equal(t, beginAttempt("id", "attempt=1", "a", "b").ID, beginAttempt("id", "attempt=2", "a", "b").ID)
+	require.NotEqual(t, beginAttempt("id", "", "a", "b").ID, beginAttempt("id", "", "ab", "").ID)
+}
+
+func TestCheckClientSeesSilenceAndClose(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	server, err := listener.Accept()
+	require.NoError(t, err)
+	defer server.Close()
+	attempt := new(Attempt)
+	attempt.Begin(httptest.NewRequestWithContext(RecordConnection(t.Context(), server), "PUT", "/", nil), time.Now())
+
+	_, err = client.Write([]byte("request"))
+	require.NoError(t, err)
+	_, err = io.ReadFull(server, make([]byte, len("request")))
+	require.NoError(t, err)
+	time.Sleep(200 * time.Millisecond)
+	deadline, err := attempt.CheckClient()
+	require.NoError(t, err)
+	require.Less(t, time.Until(deadline), MaxDelay-100*time.Millisecond, "the deadline counts from the last byte")
+
+	require.NoError(t, client.Close())
+	_, err = server.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.ErrorContains(t, attempt.Prolong(), "closed the connection")
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	testInvocationID = 77
+	startUnixS       = 1_800_000_000
+)
+
+// attemptFixture sends each mutation under a new sequence, and keeps all sequences open.
+type attemptFixture struct {
+	*testReplica
+	index, sequence uint64
+}
+
+func newAttemptFixture(t *testing.T) *attemptFixture {
+	f := &attemptFixture{testReplica: newTestReplica(t)}
+	f.setClock(time.Second, startUnixS)
+	return f
+}
+
+func (f *attemptFixture) sendCommand(command *metadatapb.Command) []*metadatapb.Outcome {
+	f.index++
+	command.Version = FormatVersion
+	defer f.restartMachine()
+	return f.applyCommand(f.index, command)
+}
+
+func (f *attemptFixture) setClock(shardTime time.Duration, unixS int64) {
+	f.sendCommand(&metadatapb.Command{Clock: &metadatapb.ClockReading{TimeMs: shardTime.Milliseconds(), UnixS: unixS}})
+}
+
+func newAttempt(number uint32) *metadatapb.Attempt {
+	return &metadatapb.Attempt{InvocationId: testInvocationID, Number: number, SignedUnixS: startUnixS, DeadlineMs: math.MaxInt64}
+}
+
+func (f *attemptFixture) sendMutation(attempt *metadatapb.Attempt, mutation *metadatapb.Mutation) *metadatapb.Outcome {
+	f.sequence++
+	mutation.Attempt = attempt
+	command := newCommand(f.t, f.sequence, mutation)
+	for distance := uint64(2); distance <= f.sequence; distance++ {
+		command.Progress.OpenDistances = append(command.Progress.OpenDistances, distance)
+	}
+	return f.sendCommand(command)[0]
+}
+
+func (f *attemptFixture) sendPut(attempt *metadatapb.Attempt, incarnations ...uint64) metadatapb.Code {
+	mutation := newPut(f.sequence+1, "key")
+	mutation.GetPutObject().Incarnations = incarnations
+	return f.sendMutation(attempt, mutation).GetCode()
+}
+
+func (f *attemptFixture) resolveStaged(sequence uint64, verdict metadatapb.Verdict) {
+	f.sendCommand(&metadatapb.Command{Resolutions: []*metadatapb.Resolution{{Writer: testWriter, Sequence: sequence, Verdict: verdict}}})
+}
+
+func (f *attemptFixture) getCurrentSequence() uint64 {
+	return getRow[metadatapb.Object](&rowReader{reader: f.database}, makeKey(tableObject, testBucketID, "key")).GetBlob().GetId().GetSequence()
+}
+
+func newRefusal() *metadatapb.Mutation {
+	return &metadatapb.Mutation{Operation: &metadatapb.Mutation_RefuseAttempts{RefuseAttempts: &metadatapb.RefuseAttempts{Key: "key"}}}
+}
+
+func newAdmission() *metadatapb.Mutation {
+	return &metadatapb.Mutation{Operation: &metadatapb.Mutation_AdmitAttempt{AdmitAttempt: &metadatapb.AdmitAttempt{}}}
+}
+
+func TestFirstAttemptStoresNoFence(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1)))
+	require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry))
+}
+
+func TestLateAttemptIsVoidButItsFinalizationIsNot(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(&metadatapb.Attempt{DeadlineMs: 2000}, 1, 1))
+	f.setClock(3*time.Second, startUnixS)
+	f.setClock(0, startUnixS)
+	require.Equal(t, metadatapb.Code_CODE_LATE, f.sendPut(&metadatapb.Attempt{DeadlineMs: 2000}, 1, 1))
+	require.Equal(t, metadatapb.Code_CODE_LATE, f.sendPut(&metadatapb.Attempt{DeadlineMs: 2000}))
+	f.resolveStaged(1, metadatapb.Verdict_VERDICT_FINALIZE)
+	require.EqualValues(t, 1, f.getCurrentSequence())
+}
+
+func TestRetryExecutesAfterStagedAttempt(t *testing.T) {
+	for verdict, expected := range map[metadatapb.Verdict]struct {
+		sequence   uint64
+		fenceCount int
+	}{
+		metadatapb.Verdict_VERDICT_FINALIZE:            {1, 1},
+		metadatapb.Verdict_VERDICT_ABORT:               {3, 1},
+		metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED: {1, 0},
+	} {
+		f := newAttemptFixture(t)
+		require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1), 1, 1))
+		require.Equal(t, metadatapb.Code_CODE_ATTEMPT_VOID, f.sendMutation(newAttempt(2), newRefusal()).GetCode())
+		require.Equal(t, metadatapb.Code_CODE_DEFERRED, f.sendPut(newAttempt(3)))
+		f.resolveStaged(1, verdict)
+		require.Equal(t, expected.sequence, f.getCurrentSequence(), verdict)
+		require.Len(t, f.dumpRows(tableFence, tableFence), expected.fenceCount, verdict)
+	}
+}
+
+func TestFencedAttemptIsNotStagedAndFreesItsCopies(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(2)))
+	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newAttempt(1), 1, 1))
+	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+	require.Equal(t, metadatapb.Code_CODE_ALREADY_APPLIED, f.sendPut(newAttempt(1)))
+	require.Len(t, f.dumpRows(tableGarbage, tableGarbage), 2)
+	require.Equal(t, metadatapb.Code_CODE_INVALID, f.sendPut(newAttempt(3), 1, 1))
+	require.EqualValues(t, 1, f.getCurrentSequence())
+}
+
+func TestExpiredFenceStillVoidsItsAttempts(t *testing.T) {
+	const lifetimeS = int64(FenceLifetime / time.Second)
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(2)))
+
+	// A wall clock that jumps ahead expires nothing.
+	f.setClock(FenceLifetime, startUnixS+1e8)
+	require.Len(t, f.dumpRows(tableFence, tableFenceExpiry), 2)
+	fenced, slow := newAttempt(1), newAttempt(1)
+	slow.InvocationId++
+	fenced.AdmittedMs, slow.AdmittedMs = f.sendMutation(fenced, newAdmission()).GetAdmittedMs(), f.sendMutation(slow, newAdmission()).GetAdmittedMs()
+
+	f.setClock(FenceLifetime+2*time.Second, startUnixS+lifetimeS)
+	require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry))
+	require.Equal(t, metadatapb.Code_CODE_ATTEMPT_VOID, f.sendPut(fenced))
+	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(fenced, 1, 1))
+	require.Zero(t, f.sendMutation(fenced, newAdmission()).GetAdmittedMs())
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(slow))
+
+	f.setClock(2*FenceLifetime, startUnixS+2*lifetimeS)
+	require.Equal(t, metadatapb.Code_CODE_ATTEMPT_VOID, f.sendPut(slow))
+
+	// All clocks are corrected to a time before the expired fence.
+	f.setClock(2*FenceLifetime, startUnixS-10*lifetimeS)
+	fresh := newAttempt(1)
+	fresh.InvocationId, fresh.SignedUnixS = 1, startUnixS-10*lifetimeS
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(fresh))
+}

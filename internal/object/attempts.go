@@ -1,0 +1,39 @@
+package object
+
+import (
+	"context"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+// RefuseAttempts is metadata.Client.RefuseAttempts with the service's timeout. bucket may be nil.
+func (s *Service) RefuseAttempts(ctx context.Context, bucket *clusterpb.Bucket, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if bucket == nil {
+		key = ""
+	}
+	return s.Metadata.RefuseAttempts(ctx, bucket.GetId(), key)
+}
+
+// FenceControlAttempts is cluster.Member.FenceEarlierAttempts with the service's timeout.
+func (s *Service) FenceControlAttempts(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.Member.FenceEarlierAttempts(ctx)
+}
+
+// KeepAdmitted lets the attempt of ctx, a write of key, outlast the lifetime of a fence. ctx must end with the attempt.
+func (s *Service) KeepAdmitted(ctx context.Context, bucket *clusterpb.Bucket, key string) *time.Timer {
+	return time.AfterFunc(metadata.AdmissionInterval, func() {
+		for ctx.Err() == nil {
+			if err := s.Metadata.AdmitAttempt(ctx, bucket.Id, key); err != nil {
+				s.logger.Debug("admission of a long write failed", "bucket", bucket.Name, "key", key, "error", err)
+			}
+			wait.Pause(ctx, metadata.AdmissionInterval)
+		}
+	})
+}
