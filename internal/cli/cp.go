@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,9 @@ const (
 	maxQueuedTransfers = 1 << 17
 )
 
+// schemePattern matches a mistyped or foreign URL, which would otherwise become a local directory.
+var schemePattern = regexp.MustCompile(`^(?i:s3:/|[a-z][a-z0-9+]*://)`)
+
 type copyOptions struct {
 	recursive, skipIdentical bool
 	parallelism              int64
@@ -45,6 +49,8 @@ type copier struct {
 	// directoryMutex serializes creates and renames. Threads that contend for
 	// a directory's lock spin in the kernel, whereas goroutines wait for free.
 	directoryMutex sync.Mutex
+	// keyByFile holds the files that this command has downloaded or kept. directoryMutex guards it.
+	keyByFile map[fileID]string
 }
 
 // transfer is the copy of one file or object of a recursive cp.
@@ -70,7 +76,7 @@ against a checksum. To resume an interrupted copy of a large file, repeat the co
 		ValidArgsFunction: completeURL,
 		PreRunE:           func(_ *cobra.Command, arguments []string) error { return options.validate(arguments[0], arguments[1]) },
 		RunE: runWithClient(func(in *invocation) error {
-			return (&copier{invocation: in, copyOptions: options}).run(in.arguments[0], in.arguments[1])
+			return (&copier{invocation: in, copyOptions: options, keyByFile: map[fileID]string{}}).run(in.arguments[0], in.arguments[1])
 		}),
 	}
 	command.Flags().BoolVarP(&options.recursive, "recursive", "r", false, "copy everything under a directory or prefix")
@@ -94,6 +100,8 @@ func (o copyOptions) validate(source, destination string) error {
 		return usageErrorf("--parallel is %d; expected at least 1", o.parallelism)
 	case !isURL(source) && !isURL(destination):
 		return usageErrorf("neither %q nor %q is an s3:// URL", source, destination)
+	case !isURL(destination) && schemePattern.MatchString(destination):
+		return usageErrorf("%q is not of the form s3://BUCKET/KEY; for a local path, start it with ./", destination)
 	case o.recursive && (source == "-" || destination == "-"):
 		return usageErrorf("-r cannot copy to or from -")
 	case source == "-" && to.isPrefix():
@@ -102,6 +110,8 @@ func (o copyOptions) validate(source, destination string) error {
 		return usageErrorf("%s is a prefix; use -r to copy everything under it", from)
 	case o.recursive && from.bucket == to.bucket && strings.HasPrefix(to.asPrefix().key, from.asPrefix().key):
 		return usageErrorf("destination %s is inside source %s", to, from)
+	case !o.recursive && (to == from || to.isPrefix() && to.join(from.getBaseName()) == from):
+		return usageErrorf("source and destination are both %s", from)
 	}
 	return nil
 }
@@ -124,10 +134,7 @@ func (c *copier) run(source, destination string) error {
 	case !isURL(destination):
 		return prefixError(source, c.downloadToPath(from, destination))
 	case c.recursive:
-		return c.transferPrefix(from.asPrefix(), func(object client.ObjectInfo, suffix string) error {
-			defer c.progress.addProgress(object.Size)
-			return c.copyObject(objectName{from.bucket, object.Key}, to.asPrefix().join(suffix))
-		})
+		return c.copyPrefix(from.asPrefix(), to.asPrefix())
 	case to.isPrefix():
 		to = to.join(from.getBaseName())
 	}

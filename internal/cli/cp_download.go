@@ -40,6 +40,8 @@ func (c *copier) downloadPrefix(prefix objectName, directory string) error {
 			return nil
 		case !isRelativePath(relativePath):
 			return errors.New(`key has an empty, "." or ".." segment; copy it by itself to a file name of your choice`)
+		case partialNamePattern.MatchString(path.Base(relativePath)):
+			return errors.New("key has the name of a partial download; copy it by itself to a file name of your choice")
 		case isMarker:
 			return root.MkdirAll(relativePath, 0o777)
 		}
@@ -71,25 +73,23 @@ func (c *copier) downloadToPath(from objectName, destination string) error {
 		return err
 	}
 	c.progress.addTotal(status.Size)
-	directory, name := filepath.Split(destination)
-	switch info, err := os.Stat(destination); {
-	case name == "" || err == nil && info.IsDir():
-		if directory, name = destination, from.getBaseName(); !isRelativePath(name) {
-			return fmt.Errorf("%q is not a file name; name the destination file", name)
+	if info, err := os.Stat(destination); strings.HasSuffix(destination, "/") || err == nil && info.IsDir() {
+		if !isRelativePath(from.getBaseName()) {
+			return fmt.Errorf("%q is not a file name; name the destination file", from.getBaseName())
 		}
-	case err == nil && !info.Mode().IsRegular():
-		device, err := os.OpenFile(destination, os.O_WRONLY, 0)
-		if err != nil {
+		destination = strings.TrimSuffix(destination, "/") + "/" + from.getBaseName()
+	} else {
+		// The user named this path, so a symbolic link's target is written instead of the link.
+		if destination, err = followLinks(destination); err != nil {
 			return err
 		}
-		return cmp.Or(streamObject(c.invocation, from, device), device.Close())
-	case err == nil:
-		// The user named this path, so a symbolic link's target is replaced instead of the link.
-		if destination, err = filepath.EvalSymlinks(destination); err != nil {
+		if stream, err := c.openStream(destination); err != nil {
 			return err
+		} else if stream != nil {
+			return cmp.Or(streamObject(c.invocation, from, stream), stream.Close())
 		}
-		directory, name = filepath.Split(destination)
 	}
+	directory, name := filepath.Split(destination)
 	directory = cmp.Or(directory, ".")
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return err
@@ -112,7 +112,7 @@ func (c *copier) downloadFile(from objectName, status *api.ObjectStatus, parent 
 			defer file.Close()
 			if hasContent(file, status) {
 				c.progress.addProgress(status.Size)
-				return nil
+				return c.claimFile(from.key, file, parent, name, name)
 			}
 		}
 	}
@@ -148,9 +148,7 @@ func (c *copier) downloadFile(from objectName, status *api.ObjectStatus, parent 
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	c.directoryMutex.Lock()
-	defer c.directoryMutex.Unlock()
-	return parent.Rename(partialName, name)
+	return c.claimFile(from.key, file, parent, partialName, name)
 }
 
 // openPartialFile gives a resumable download a name that the next attempt finds, and every other one a unique name.

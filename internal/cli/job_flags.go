@@ -32,6 +32,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.Func("map", "add a phase that runs `CMD` on each input", func(text string) error { return f.addPhase(api.Map, text) })
 	flags.Func("reduce", "add a phase that runs `CMD` on the previous phase's outputs, concatenated", func(text string) error { return f.addPhase(api.Reduce, text) })
 	flags.Func("reducers", "run the preceding --reduce as `N` tasks, partitioned by each line's text before the first tab", f.setReducerCount)
+	markRepeatable(flags, "map", "reduce", "reducers")
 	flags.Func("join", "`MODE` bytes gives a single reducer its pieces exactly; text, the default, adds a newline to text that lacks its last one", f.setJoinMode)
 	flags.StringArrayVar(&f.inputLists, "inputs-from", nil, "read one literal object URL per line from `FILE`, or from stdin for -")
 	flags.StringVar(&f.spec.Output, "output", "", "store final outputs under `s3://BUCKET/PREFIX/`JOB_ID/ (default: your own bucket)")

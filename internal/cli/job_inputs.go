@@ -71,6 +71,8 @@ func checkInputLine(line string) error {
 		return fmt.Errorf("%.200q contains a carriage return; end lines with LF or CRLF", line)
 	case err != nil || key == "":
 		return fmt.Errorf("%.200q is not of the form s3://BUCKET/KEY", line)
+	case strings.HasSuffix(key, "/"):
+		return fmt.Errorf("%.200q is a prefix, and each line names one object; pass a prefix as an argument", line)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/glob"
 )
 
 // listEntry is one line of ls. A bucket or a common prefix has no size.
@@ -27,8 +28,8 @@ type listEntry struct {
 func newListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:               "ls [s3://BUCKET/PREFIX]",
-		Short:             "List buckets, or the keys that start with a prefix",
-		Example:           "  mobula ls\n  mobula ls s3://runs/2027/\n  mobula ls -r --json s3://runs/ | jq -r .url",
+		Short:             "List buckets, or the keys that start with a prefix or match a glob",
+		Example:           "  mobula ls\n  mobula ls s3://runs/2027/\n  mobula ls 's3://runs/**/*.vcf'\n  mobula ls -r --json s3://runs/ | jq -r .url",
 		Args:              validateURLs(cobra.MaximumNArgs(1), parseURL),
 		ValidArgsFunction: completeURL,
 	}
@@ -43,16 +44,20 @@ func newListCommand() *cobra.Command {
 			}
 			return printListEntry(output, entry)
 		}
+		list := listObjects
+		if *versions {
+			list = listVersions
+		}
 		var err error
-		switch {
+		switch names := in.getNames(); {
 		case len(in.arguments) == 0 && *versions:
 			err = usageErrorf("--versions requires s3://BUCKET/PREFIX")
 		case len(in.arguments) == 0:
 			err = listBuckets(in, printEntry)
-		case *versions:
-			err = listVersions(in, in.getNames()[0], *recursive, printEntry)
+		case glob.IsPattern(names[0].key):
+			err = listMatches(in, names[0], *recursive, list, printEntry)
 		default:
-			err = listObjects(in, in.getNames()[0], *recursive, printEntry)
+			err = list(in, names[0], *recursive, printEntry)
 		}
 		return cmp.Or(err, output.Flush())
 	})

@@ -2,27 +2,39 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/glob"
 )
 
 // deleteConcurrency is the number of pages of keys whose deletion is in flight.
 const deleteConcurrency = 4
 
+// remover runs one rm command.
+type remover struct {
+	*invocation
+	recursive bool
+	progress  *progressBar
+}
+
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:               "rm [-r] s3://BUCKET/KEY...",
-		Short:             "Delete objects",
-		Long:              "Delete objects. With -r, delete KEY and every key that starts with KEY/.\nDeleting an absent key succeeds.",
-		Example:           "  mobula rm s3://runs/2027/a.vcf\n  mobula rm -r s3://runs/scratch/",
+		Use:   "rm [-r] [--glob] s3://BUCKET/KEY...",
+		Short: "Delete objects",
+		Long: "Delete objects. With -r, delete KEY and every key that starts with KEY/.\n" +
+			"A key is literal unless --glob is given. Deleting an absent key succeeds, unless it looks like a glob.",
+		Example:           "  mobula rm s3://runs/2027/a.vcf\n  mobula rm -r s3://runs/scratch/\n  mobula rm --glob 's3://runs/**/*.tmp'",
 		ValidArgsFunction: completeURL,
 	}
 	recursive := command.Flags().BoolP("recursive", "r", false, "delete everything under each prefix")
+	expandsGlobs := command.Flags().Bool("glob", false, "delete the keys that each argument matches as a glob")
 	command.Args = validateURLs(cobra.MinimumNArgs(1), func(text string) (objectName, error) {
 		name, err := parseURL(text)
 		if err == nil && name.isPrefix() && !*recursive {
@@ -31,41 +43,103 @@ func newRemoveCommand() *cobra.Command {
 		return name, err
 	})
 	command.RunE = runWithClient(func(in *invocation) error {
-		progress := newProgressBar(in.stderr, humanize.Comma)
-		defer progress.close()
-		for _, name := range in.getNames() {
-			var err error
-			if !name.isPrefix() {
-				err = in.client.DeleteObject(in.ctx, name.bucket, name.key)
-			}
-			if err == nil && *recursive {
-				err = deletePrefix(in, name.asPrefix(), progress)
-			}
-			if err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
+		r := &remover{invocation: in, recursive: *recursive, progress: newProgressBar(in.stderr, humanize.Comma)}
+		defer r.progress.close()
+		if *expandsGlobs {
+			return r.deleteMatches(in.getNames())
 		}
-		return nil
+		return r.deleteNames(in.getNames())
 	})
 	return command
 }
 
-// deletePrefix lists the next page while earlier pages are being deleted.
-func deletePrefix(in *invocation, prefix objectName, progress *progressBar) error {
-	group, ctx := errgroup.WithContext(in.ctx)
+// deleteNames never reads a name as a glob: repeating the deletion of s[1].fq would delete s1.fq.
+func (r *remover) deleteNames(names []objectName) error {
+	for _, name := range names {
+		if err := r.rejectGlob(name); err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		var err error
+		if !name.isPrefix() {
+			err = r.client.DeleteObject(r.ctx, name.bucket, name.key)
+		}
+		if err == nil && r.recursive {
+			_, err = r.deletePrefix(name.asPrefix(), func(string) bool { return true })
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// rejectGlob fails if name has special characters and its literal deletion would do nothing.
+func (r *remover) rejectGlob(name objectName) error {
+	if !glob.IsPattern(name.key) {
+		return nil
+	}
+	keys := bucketKeys{r.invocation, name.bucket, listObjects}
+	isStored, err := keys.HasKey(name.key)
+	if err == nil && !isStored && r.recursive {
+		isStored, err = glob.HasPrefix(keys, name.asPrefix().key)
+	}
+	if err != nil || isStored {
+		return err
+	}
+	return fmt.Errorf("%s does not exist, and nothing was deleted; to delete what it matches as a glob, add --glob", escapeText(name.String()))
+}
+
+func (r *remover) deleteMatches(patterns []objectName) error {
+	var unmatched []error
+	for _, pattern := range patterns {
+		text := pattern.key
+		if !glob.IsPattern(text) {
+			text = glob.Escape(text)
+		}
+		selections, err := glob.Resolve(text, bucketKeys{r.invocation, pattern.bucket, listObjects})
+		if err != nil {
+			return prefixError(pattern.String(), err)
+		}
+		for _, selection := range selections {
+			deletedCount, err := r.deletePrefix(objectName{pattern.bucket, selection.Prefix}, func(key string) bool {
+				if r.recursive {
+					return findMatch(selection, key) != ""
+				}
+				// An alternative that is a prefix needs -r.
+				return !strings.HasSuffix("/"+selection.Text, "/") && !strings.HasSuffix(key, "/") && selection.Matches(key)
+			})
+			if err != nil {
+				return prefixError(pattern.String(), err)
+			}
+			if deletedCount == 0 {
+				unmatched = append(unmatched, newNoMatchError(pattern.bucket, selection))
+			}
+		}
+	}
+	return errors.Join(unmatched...)
+}
+
+// deletePrefix deletes the selected keys that start with prefix. It lists the next page while earlier pages are being deleted.
+func (r *remover) deletePrefix(prefix objectName, isSelected func(key string) bool) (deletedCount int, _ error) {
+	group, ctx := errgroup.WithContext(r.ctx)
 	group.SetLimit(deleteConcurrency)
 	for token := ""; ; {
-		entries, nextToken, err := in.client.ListPage(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}, token)
-		keys := make([]string, len(entries))
-		for index, entry := range entries {
-			keys[index] = entry.Key
+		entries, nextToken, err := r.client.ListPage(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}, token)
+		keys := make([]string, 0, len(entries))
+		for _, entry := range entries {
+			if isSelected(entry.Key) {
+				keys = append(keys, entry.Key)
+			}
 		}
+		deletedCount += len(keys)
 		group.Go(func() error {
-			defer progress.addProgress(int64(len(keys)))
-			return in.client.DeleteObjects(ctx, prefix.bucket, keys)
+			defer r.progress.addProgress(int64(len(keys)))
+			return r.client.DeleteObjects(ctx, prefix.bucket, keys)
 		})
 		if token = nextToken; token == "" {
-			return cmp.Or(group.Wait(), err)
+			return deletedCount, cmp.Or(group.Wait(), err)
 		}
 	}
 }

@@ -74,7 +74,10 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 	// Cobra validates arguments and flags before RunE, so every earlier error is a usage error.
 	started := false
 	wrapRunFunctions(root, func() { started = true })
-	command, err := root.ExecuteContextC(ctx)
+	command, err := rejectRepeatedFlags(root, arguments)
+	if err == nil {
+		command, err = root.ExecuteContextC(ctx)
+	}
 	if err == nil {
 		return exitSuccess
 	}

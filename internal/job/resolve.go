@@ -93,6 +93,9 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	if err := s.checkLimits(plan.Limits); err != nil {
 		return nil, err
 	}
+	if err := s.expandPatterns(ctx, user, parsed); err != nil {
+		return nil, err
+	}
 	resolved := &resolvedSpec{plan: plan}
 	resolver := &resolver{service: s, user: user, plan: plan, references: map[string]*metadatapb.BucketRef{}}
 	if resolved.snapshot.Selectors, err = resolver.resolveSelectors(ctx, parsed.selectors); err != nil {

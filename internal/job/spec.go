@@ -5,9 +5,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/bmatcuk/doublestar/v4"
-
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -30,8 +29,6 @@ const (
 	maxOutputRootSize = 768
 )
 
-const globMetacharacters = `*?[{\`
-
 // location is a parsed s3:// URL.
 type location struct{ bucket, key string }
 
@@ -49,7 +46,9 @@ type parsedSpec struct {
 	plan      *jobpb.Plan
 	selectors []selector
 	keys      []location
-	assets    []location
+	// patterns are the inputs with special characters. expandPatterns turns them into selectors and keys.
+	patterns []location
+	assets   []location
 	// output.bucket is empty for the default.
 	output location
 }
@@ -167,18 +166,10 @@ func (p *parsedSpec) parseInputs(spec *api.JobSpec) error {
 		if err != nil {
 			return err
 		}
-		isPrefix := input.key == "" || strings.HasSuffix(input.key, "/")
-		switch literalSize := strings.IndexAny(input.key, globMetacharacters); {
-		case literalSize >= 0 && strings.ContainsAny(input.key, `*?[{`):
-			glob := input.key
-			if isPrefix {
-				glob += "**/*"
-			}
-			if !doublestar.ValidatePattern(glob) {
-				return rpc.Errorf(rpc.Invalid, "input %q is a malformed glob; escape special characters with a backslash, or list the object literally", url)
-			}
-			p.selectors = append(p.selectors, selector{location{input.bucket, input.key[:literalSize]}, glob, url})
-		case isPrefix:
+		switch {
+		case glob.IsPattern(input.key):
+			p.patterns = append(p.patterns, input)
+		case input.key == "" || strings.HasSuffix(input.key, "/"):
 			p.selectors = append(p.selectors, selector{location: input, url: url})
 		default:
 			p.keys = append(p.keys, input)
@@ -189,13 +180,20 @@ func (p *parsedSpec) parseInputs(spec *api.JobSpec) error {
 		if err != nil {
 			return err
 		}
+		if strings.HasSuffix(input.key, "/") {
+			return rpc.Errorf(rpc.Invalid, "literal input %q is a prefix, not an object", url)
+		}
 		p.keys = append(p.keys, input)
 	}
-	switch {
-	case len(p.selectors)+len(p.keys) == 0:
+	return p.checkInputCounts()
+}
+
+func (p *parsedSpec) checkInputCounts() error {
+	switch selectorCount := len(p.selectors) + len(p.patterns); {
+	case selectorCount+len(p.keys) == 0:
 		return rpc.Errorf(rpc.Invalid, "the job has no inputs")
-	case len(p.selectors) > maxSelectorCount:
-		return rpc.Errorf(rpc.Invalid, "the job has %d prefixes and globs and the limit is %d", len(p.selectors), maxSelectorCount)
+	case selectorCount > maxSelectorCount:
+		return rpc.Errorf(rpc.Invalid, "the job has %d prefixes and globs and the limit is %d", selectorCount, maxSelectorCount)
 	case len(p.keys) > maxNamedKeyCount:
 		return rpc.Errorf(rpc.Invalid, "the job names %d objects and the limit is %d", len(p.keys), maxNamedKeyCount)
 	}

@@ -32,7 +32,7 @@ func TestInvalidSpecNamesItsCause(t *testing.T) {
 		"init: ":                       func(spec *api.JobSpec) { spec.Init = "if" },
 		"no inputs":                    func(spec *api.JobSpec) { spec.Inputs = nil },
 		"not an s3://BUCKET/KEY URL":   func(spec *api.JobSpec) { spec.Inputs = []string{"/data/a.vcf"} },
-		"malformed glob":               func(spec *api.JobSpec) { spec.Inputs = []string{"s3://runs/[a"} },
+		"is a prefix":                  func(spec *api.JobSpec) { spec.LiteralInputs = []string{"s3://runs/a/"} },
 		"key of 1025 bytes":            func(spec *api.JobSpec) { spec.Inputs = []string{"s3://runs/" + strings.Repeat("k", 1025)} },
 		"NUL byte":                     func(spec *api.JobSpec) { spec.LiteralInputs = []string{"s3://runs/a\x00b"} },
 		"names a bucket":               func(spec *api.JobSpec) { spec.LiteralInputs = []string{"s3://runs"} },
@@ -63,9 +63,8 @@ func TestInputsAreClassified(t *testing.T) {
 	require.Equal(t, []selector{
 		{location{"runs", ""}, "", spec.Inputs[0]},
 		{location{"runs", "2027/"}, "", spec.Inputs[1]},
-		{location{"runs", "a/"}, "a/**/*.vcf", spec.Inputs[2]},
-		{location{"runs", "lane"}, "lane?/**/*", spec.Inputs[3]},
 	}, parsed.selectors)
+	require.Equal(t, []location{{"runs", "a/**/*.vcf"}, {"runs", "lane?/"}}, parsed.patterns)
 	require.Equal(t, []location{{"runs", `a%20b\c`}, {"runs", "a[1]*.vcf"}}, parsed.keys)
 }
 
