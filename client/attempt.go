@@ -65,7 +65,7 @@ func (r *retrier) sendAttempt(ctx context.Context, call *request) (*http.Respons
 		outgoing.Header["Amz-Sdk-Invocation-Id"] = []string{r.invocationID}
 		outgoing.Header["Amz-Sdk-Request"] = []string{"attempt=" + strconv.Itoa(r.attemptCount)}
 	}
-	response, err := c.transport.RoundTrip(outgoing)
+	response, err := c.attempts.RoundTrip(outgoing)
 	if err != nil {
 		defer a.Close()
 		return nil, a.explainError(err)

@@ -52,6 +52,8 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, opens the connections.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// WrapTransport, if set, returns the transport through which the attempts of all calls pass.
+	WrapTransport func(http.RoundTripper) http.RoundTripper
 }
 
 // Client calls the gateways of one cluster.
@@ -60,8 +62,10 @@ type Client struct {
 	credentials aws.Credentials
 	signer      *v4.Signer
 	transport   *http.Transport
-	endpoints   []*endpoint
-	rotation    atomic.Uint64
+	// attempts is transport, or its wrapper.
+	attempts  http.RoundTripper
+	endpoints []*endpoint
+	rotation  atomic.Uint64
 }
 
 // New returns a client. It performs no I/O.
@@ -92,6 +96,9 @@ func New(config Config) (*Client, error) {
 			// Transparent decompression would alter objects stored with a Content-Encoding.
 			DisableCompression: true,
 		},
+	}
+	if c.attempts = c.transport; config.WrapTransport != nil {
+		c.attempts = config.WrapTransport(c.transport)
 	}
 	for _, text := range config.Endpoints {
 		parsed, err := url.Parse(text)

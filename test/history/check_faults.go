@@ -60,9 +60,9 @@ func (c *checker) checkFaults(withTiming bool) {
 	}
 }
 
-// isLateFailure exempts the requests whose duration may grow with their size.
+// isLateFailure exempts the requests whose duration may grow with their size or their attempts.
 func (o *Operation) isLateFailure() bool {
-	return o.Outcome == Unknown && o.Return-o.Call > maxReplyTime && !slices.Contains([]Kind{PutStreamed, UploadStep, Complete, Copy}, o.Kind)
+	return o.Outcome == Unknown && !o.IsResent && o.Return-o.Call > maxReplyTime && !slices.Contains([]Kind{PutStreamed, UploadStep, Complete, Copy}, o.Kind)
 }
 
 // HasCoverage reports whether the traffic so far is enough for a verdict.
@@ -80,10 +80,14 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 		}
 	}
 	kindCounts, writeCounts, readCounts := map[Kind]int{}, map[int]int{}, map[int]int{}
-	writerSites, foreignReadCount := map[ValueID]string{}, 0
+	writerSites, foreignReadCount, resentCount := map[ValueID]string{}, 0, 0
 	for index := range h.Operations {
 		o := &h.Operations[index]
 		if o.Outcome != Succeeded || o.Pass != "" {
+			continue
+		}
+		if o.IsResent {
+			resentCount++
 			continue
 		}
 		kindCounts[o.Kind]++
@@ -103,6 +107,7 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 	for index, gateway := range h.Gateways {
 		requireCount(min(writeCounts[index], readCounts[index]), minCoverageCount, "writes or reads through "+gateway.URL)
 	}
+	requireCount(resentCount, writesPerResentKey, "successes of resending clients")
 	requireCount(foreignReadCount, minForeignReadCount, "reads of the other site's writes")
 	for _, shape := range jobShapes {
 		count := 0

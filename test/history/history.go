@@ -104,6 +104,8 @@ type Operation struct {
 	HasRetryAfter bool   `json:",omitempty"`
 	// IsAbandoned means that the client gave up before the gateway had to answer.
 	IsAbandoned bool `json:",omitempty"`
+	// IsResent means that the client retries, so the operation stands for all its attempts.
+	IsResent bool `json:",omitempty"`
 	// Corruption describes received bytes, sizes or ETags that no client wrote.
 	Corruption string `json:",omitempty"`
 	// Pass names the final pass that made this read.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -36,6 +37,8 @@ type Recorder struct {
 	values *valueTable
 	// clients is indexed by gateway, and sends each request once.
 	clients []*client.Client
+	// config is that of Failover.
+	config client.Config
 	// Failover uses all gateways and retries. Its requests are not recorded as operations.
 	Failover *client.Client
 
@@ -80,6 +83,7 @@ func ResumeRecorder(target Target, h *History) (*Recorder, error) {
 		r.clients, config.Endpoints = append(r.clients, created), append(config.Endpoints, gateway.URL)
 	}
 	var err error
+	r.config = config
 	r.Failover, err = client.New(config)
 	return r, err
 }
@@ -129,6 +133,8 @@ type session struct {
 	ctx     context.Context
 	gateway int
 	pass    string
+	// resendingClient, if set, replaces the gateway's client.
+	resendingClient *client.Client
 }
 
 // recordRequest runs send, which may fill in what it read, and appends the operation.
@@ -136,11 +142,14 @@ func (s session) recordRequest(o Operation, send func(context.Context, *client.C
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 	defer cancel()
 	o.Gateway, o.Pass, o.Call = s.gateway, s.pass, s.ReadClock()
-	err := send(ctx, s.clients[s.gateway], &o)
+	err := send(ctx, cmp.Or(s.resendingClient, s.clients[s.gateway]), &o)
 	o.Return, o.Outcome = s.ReadClock(), Succeeded
 	if err != nil {
 		o.setError(err)
 		o.IsAbandoned = o.Status == 0 && s.ctx.Err() != nil
+	}
+	if s.resendingClient != nil {
+		o.markResent()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -41,12 +42,13 @@ const firstDeletableKey = 7
 type Workload struct {
 	recorder *Recorder
 	// ctx ends requests in progress, and stopping only prevents new ones.
-	ctx, stopping context.Context
-	stop          context.CancelFunc
-	clients       sync.WaitGroup
-	clientCount   uint64
-	groups        []*group
-	uniqueCount   atomic.Int64
+	ctx, stopping    context.Context
+	stop             context.CancelFunc
+	clients          sync.WaitGroup
+	clientCount      uint64
+	groups           []*group
+	resendingClients []*client.Client
+	uniqueCount      atomic.Int64
 }
 
 type group struct {
@@ -94,6 +96,7 @@ func (r *Recorder) StartWorkload(ctx context.Context, groupCount int, withJobs b
 		}
 		w.startClient(0, func(random *rand.Rand) bool { return w.readAcrossGateways(g, random, true) })
 		w.startClient(readInterval, func(random *rand.Rand) bool { return w.readAcrossGateways(g, random, false) })
+		w.startResendingClient(g)
 		if g.number%groupsPerBulkClient == 0 {
 			w.startClient(largeWriteInterval, w.writeLargeObject)
 			if withJobs {
@@ -110,6 +113,9 @@ func (r *Recorder) StartWorkload(ctx context.Context, groupCount int, withJobs b
 func (w *Workload) Stop() {
 	w.stop()
 	w.clients.Wait()
+	for _, c := range w.resendingClients {
+		c.Close()
+	}
 }
 
 func (w *Workload) newSession(number int) session {

@@ -90,6 +90,18 @@ var Mutants = []Mutant{
 		Checks: []history.Check{history.CheckSnapshot}, Faults: []string{"pause-metadata"},
 	},
 	{
+		// A retry stores no fence, so an abandoned attempt is a write of its own.
+		Name:   "no-retry-fence",
+		Edits:  []Edit{{"internal/metadata/shard/attempts.go", "if m.fenceCounts[attempt.InvocationId] > 0 {", "if false {"}},
+		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
+	},
+	{
+		// A retry does not recognize the version of its own first attempt, and fails its condition against it.
+		Name:   "no-invocation-id-in-version",
+		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "operation.PutObject.Object.InvocationId = mutation.Attempt.GetInvocationId()", ""}},
+		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
+	},
+	{
 		// A read ignores the staged writes of its keys.
 		Name:   "no-wait-for-staged",
 		Edits:  []Edit{{"internal/metadata/shard/query_pending.go", "if len(pending) == 0 ||", "if len(pending) >= 0 ||"}},
