@@ -38,7 +38,7 @@ type Mutant struct {
 // volatileEdits make a killed node lose its unsynced writes.
 var volatileEdits = []Edit{
 	{"internal/node/timed_fs.go", "import (", "import (\n\"" + modulePath + "/test/history/mutation/volatile\""},
-	{"internal/node/timed_fs.go", "vfs.Default", "volatile.FS{FS: vfs.Default}"},
+	{"internal/node/timed_fs.go", "vfs.Default", "vfs.FS(volatile.FS{FS: vfs.Default})"},
 }
 
 // BuildBinary builds the mobula command with edits, on a file system that loses unsynced writes.
