@@ -185,8 +185,13 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 	arguments := []string{
 		"node", "--config", c.getConfigDirectory(), "--name", node.Name, "--site", node.Site,
 		"--roles", strings.Join(node.Roles, ","), "--listen", node.Address, "--data-dir", c.GetDataDirectory(node.Name),
-		"--proxy", c.layout.Proxies[node.Site], "--pprof-listen", node.ProfileAddress, "--repair-delay", "30s",
-		"--metrics-listen", node.MetricsAddress, "--replica-rebuild-delay", "30s",
+		"--proxy", c.layout.Proxies[node.Site], "--pprof-listen", node.ProfileAddress, "--metrics-listen", node.MetricsAddress,
+	}
+	// A node refuses a flag that is given twice, so the user's value replaces the default.
+	for _, flag := range []string{"--repair-delay", "--replica-rebuild-delay"} {
+		if !slices.ContainsFunc(c.layout.NodeArguments, func(argument string) bool { return argument == flag || strings.HasPrefix(argument, flag+"=") }) {
+			arguments = append(arguments, flag, "30s")
+		}
 	}
 	storageNodeCount := 0
 	for _, other := range c.layout.Nodes {
