@@ -65,3 +65,11 @@ Six deliberate faults were tried. The tests fail without the segment's fdatasync
 new file, without the fsync of a consolidation's output, and when a segment stays active after a failed fsync. They
 **pass** without the directory fsync that precedes the removal of a consolidated copy's parts: the in-memory file system
 never persists an unsynced removal, so that ordering rests on review alone.
+
+## A disk that other files have filled
+
+Compaction wrote a segment's live records before it removed the segment, so once another file had taken the reserve, deleting
+60% of the small objects freed nothing. A ballast of a whole segment would cost 36 MiB on every node of a local cluster. Punching
+holes alone needs no space, but frees nothing while records smaller than a block alternate between live and deleted. So the store does
+both: when a relocation fails for lack of space, it removes a ballast of 4 MiB and deallocates the segment's dead blocks, which include
+those of the records relocated so far. Each round then frees more than it has written. A reader that loses the race reads again from the new location.

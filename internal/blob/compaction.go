@@ -59,7 +59,13 @@ func (s *Store) maintainSegments() bool {
 	}
 	startTime := time.Now()
 	var due []segmentState
-	for _, state := range s.listSegments() {
+	states := s.listSegments()
+	if len(states) > 0 {
+		if err := s.ensureBallast(); err != nil {
+			s.logger.Warn("creation of the ballast failed", "error", err)
+		}
+	}
+	for _, state := range states {
 		g := state.segment
 		isGrowing := !state.sealed && state.size != g.observedSize
 		g.observedSize = state.size
@@ -140,20 +146,31 @@ func (s *Store) removeSegmentIfEmpty(g *segment) bool {
 // compactSegment relocates the live records of the sealed segment g and removes it. It may use the space
 // reserve. With throttle it is idle for as long as it works. The caller holds compactionMutex.
 func (s *Store) compactSegment(ctx context.Context, g *segment, throttle bool) error {
-	entries := s.collectLiveEntries(g)
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.getOffset(), b.getOffset()) })
+	listEntries := func() []entry {
+		return slices.SortedFunc(slices.Values(s.collectLiveEntries(g)), func(a, b entry) int { return cmp.Compare(a.getOffset(), b.getOffset()) })
+	}
+	entries := listEntries()
 	var corruption error
+	// canReclaim is false from reclaimInPlace until the next progress.
+	canReclaim := true
 	for len(entries) > 0 && ctx.Err() == nil {
 		startTime := time.Now()
-		count := 0
+		count, liveBytes := 0, s.countLiveBytes(g)
 		for batchBytes := int64(0); count < len(entries) && batchBytes < relocationBatchBytes; count++ {
 			batchBytes += entries[count].getRecordSize()
 		}
 		if err := s.relocateRecords(g, entries[:count]); rpc.GetCode(err) == rpc.Corrupt {
 			corruption = err
+		} else if rpc.GetCode(err) == rpc.NoSpace && canReclaim {
+			entries, canReclaim = listEntries(), false
+			if err := s.reclaimInPlace(g, entries); err != nil {
+				s.logger.Warn("deallocation of deleted records failed", "segment", g.path, "error", err)
+			}
+			continue
 		} else if err != nil {
 			return err
 		}
+		canReclaim = canReclaim || s.countLiveBytes(g) < liveBytes
 		entries = entries[count:]
 		if throttle {
 			wait.Pause(ctx, time.Since(startTime))
@@ -163,6 +180,12 @@ func (s *Store) compactSegment(ctx context.Context, g *segment, throttle bool) e
 		return nil
 	}
 	return cmp.Or(corruption, ctx.Err())
+}
+
+func (s *Store) countLiveBytes(g *segment) int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return g.liveBytes
 }
 
 // relocateRecords appends the intact records among entries to the active segment.

@@ -15,6 +15,7 @@
 //	segments/NUMBER-SALT.index         a cache of the segment's live records (segment_index.go)
 //	large/ID-SIZE-NUMBER.data, .crc    a block file (block_file.go)
 //	large/ID-SIZE-NUMBER.parts/        a composed copy: a manifest (manifest.go) and hard links to block files
+//	ballast                            preallocated; removed when compaction finds the disk full (reclaim.go)
 //	incoming/                          uncommitted files; emptied by OpenStore
 //
 // Integers are hexadecimal in names and little-endian in files.

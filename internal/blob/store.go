@@ -78,6 +78,9 @@ type Store struct {
 	lastNumber atomic.Uint32
 	// compactionMutex serializes index file writes, compaction and segment removal. It precedes mutex.
 	compactionMutex sync.Mutex
+	ballastPath     string
+	// hasBallast is guarded by compactionMutex.
+	hasBallast bool
 
 	mutex    sync.RWMutex
 	closed   bool
@@ -101,6 +104,7 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 		segmentDirectory:   config.FS.PathJoin(config.Directory, "segments"),
 		largeDirectory:     config.FS.PathJoin(config.Directory, "large"),
 		incomingDirectory:  config.FS.PathJoin(config.Directory, "incoming"),
+		ballastPath:        config.FS.PathJoin(config.Directory, ballastName),
 		directWriteSlots:   make(chan struct{}, maxDirectWrites),
 		segments:           map[uint32]*segment{},
 		openCopies:         map[largeCopyID]*largeCopy{},

@@ -38,6 +38,14 @@ func (s *Store) open(k key) (openCopy, error) {
 	s.mutex.RUnlock()
 	defer g.release()
 	data, sum, err := g.readRecord(e)
+	if err != nil {
+		s.mutex.RLock()
+		isCurrent := s.findCurrent(e) != nil
+		s.mutex.RUnlock()
+		if !isCurrent {
+			return s.open(k) // reclaimInPlace may have deallocated the record.
+		}
+	}
 	return openCopy{key: k, size: e.getSize(), checksum: sum, data: data}, s.recordCorruption(e, err)
 }
 

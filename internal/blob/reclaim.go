@@ -1,0 +1,57 @@
+package blob
+
+// Compaction needs free space for the records that it relocates. If other files have taken the reserve, it gets that
+// space from the segment itself, by deallocating the blocks without live records, and from a ballast file.
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	ballastName = "ballast"
+	// ballastBytes holds one batch of relocated records and its preallocation.
+	ballastBytes = 4 << 20
+	// diskBlockSize aligns holes, so that no block with live bytes is rewritten.
+	diskBlockSize = 4096
+)
+
+// ensureBallast creates the ballast if the disk has room above the reserve. The caller holds compactionMutex.
+func (s *Store) ensureBallast() error {
+	if s.hasBallast || s.space.diskFreeBytes.Load() < ballastBytes {
+		return nil
+	}
+	file, err := s.fs.OpenReadWrite(s.ballastPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s.hasBallast = true
+	// A file system without preallocation gets an empty ballast.
+	_ = file.Preallocate(0, ballastBytes)
+	return file.Close()
+}
+
+// reclaimInPlace frees space without needing any. live holds all live entries of the sealed segment g,
+// in order of offset. After a crash, a deleted record may come back as a corrupt one. The caller holds compactionMutex.
+func (s *Store) reclaimInPlace(g *segment, live []entry) error {
+	s.removePaths(s.ballastPath)
+	s.hasBallast = false
+	file, err := s.fs.OpenReadWrite(g.path+segmentSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	punchRange := func(start, end int64) {
+		start, end = (start+diskBlockSize-1)/diskBlockSize*diskBlockSize, end/diskBlockSize*diskBlockSize
+		if start < end && err == nil {
+			err = punchHole(file, start, end-start)
+		}
+	}
+	var offset int64
+	for _, e := range live {
+		punchRange(offset, e.getOffset())
+		offset = e.getOffset() + e.getRecordSize()
+	}
+	punchRange(offset, g.size)
+	return errors.Join(err, file.Close())
+}
