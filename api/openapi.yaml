@@ -184,7 +184,7 @@ paths:
       summary: Pin the inputs and start a job
       requestBody:
         required: true
-        description: At most 512 MiB.
+        description: At most 256 MiB.
         content: {application/json: {schema: {$ref: "#/components/schemas/SubmitRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/NewJob"}

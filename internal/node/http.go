@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/api"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/console"
@@ -59,7 +60,8 @@ func (n *Node) startGateway() error {
 	}
 	n.Jobs = job.NewService(n.Objects, n.logger)
 	authenticator := auth.NewAuthenticator(n.Objects)
-	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, n.logger), s3.NewHandler(authenticator, n.Objects)
+	limits := admission.NewController()
+	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, limits, n.logger), s3.NewHandler(authenticator, n.Objects, limits)
 	s3Handler.SetDomains(n.config.HTTPDomains)
 	requestMonitor := n.startMonitor()
 	monitoredAPI, monitoredS3 := requestMonitor.Wrap(monitor.JSON, apiHandler), requestMonitor.Wrap(monitor.S3, s3Handler)
@@ -119,7 +121,7 @@ func (n *Node) startProfiler() error {
 // serveHTTP serves handler until the node closes. Requests in progress then have drain to finish.
 func (n *Node) serveHTTP(name string, listener net.Listener, drain time.Duration, handler http.Handler) {
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, ConnContext: invocation.RecordConnection,
+		Handler: admission.LimitIdleTime(handler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, ConnContext: invocation.RecordConnection,
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
 	n.runListener(name, func() error {

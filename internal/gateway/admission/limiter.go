@@ -1,7 +1,8 @@
-package s3
+package admission
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -25,8 +26,11 @@ const (
 // limiter bounds the requests in progress, so that past capacity the excess is refused instead of queued.
 // A window is slow if most of its small requests exceeded targetLatency. Under overload the limit becomes
 // the completion rate times targetLatency, which by Little's law brings latency back to that target.
-// A stall completes nothing, and so leaves the limit alone.
+// A stall completes nothing, and so leaves the limit alone. A request that waits for its client is in no queue
+// of the cluster, so it does not count, and neither does that time.
 type limiter struct {
+	clientWaitCount atomic.Int64
+
 	mutex        sync.Mutex
 	limit, count int
 	// maximum and minimum bound limit.
@@ -45,7 +49,8 @@ func newLimiter(maximum int) *limiter {
 
 func (l *limiter) admitRequest() error {
 	l.mutex.Lock()
-	count, admitted := l.count, l.count < l.limit
+	count := l.count - int(l.clientWaitCount.Load())
+	admitted := count < l.limit
 	if admitted {
 		l.count++
 	}

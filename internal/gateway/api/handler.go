@@ -6,8 +6,6 @@ package api
 
 import (
 	"encoding/json"
-	"errors"
-	"io"
 	"log/slog"
 	"math"
 	"net/http"
@@ -18,19 +16,13 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
-)
-
-const (
-	// maxSpecBytes bounds a body with a job spec: a million inputs of 500 bytes.
-	maxSpecBytes = 512 << 20
-	// maxBodyBytes bounds every other body.
-	maxBodyBytes = 64 << 10
 )
 
 type access int
@@ -44,6 +36,7 @@ type handler struct {
 	authenticator *auth.Authenticator
 	objects       *object.Service
 	jobs          *job.Service
+	admission     *admission.Controller
 	logger        *slog.Logger
 }
 
@@ -52,6 +45,7 @@ type call struct {
 	*http.Request
 	response http.ResponseWriter
 	user     *clusterpb.User
+	ticket   admission.Ticket
 }
 
 // operation serves a route. The types of its bodies are nil where there is no JSON body.
@@ -101,14 +95,15 @@ func (h *handler) listRoutes() []route {
 }
 
 // NewHandler returns the handler of every path under /_mobula/.
-func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service, logger *slog.Logger) http.Handler {
-	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, logger: logger}
+func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service, limits *admission.Controller, logger *slog.Logger) http.Handler {
+	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, admission: limits, logger: logger}
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {
 		name := route.method + " " + route.path
 		mux.HandleFunc(route.method+" "+api.PathPrefix+route.path, func(response http.ResponseWriter, request *http.Request) {
 			response.Header().Set("X-Content-Type-Options", "nosniff")
-			c := &call{Request: request, response: response}
+			c := &call{Request: request, response: response, ticket: h.admission.NewTicket(response)}
+			defer c.ticket.Release()
 			err := h.authorize(c, route.access)
 			monitored := monitor.GetRequest(response)
 			response.Header().Set(monitor.RequestIDHeader, monitored.ID)
@@ -146,6 +141,7 @@ func (h *handler) authorize(c *call, required access) (err error) {
 	if c.user, err = h.authenticator.Authenticate(c.Request); err != nil {
 		return err
 	}
+	c.ticket.UserID = c.user.Id
 	if required == accessAdministrator && !c.user.Administrator {
 		return rpc.Errorf(rpc.Denied, "user %q is not an administrator", c.user.Name)
 	}
@@ -176,31 +172,13 @@ func withReply[Reply any](serve func(*call) (*Reply, error)) operation {
 func withBody[Body, Reply any](maxBytes int64, serve func(*call, *Body) (*Reply, error)) operation {
 	result := withReply(func(c *call) (*Reply, error) {
 		body := new(Body)
-		if err := decodeBody(http.MaxBytesReader(c.response, c.Body, maxBytes), body); err != nil {
+		if err := c.decodeBody(maxBytes, body); err != nil {
 			return nil, err
 		}
 		return serve(c, body)
 	})
 	result.requestType = reflect.TypeFor[Body]()
 	return result
-}
-
-// decodeBody rejects unknown fields, because an ignored option could change a job's result.
-func decodeBody(reader io.Reader, body any) error {
-	decoder := json.NewDecoder(reader)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(body)
-	if err == nil {
-		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = errors.New("data follows the JSON value")
-		}
-	}
-	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return rpc.Errorf(rpc.Invalid, "request body exceeds the limit of %d bytes", tooLarge.Limit)
-	}
-	return rpc.Errorf(rpc.Invalid, "invalid request body: %w", err)
 }
 
 func writeJSON(response http.ResponseWriter, status int, value any) {

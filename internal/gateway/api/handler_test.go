@@ -38,6 +38,8 @@ func TestRejectsBadRequests(t *testing.T) {
 		{method: "POST", path: "admin/users", body: user + strings.Repeat(" ", 70_000), expectedStatus: 400, expectedText: "exceeds the limit"},
 		{method: "POST", path: "admin/users", body: `{"name":""}`, expectedStatus: 400},
 		{method: "POST", path: "jobs", body: `{"token":`, expectedStatus: 400, expectedText: "invalid request body"},
+		{method: "POST", path: "jobs", body: `{"spec":{"phases":[` + strings.Repeat("{},", 10_000), expectedStatus: 400, expectedText: "10000 objects and arrays"},
+		{method: "POST", path: "jobs", body: `{"token":"\"` + strings.Repeat("{", 10_001) + `"}`, expectedStatus: 400, expectedText: "the token has"},
 		{method: "GET", path: "jobs/x?wait_ms=60001", expectedStatus: 400, expectedText: "wait_ms"},
 		{method: "GET", path: "jobs/x/outputs?offset=-1", expectedStatus: 400, expectedText: "offset"},
 		{method: "GET", path: "jobs/x/results?failed=yes", expectedStatus: 400, expectedText: "failed"},

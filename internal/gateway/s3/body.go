@@ -4,44 +4,47 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/xml"
-	"errors"
 	"hash"
 	"io"
-	"net/http"
-	"time"
+	"slices"
 
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
 const (
-	// idleTimeout frees the resources of a client that neither sends nor receives.
-	idleTimeout = 2 * time.Minute
+	// streamBufferBytes estimates the memory of one streaming upload or download.
+	streamBufferBytes = 4 << 20
 	// maxXMLBytes holds 1,000 keys of maxKeyBytes with every byte escaped, or 10,000 parts with checksums.
 	maxXMLBytes = 8 << 20
-	// xmlMemoryFactor estimates the memory of a decoded document from its size.
-	xmlMemoryFactor = 16
+	// maxXMLTagCount holds those parts, each with nine fields.
+	maxXMLTagCount = 200_100
+	// These estimate the memory for decoding a document. An attribute has an equals sign.
+	xmlMemoryPerByte       = 6
+	xmlMemoryPerTag        = 400
+	xmlMemoryPerEqualsSign = 128
 )
 
 // requestBody reads the verified payload, with an idle timeout and a size limit.
 type requestBody struct {
-	payload  auth.Payload
-	response http.ResponseWriter
+	payload auth.Payload
+	ticket  *admission.Ticket
+	// prefetched has been read from payload, and Read has not returned it yet.
+	prefetched []byte
 	// hash, if set, receives every byte.
 	hash             hash.Hash
 	limit, readCount int64
 	started          bool
 }
 
-func (b *requestBody) Read(buffer []byte) (int, error) {
-	b.started = true
-	controller := http.NewResponseController(b.response)
-	_ = controller.SetReadDeadline(time.Now().Add(idleTimeout))
-	count, err := b.payload.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		// The server keeps reading to detect a disconnect; a deadline would cancel the request.
-		_ = controller.SetReadDeadline(time.Time{})
+func (b *requestBody) Read(buffer []byte) (count int, err error) {
+	if b.started = true; len(b.prefetched) > 0 {
+		count = copy(buffer, b.prefetched)
+		b.prefetched = b.prefetched[count:]
+	} else {
+		count, err = b.ticket.ReadBody(&b.payload, buffer)
 	}
 	if b.hash != nil {
 		b.hash.Write(buffer[:count])
@@ -64,10 +67,38 @@ func newBodyTooLarge(limit int64) error {
 	return newBadRequest("EntityTooLarge", "the body exceeds this operation's limit of %d bytes", limit)
 }
 
-// writeBody writes response bytes with an idle timeout. The server clears the deadline after the response.
-func (e *exchange) writeBody(data []byte) (int, error) {
-	_ = http.NewResponseController(e.response).SetWriteDeadline(time.Now().Add(idleTimeout))
-	return e.response.Write(data)
+// reserveUpload reserves the buffers of a large upload only once its first bytes have arrived, so that a client that stalls before that holds little.
+func (e *exchange) reserveUpload() error {
+	size := e.body.payload.Size
+	if size < 0 || size > streamBufferBytes {
+		size = streamBufferBytes
+	}
+	if err := e.ticket.ReserveMemory(e.ctx, admission.Uploads, min(size, admission.SmallBytes)); err != nil || size <= admission.SmallBytes {
+		return err
+	}
+	e.keepAdmitted()
+	buffer := slices.Grow(e.body.prefetched, admission.SmallBytes-len(e.body.prefetched))
+	for len(buffer) < admission.SmallBytes {
+		count, err := e.ticket.ReadBody(&e.body.payload, buffer[len(buffer):admission.SmallBytes])
+		if buffer = buffer[:len(buffer)+count]; err != nil {
+			size = 0 // The payload repeats its error or its end.
+			break
+		}
+	}
+	e.body.prefetched = buffer
+	return e.ticket.ReserveMemory(e.ctx, admission.Uploads, size)
+}
+
+// newXMLMeter returns a function for DocumentReader.EstimateMemory.
+func newXMLMeter() func([]byte) (int64, error) {
+	tagCount := 0
+	return func(data []byte) (int64, error) {
+		count := bytes.Count(data, []byte("<"))
+		if tagCount += count; tagCount > maxXMLTagCount {
+			return 0, newBadRequest("MalformedXML", "the body exceeds the limit of %d tags", maxXMLTagCount)
+		}
+		return int64(xmlMemoryPerByte*len(data) + xmlMemoryPerTag*count + xmlMemoryPerEqualsSign*bytes.Count(data, []byte("="))), nil
+	}
 }
 
 // readXML reads and verifies the whole body, and decodes it into target. An empty body is accepted if optional is set.
@@ -75,15 +106,8 @@ func (e *exchange) readXML(check integrityCheck, target any, optional bool) erro
 	if err := e.body.setLimit(maxXMLBytes); err != nil {
 		return err
 	}
-	size := e.body.payload.Size
-	if size < 0 {
-		size = maxXMLBytes
-	}
-	if err := e.reserveMemory(size * xmlMemoryFactor); err != nil {
-		return err
-	}
 	check.attach(&e.body)
-	text, err := io.ReadAll(&e.body)
+	text, err := io.ReadAll(&admission.DocumentReader{Context: e.ctx, Ticket: &e.ticket, Source: &e.body, EstimateMemory: newXMLMeter()})
 	if err != nil {
 		return err
 	}

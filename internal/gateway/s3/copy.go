@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -197,7 +198,7 @@ func (e *exchange) openCopySource(source *copySource, rangeText string) (version
 			return 0, 0, err
 		}
 		length = selected.length
-		return selected.offset, length, e.reserveMemory(2 * min(length, streamBufferBytes))
+		return selected.offset, length, e.ticket.ReserveMemory(e.ctx, admission.Downloads, 2*min(length, streamBufferBytes))
 	})
 	return version, reader, length, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -86,7 +87,7 @@ func (e *exchange) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeys {
 		return newBadRequest("MalformedXML", "the request names %d keys; expected 1 to %d", count, maxDeleteKeys)
 	}
-	if err := e.reserveMemory(int64(len(request.Objects)) * deleteMemoryBytes); err != nil {
+	if err := e.ticket.ReserveMemory(e.ctx, admission.Documents, int64(len(request.Objects))*deleteMemoryBytes); err != nil {
 		return err
 	}
 	outcomes, err := e.authorizeDeletions(request.Objects)

@@ -165,7 +165,7 @@ func (e *exchange) writeDocument(status int, d *document) {
 		e.response.WriteHeader(status)
 	}
 	// After a failed write the server closes the connection.
-	_, _ = e.writeBody(text)
+	_, _ = e.ticket.WriteBody(text)
 	if cap(d.buffer) <= maxPooledDocumentBytes {
 		documentPool.Put(d)
 	}
@@ -193,7 +193,7 @@ func (e *exchange) runWithKeepAlive(work func() error) error {
 				e.keptAlive, text = true, xml.Header
 			}
 			// A failed write cancels the request's context, which ends work.
-			_, _ = e.writeBody([]byte(text))
+			_, _ = e.ticket.WriteBody([]byte(text))
 			_ = http.NewResponseController(e.response).Flush()
 		}
 	})

@@ -25,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/s3"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
@@ -81,7 +82,7 @@ func (f *fixture) newClient(endpoint string, configure ...func(*awss3.Options)) 
 // startTLSGateway serves the east gateway's objects over TLS, where the SDK sends checksums in trailers.
 func (f *fixture) startTLSGateway(domains ...string) string {
 	objects := f.GetGateway(clustertest.East).Objects
-	handler := s3.NewHandler(auth.NewAuthenticator(objects), objects)
+	handler := s3.NewHandler(auth.NewAuthenticator(objects), objects, admission.NewController())
 	handler.SetDomains(domains)
 	server := httptest.NewTLSServer(handler)
 	f.t.Cleanup(server.Close)
@@ -208,6 +209,8 @@ func TestAPI(t *testing.T) {
 		"unimplemented features": testUnimplementedFeatures,
 		"presigned URLs":         testPresignedURLs,
 		"checksum algorithms":    testChecksumAlgorithms,
+		"stalled uploads":        testStalledUploads,
+		"too many tags":          testDocumentWithTooManyTags,
 		"rejected bodies":        testRejectedBodies,
 		"wire format":            testWireFormat,
 		"unusual keys":           testUnusualKeys,

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -42,7 +43,7 @@ func (e *exchange) getObject() error {
 		if err := d.selectRange(version); err != nil {
 			return 0, 0, err
 		}
-		return d.selected.offset, d.selected.length, e.reserveStream(d.selected.length)
+		return d.selected.offset, d.selected.length, e.ticket.ReserveMemory(e.ctx, admission.Downloads, min(d.selected.length, streamBufferBytes))
 	})
 	if err != nil {
 		return d.answerSelectionError(err)
@@ -66,7 +67,7 @@ func (d *download) Write(data []byte) (int, error) {
 		return 0, nil
 	}
 	d.sendHeader()
-	count, err := d.writeBody(data)
+	count, err := d.ticket.WriteBody(data)
 	d.writtenCount += int64(count)
 	return count, err
 }

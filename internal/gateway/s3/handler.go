@@ -20,6 +20,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/invocation"
@@ -38,16 +39,16 @@ type Handler struct {
 	domains        []string
 	authenticator  *auth.Authenticator
 	objects        *object.Service
-	admission      *admission
+	admission      *admission.Controller
 	keepAliveDelay time.Duration
 }
 
 // NewHandler returns the S3 endpoint. It must receive request paths unmodified, so it cannot be mounted on an http.ServeMux.
-func NewHandler(authenticator *auth.Authenticator, objects *object.Service) *Handler {
+func NewHandler(authenticator *auth.Authenticator, objects *object.Service, limits *admission.Controller) *Handler {
 	return &Handler{
 		authenticator:  authenticator,
 		objects:        objects,
-		admission:      newAdmission(maxConcurrentRequests, maxBufferBytes),
+		admission:      limits,
 		keepAliveDelay: defaultKeepAliveDelay,
 	}
 }
@@ -70,8 +71,8 @@ type exchange struct {
 	// bucket is set, and authorized, before an operation that declares an access runs.
 	bucket *clusterpb.Bucket
 
-	reservedBytes int64
-	reservation   object.QuotaReservation
+	ticket      admission.Ticket
+	reservation object.QuotaReservation
 	// keptAlive means that status 200 and the XML declaration have been sent.
 	keptAlive bool
 
@@ -86,7 +87,7 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		response.WriteHeader(http.StatusContinue)
 	}
 	e := &exchange{Handler: h, ctx: request.Context(), request: request, response: response, monitored: monitor.GetRequest(response)}
-	e.body.response = response
+	e.ticket, e.body.ticket = h.admission.NewTicket(response), &e.ticket
 	e.setHeader(monitor.RequestIDHeader, e.monitored.ID)
 	if err := e.serveRequest(); err != nil {
 		e.writeError(err)
@@ -101,12 +102,11 @@ func (e *exchange) serveRequest() (err error) {
 		return err
 	}
 	e.setBrowserHeaders()
-	if err := e.admission.selectLimiter(e.request.Method).admitRequest(); err != nil {
+	if err := e.ticket.Admit(e.request.Method); err != nil {
 		return err
 	}
-	start := time.Now()
 	defer func() {
-		e.admission.releaseRequest(e.request.Method, start, e.reservedBytes)
+		e.ticket.Release()
 		e.objects.ReleaseQuota(e.reservation)
 	}()
 
@@ -116,7 +116,7 @@ func (e *exchange) serveRequest() (err error) {
 	if e.user, err = e.authenticator.Verify(e.request, e.query, &e.body.payload); err != nil {
 		return err
 	}
-	e.monitored.User = e.user.Name
+	e.monitored.User, e.ticket.UserID = e.user.Name, e.user.Id
 	if err := e.moveQueryHeaders(); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -55,7 +56,7 @@ func (e *exchange) parseListRequest(limitName, startAfter string) (request listR
 	if request.Limit, err = parseLimit(limitName, e.query.Get(limitName), maxPageEntries); err != nil {
 		return request, err
 	}
-	return request, e.reserveMemory(int64(request.Limit) * listEntryBytes)
+	return request, e.ticket.ReserveMemory(e.ctx, admission.Documents, int64(request.Limit)*listEntryBytes)
 }
 
 // newListDocument starts a listing with the parameters that it echoes.

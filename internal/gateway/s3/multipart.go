@@ -120,6 +120,9 @@ func (e *exchange) uploadPart() error {
 	} else if required != nil && required != check.algorithm && required != algorithmCRC64NVME {
 		return newBadRequest("InvalidRequest", "the part has a %s checksum, but the upload was created with %s", check.algorithm.name, required.name)
 	}
+	if err := e.reserveUpload(); err != nil {
+		return err
+	}
 	writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, e.body.payload.Size)
 	defer writer.Close()
 	partChecksum, err := e.receiveUpload(writer, check)

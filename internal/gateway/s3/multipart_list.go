@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -33,7 +34,7 @@ func (e *exchange) listParts() error {
 	if err != nil {
 		return err
 	}
-	if err := e.reserveMemory(maxPageEntries * listEntryBytes); err != nil {
+	if err := e.ticket.ReserveMemory(e.ctx, admission.Documents, maxPageEntries*listEntryBytes); err != nil {
 		return err
 	}
 	state, err := e.getOpenUpload(true)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -198,6 +199,7 @@ func TestSlowWorkSendsWhitespaceBeforeItsError(t *testing.T) {
 	release := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		e := &exchange{monitored: new(monitor.Request), Handler: &Handler{keepAliveDelay: time.Millisecond}, ctx: request.Context(), request: request, response: response}
+		e.ticket = admission.NewController().NewTicket(response)
 		e.writeError(e.runWithKeepAlive(func() error {
 			<-release
 			return metadata.ErrPreconditionFailed
@@ -218,26 +220,6 @@ func TestSlowWorkSendsWhitespaceBeforeItsError(t *testing.T) {
 	_, err = body.ReadFrom(response.Body)
 	require.NoError(t, err)
 	require.Regexp(t, `^<\?xml[^<]*<Error><Code>PreconditionFailed</Code>`, body.String())
-}
-
-func TestAdmissionBoundsRequestsAndMemory(t *testing.T) {
-	limits := newAdmission(2, streamBufferBytes)
-	newExchange := func() *exchange {
-		return &exchange{monitored: new(monitor.Request), Handler: &Handler{admission: limits}, ctx: t.Context()}
-	}
-	first, second := newExchange(), newExchange()
-	require.NoError(t, limits.writes.admitRequest())
-	require.NoError(t, limits.writes.admitRequest())
-	require.Equal(t, "SlowDown", classifyError(limits.writes.admitRequest()).Code)
-	require.NoError(t, limits.selectLimiter(http.MethodGet).admitRequest())
-
-	require.NoError(t, first.reserveStream(40<<30))
-	require.NoError(t, second.reserveStream(smallBufferBytes))
-	require.Equal(t, "SlowDown", classifyError(second.reserveStream(-1)).Code)
-
-	limits.releaseRequest(http.MethodPut, time.Now(), first.reservedBytes)
-	require.NoError(t, limits.writes.admitRequest())
-	require.NoError(t, second.reserveStream(-1))
 }
 
 func TestWriteConditionIsNeverDropped(t *testing.T) {

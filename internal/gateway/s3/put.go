@@ -21,6 +21,9 @@ func (e *exchange) putObject() error {
 	if err != nil {
 		return err
 	}
+	if err := e.reserveUpload(); err != nil {
+		return err
+	}
 	writer := e.objects.NewWriter(e.ctx, e.bucket, e.key, object.WriteOptions{SizeHint: e.body.payload.Size})
 	defer writer.Close()
 	if attributes.Checksum, err = e.receiveUpload(writer, check); err != nil {
@@ -56,17 +59,11 @@ func (e *exchange) admitUpload() (integrityCheck, error) {
 	if err != nil {
 		return check, err
 	}
-	if err := e.reserveQuota(e.body.payload.Size); err != nil {
-		return check, err
-	}
-	return check, e.reserveStream(e.body.payload.Size)
+	return check, e.reserveQuota(e.body.payload.Size)
 }
 
 // receiveUpload copies the body to writer and verifies it. It returns the checksum to store, if any.
 func (e *exchange) receiveUpload(writer *object.Writer, check integrityCheck) (*metadatapb.ClientChecksum, error) {
-	if size := e.body.payload.Size; size < 0 || size > smallBufferBytes {
-		e.keepAdmitted()
-	}
 	check.attach(&e.body)
 	if _, err := writer.ReadFrom(&e.body); err != nil {
 		return nil, err

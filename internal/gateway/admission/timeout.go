@@ -1,0 +1,37 @@
+package admission
+
+import (
+	"net/http"
+	"time"
+)
+
+// idleTimeout frees the resources of a client that neither sends nor receives.
+const idleTimeout = 2 * time.Minute
+
+// LimitIdleTime gives every write of a response the idle timeout. A request's body must arrive within one
+// such timeout unless Ticket.ReadBody reads it, which bounds the server's draining of a rejected request.
+func LimitIdleTime(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.ContentLength != 0 {
+			_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(idleTimeout)) // As in ReadBody.
+		}
+		timed := timedResponse{response}
+		handler.ServeHTTP(timed, request)
+		// The server still flushes the response, and then clears the deadline.
+		timed.renewDeadline()
+	})
+}
+
+type timedResponse struct{ http.ResponseWriter }
+
+func (r timedResponse) renewDeadline() {
+	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(idleTimeout)) // As in ReadBody.
+}
+
+func (r timedResponse) Write(data []byte) (int, error) {
+	r.renewDeadline()
+	return r.ResponseWriter.Write(data)
+}
+
+// Unwrap is for http.ResponseController.
+func (r timedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
