@@ -27,6 +27,7 @@ import (
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (f *fixture) waitForEmptyDisks() {
@@ -263,10 +264,16 @@ func TestUploadsOfADeletedBucketAreRemoved(t *testing.T) {
 func TestCancelledJobAndAbandonedUploadReturnToBaseline(t *testing.T) {
 	f := newFixture(t, nodetest.Options{Jobs: true}, maintenance.Config{UploadLifetime: 3 * time.Second})
 	if f.GetNode("east-storage-1").Sandboxes == nil {
-		t.Skip("this machine cannot build a sandbox")
+		testenv.SkipUnlessRequired(t, "this machine cannot build a sandbox")
 	}
 	f.putObjects("input/", 10)
-	baseline := f.countStoredCopies()
+	// A hedged write leaves a surplus copy for a while, so the baseline comes from the records.
+	var baseline uint64
+	for key := range f.expected {
+		baseline += uint64(len(f.getBlob(key).Copies))
+	}
+	waitForBaseline := func() { f.waitUntil(func(c *assert.CollectT) { assert.Equal(c, baseline, f.countStoredCopies()) }) }
+	waitForBaseline()
 	id, err := f.client.SubmitJob(f.ctx, &api.JobSpec{
 		Inputs: []string{"s3://" + bucketName + "/input/"},
 		Phases: []api.Phase{{Type: "map", Command: "cat; seq 10000"}, {Type: "reduce", Command: "sleep 600"}},
@@ -274,8 +281,14 @@ func TestCancelledJobAndAbandonedUploadReturnToBaseline(t *testing.T) {
 	require.NoError(t, err)
 	f.waitUntil(func(c *assert.CollectT) { assert.Greater(c, f.countStoredCopies(), baseline) })
 	require.NoError(t, f.client.CancelJob(f.ctx, id))
-	f.startUpload("abandoned", generateBytes(1, largeSize))
-	f.waitUntil(func(c *assert.CollectT) { assert.Equal(c, baseline, f.countStoredCopies()) })
+	// On a busy machine, an upload can expire before its part is stored.
+	f.waitUntil(func(c *assert.CollectT) {
+		upload, err := f.client.CreateMultipartUpload(f.ctx, bucketName, "abandoned", client.PutOptions{})
+		require.NoError(c, err)
+		_, err = f.client.UploadPart(f.ctx, upload, 1, generateBytes(1, largeSize))
+		require.NoError(c, err)
+	})
+	waitForBaseline()
 	f.checkCopies(t, oneCopyPerSite)
 }
 

@@ -69,15 +69,17 @@ func (f *fixture) newContext(timeout time.Duration) context.Context {
 // getClient alternates between the sites.
 func (f *fixture) getClient(number int) *Client { return []*Client{f.east, f.west}[number%2] }
 
-func (f *fixture) getLeaderName(shardID uint32) string {
-	for _, node := range f.ListNodes(clusterpb.Role_ROLE_METADATA) {
-		server, _ := f.servers.Load(node.Name)
-		if server.(*Server).GetStatus()[shardID].Leader == node.ID {
-			return node.Name
+// getLeaderName waits until the shard has a leader.
+func (f *fixture) getLeaderName(shardID uint32) (name string) {
+	f.waitUntil("the shard has a leader", func() bool {
+		for _, node := range f.ListNodes(clusterpb.Role_ROLE_METADATA) {
+			if server, _ := f.servers.Load(node.Name); server.(*Server).GetStatus()[shardID].Leader == node.ID {
+				name = node.Name
+			}
 		}
-	}
-	require.FailNow(f.t, "shard has no leader", "shard %d", shardID)
-	return ""
+		return name != ""
+	})
+	return name
 }
 
 func (f *fixture) waitUntil(description string, condition func() bool) {

@@ -110,8 +110,16 @@ func TestWriteOfUnknownOutcomeIsNotCollected(t *testing.T) {
 	client := map[bool]*Client{true: f.east, false: f.west}[strings.HasPrefix(f.getLeaderName(0), clustertest.East)]
 	f.Network.Partition([2]string{clustertest.East, clustertest.West})
 	ticket, object := openObject(client, "key", 2)
-	err := client.PutObject(f.newContext(4*time.Second), ticket, testBucket, object, nil)
-	require.Equal(t, rpc.SiteUnreachable, rpc.GetCode(err), "error: %v", err)
+	// A busy machine may need several attempts to learn the cause. None may succeed.
+	for timeout := 4 * time.Second; ; timeout *= 2 {
+		err := client.PutObject(f.newContext(timeout), ticket, testBucket, object, nil)
+		require.True(t, rpc.IsTransient(err), "error: %v", err)
+		if rpc.GetCode(err) == rpc.SiteUnreachable {
+			break
+		}
+		require.Less(t, timeout, clustertest.Timeout, "error: %v", err)
+	}
+	f.ctx = f.newContext(clustertest.Timeout)
 	ticket.Close()
 	f.Network.Heal()
 	require.NoError(t, client.ReportProgress(f.ctx))

@@ -1,14 +1,20 @@
 package metadata
 
 import (
+	"context"
 	"fmt"
+	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -142,15 +148,40 @@ func TestAbandonedHoldExpires(t *testing.T) {
 func TestBarrierRepeatsAfterLapse(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, 0)
-	// An older hold with a deferred write keeps the first attempt queued beyond its timeout.
-	_, err := f.east.beginHold(f.ctx, 0, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "older", Attempt: 1, TimeoutMs: 2000, Selectors: selectPrefix("")})
+	// An older hold with a deferred write keeps the barrier queued until the test has seen its second attempt.
+	_, err := f.east.beginHold(f.ctx, 0, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "older", Attempt: 1, TimeoutMs: math.MaxUint32, Selectors: selectPrefix("")})
 	require.NoError(t, err)
 	ticket, object := openObject(f.east, "key", 1)
-	err = f.east.PutObject(f.newContext(300*time.Millisecond), ticket, testBucket, object, nil)
+	putContext, cancelPut := context.WithCancel(f.ctx)
+	defer cancelPut()
+	putResult := make(chan error, 1)
+	go func() { putResult <- f.east.PutObject(putContext, ticket, testBucket, object, nil) }()
+	f.waitUntil("the write is deferred", func() bool {
+		server, _ := f.servers.Load(f.getLeaderName(0))
+		isWaiting := false
+		query := &metadatapb.Query{Operation: &metadatapb.Query_WaitForMutation{WaitForMutation: ticket.ID}}
+		return server.(*Server).replicas[0].Load().group.View(f.ctx, 0, func(database *pebble.DB) error {
+			answer, err := shard.RunQuery(database, query)
+			isWaiting = answer.GetWaiting()
+			return err
+		}) == nil && isWaiting
+	})
+	cancelPut()
+	err = <-putResult
 	require.True(t, rpc.IsTransient(err), "error: %v", err)
 
-	snapshot, err := f.west.PinSnapshot(f.ctx, SnapshotRequest{ID: "younger", Selectors: selectPrefix("")})
-	require.NoError(t, err)
+	var snapshot *Snapshot
+	var barrier errgroup.Group
+	barrier.Go(func() (err error) {
+		snapshot, err = f.west.PinSnapshot(f.ctx, SnapshotRequest{ID: "younger", Selectors: selectPrefix("")})
+		return err
+	})
+	f.waitUntil("the barrier has been repeated", func() bool {
+		pins, err := collectShard(f.ctx, f.west, 0, newTableQuery(metadatapb.Table_TABLE_PINS), (*metadatapb.Answer).GetPins)
+		return err == nil && slices.ContainsFunc(pins, func(pin *metadatapb.Pin) bool { return pin.SnapshotId == "younger" && pin.Attempt > 1 })
+	})
+	require.NoError(t, f.east.endHolds(f.ctx, "older", 1, direct))
+	require.NoError(t, barrier.Wait())
 	require.Equal(t, map[string]int64{"key": 1}, f.scanSizes(snapshot))
 	require.NoError(t, f.east.PutObject(f.ctx, ticket, testBucket, object, nil))
 	require.Empty(t, f.listGarbage(firstNode))

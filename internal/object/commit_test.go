@@ -58,12 +58,27 @@ func TestRepeatedCompletionWaitsForBothSites(t *testing.T) {
 		return err
 	}
 
-	require.True(t, rpc.IsTransient(completeUpload(2*time.Second)), "the first completion reaches one data site")
-	require.True(t, rpc.IsTransient(completeUpload(3*time.Second)), "the repeated completion")
-	running.Links.SetCuts()
-	require.Eventually(t, func() bool {
+	// requireUnconfirmed repeats the completion, with a longer timeout each time, until a replica has named the missing site.
+	requireUnconfirmed := func() {
+		for timeout := 2 * time.Second; ; timeout *= 2 {
+			err := completeUpload(timeout)
+			require.True(t, rpc.IsTransient(err), "error: %v", err)
+			if rpc.GetCode(err) == rpc.SiteUnreachable {
+				return
+			}
+			require.Less(t, timeout, clustertest.Timeout, "error: %v", err)
+		}
+	}
+	// The first completion must commit, through the witness, or there is nothing to repeat.
+	for start := time.Now(); ; {
+		requireUnconfirmed()
 		state, err := objects.GetUpload(t.Context(), bucket, "key", upload.Id, false)
-		// Without a committed first completion there is nothing to repeat.
-		return err == nil && (state.Completed == nil || completeUpload(clustertest.Timeout) == nil)
-	}, clustertest.Timeout, 10*time.Millisecond)
+		if err == nil && state.Completed != nil {
+			break
+		}
+		require.Less(t, time.Since(start), clustertest.Timeout, "no completion was committed; error: %v", err)
+	}
+	requireUnconfirmed()
+	running.Links.SetCuts()
+	require.Eventually(t, func() bool { return completeUpload(clustertest.Timeout) == nil }, clustertest.Timeout, 10*time.Millisecond)
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // coresPerCluster sets how many clusters one test binary runs at a time.
@@ -170,6 +171,5 @@ func RequireTool(t *testing.T, nameOrPath string) {
 
 // SkipForMissingTool skips the test, or fails it in CI.
 func SkipForMissingTool(t *testing.T, tool string) {
-	require.Empty(t, os.Getenv("MOBULA_REQUIRE_TOOLS"), "%s is not installed", tool)
-	t.Skipf("%s is not installed", tool)
+	testenv.SkipUnlessRequired(t, "%s is not installed", tool)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -73,7 +74,7 @@ func (f *topologyFixture) requireServiceWithoutReplicas(name, expectedProblem st
 
 func TestFullMetadataDiskLeavesOtherRolesRunningAndRecovers(t *testing.T) {
 	if output, err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
-		t.Skipf("a small file system needs user namespaces: %v: %s", err, output)
+		testenv.SkipUnlessRequired(t, "a small file system needs user namespaces: %v: %s", err, output)
 	}
 	f := newTopologyFixture(t, devcluster.Options{})
 	directory := f.GetDataDirectory(combinedNode)

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const ordinaryUserID = 4242
@@ -144,7 +145,7 @@ func (s testSandbox) requireFailure(command string, code api.TaskErrorCode, mess
 func (s testSandbox) requirePrograms(names ...string) {
 	for _, name := range names {
 		if findProgram(systemPathValue, name) == "" {
-			s.Skipf("%s is not installed", name)
+			testenv.SkipUnlessRequired(s, "%s is not installed", name)
 		}
 	}
 }
