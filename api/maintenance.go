@@ -70,6 +70,8 @@ type CollectionReport struct {
 	// GarbageCount counts the deleted copies that records once referenced, and OrphanCount the others.
 	GarbageCount int64 `json:"garbage_count"`
 	OrphanCount  int64 `json:"orphan_count"`
+	// KeptCount counts the copies that no record references and that stay, because the metadata may have lost their records.
+	KeptCount int64 `json:"kept_count"`
 	// SkippedNodes names the storage nodes that are down.
 	SkippedNodes []string `json:"skipped_nodes"`
 }

@@ -311,6 +311,8 @@ paths:
   /admin/gc:
     post:
       summary: Collect garbage and compact now (administrators only)
+      parameters:
+        - {name: delete_kept, in: query, schema: {type: boolean}, description: Also delete the copies that kept_count counts.}
       responses:
         "200":
           description: The collection has ended.
@@ -356,6 +358,15 @@ paths:
     post:
       summary: Remove a node permanently (administrators only)
       parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/restore:
+    post:
+      summary: Continue the Raft groups that have lost metadata, and delete nothing (administrators only)
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
@@ -633,6 +644,7 @@ components:
       properties:
         garbage_count: {type: integer}
         orphan_count: {type: integer}
+        kept_count: {type: integer, description: Copies that no record references and that were kept at a restore.}
         skipped_nodes: {type: array, items: {type: string}, description: Storage nodes that are down.}
     ShellSpec:
       type: object
@@ -785,6 +797,8 @@ components:
         forced_recovery_count: {type: integer}
         applied_index: {type: integer}
         silent_site: {type: string, description: A data site that does not acknowledge.}
+        stop_reason: {type: string, description: "Why the group does not serve, unless it only lacks a majority."}
+        metadata_lost: {type: boolean, description: The group lacks entries that it had committed.}
         replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
     ReplicaStatus:
       type: object

@@ -6,7 +6,7 @@ const (
 	// HealthDegraded serves every request with less redundancy than configured.
 	HealthDegraded = "degraded"
 	HealthReadOnly = "read-only"
-	// HealthUnavailable has a Raft group without a leader that the gateway can reach.
+	// HealthUnavailable has a Raft group that has lost metadata, or has no leader that the gateway can reach.
 	HealthUnavailable = "unavailable"
 )
 
@@ -42,8 +42,12 @@ type GroupStatus struct {
 	ForcedRecoveryCount uint64 `json:"forced_recovery_count"`
 	AppliedIndex        uint64 `json:"applied_index"`
 	// SilentSite is a data site that does not acknowledge the leader's entries.
-	SilentSite string          `json:"silent_site,omitempty"`
-	Replicas   []ReplicaStatus `json:"replicas"`
+	SilentSite string `json:"silent_site,omitempty"`
+	// StopReason says why the group does not serve, unless it only lacks a majority.
+	StopReason string `json:"stop_reason,omitempty"`
+	// MetadataLost is set if the group lacks entries that it had committed.
+	MetadataLost bool            `json:"metadata_lost,omitempty"`
+	Replicas     []ReplicaStatus `json:"replicas"`
 }
 
 // ReplicaStatus describes one replica of a Raft group.

@@ -40,6 +40,11 @@ func (c *Client) AddSite(ctx context.Context, name string, change api.ChangeRequ
 	return c.requestChange(ctx, "sites/"+escapeSegment(name)+"/add", change)
 }
 
+// RestoreMetadata plans, or carries out, the continuation of the Raft groups that have lost metadata. It requires an administrator.
+func (c *Client) RestoreMetadata(ctx context.Context, change api.ChangeRequest) (*api.ChangePlan, error) {
+	return c.requestChange(ctx, "restore", change)
+}
+
 // SetBucketSettings applies settings to a bucket's new objects at once, and to its existing ones in the background. It requires an administrator.
 func (c *Client) SetBucketSettings(ctx context.Context, bucket string, settings api.BucketSettings) error {
 	_, err := callAPI[api.BucketSettings](ctx, c, request{method: http.MethodPut, path: "admin/buckets/" + escapeSegment(bucket) + "/settings", holdTime: changeHoldTime}, settings)

@@ -15,6 +15,11 @@ func (c *Client) CollectGarbage(ctx context.Context) (*api.CollectionReport, err
 	return callAPI[api.CollectionReport](ctx, c, request{method: http.MethodPost, path: "admin/gc", holdTime: longHoldTime}, nil)
 }
 
+// DeleteKeptCopies is CollectGarbage, and also deletes for good the copies that CollectionReport.KeptCount counts.
+func (c *Client) DeleteKeptCopies(ctx context.Context) (*api.CollectionReport, error) {
+	return callAPI[api.CollectionReport](ctx, c, request{method: http.MethodPost, path: "admin/gc", query: url.Values{"delete_kept": {"true"}}, holdTime: longHoldTime}, nil)
+}
+
 // CheckCopies checks every record against its copies, and with verify against all their bytes. It requires
 // an administrator. A check that is interrupted starts again, unless it has already visited a problem.
 func (c *Client) CheckCopies(ctx context.Context, verify bool, visit func(*api.FsckProblem) error) (*api.FsckSummary, error) {

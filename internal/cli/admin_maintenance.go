@@ -64,9 +64,14 @@ func printFsckProblem(output io.Writer, problem *api.FsckProblem) error {
 
 func newAdminGCCommand() *cobra.Command {
 	command := &cobra.Command{Use: "gc", Short: "Collect garbage and compact now, and return when done", Args: cobra.NoArgs}
+	deleteKept := command.Flags().Bool("delete-kept", false, "also delete, for good, the copies without a record that were kept at a restore or a forced recovery")
 	asJSON := addJSONFlag(command)
 	command.RunE = runWithClient(func(in *invocation) error {
-		report, err := in.client.CollectGarbage(in.ctx)
+		collect := in.client.CollectGarbage
+		if *deleteKept {
+			collect = in.client.DeleteKeptCopies
+		}
+		report, err := collect(in.ctx)
 		if err != nil {
 			return err
 		}
@@ -75,6 +80,9 @@ func newAdminGCCommand() *cobra.Command {
 		}
 		if len(report.SkippedNodes) > 0 {
 			fmt.Fprintln(in.stderr, "warning: skipped nodes that are down:", escapeText(strings.Join(report.SkippedNodes, ", ")))
+		}
+		if report.KeptCount > 0 {
+			fmt.Fprintf(in.stderr, "kept %d copies whose records may have been lost; --delete-kept deletes them\n", report.KeptCount)
 		}
 		_, err = fmt.Fprintf(in.stdout, "deleted %d unlinked copies and %d orphans\n", report.GarbageCount, report.OrphanCount)
 		return err

@@ -30,6 +30,16 @@ func newAdminSiteCommand() *cobra.Command {
 	)
 }
 
+func newAdminRestoreCommand() *cobra.Command {
+	command := newChangeCommand("restore", "Continue after metadata was lost or rolled back, and delete nothing",
+		"continue although replicas that may be intact do not answer",
+		func(c *client.Client, ctx context.Context, _ string, request api.ChangeRequest) (*api.ChangePlan, error) {
+			return c.RestoreMetadata(ctx, request)
+		})
+	command.Args = cobra.NoArgs
+	return command
+}
+
 // newChangeCommand returns a command that prints a plan, and applies it with --yes. It has --force if forceUsage is set.
 func newChangeCommand(use, summary, forceUsage string, change func(*client.Client, context.Context, string, api.ChangeRequest) (*api.ChangePlan, error)) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
@@ -40,7 +50,7 @@ func newChangeCommand(use, summary, forceUsage string, change func(*client.Clien
 	}
 	asJSON := addJSONFlag(command)
 	command.RunE = runWithClient(func(in *invocation) error {
-		plan, err := change(in.client, in.ctx, in.arguments[0], request)
+		plan, err := change(in.client, in.ctx, command.Flags().Arg(0), request)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ const (
 // executeCommand returns the rows that command writes to m at version. It is deterministic and modifies nothing.
 func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clusterpb.Row, error) {
 	// Each command has its own map version, so an ID derived from it is never reused.
-	newID := version + max(IntermediateBucketID, AdministratorID)
+	newID := computeID(version)
 	switch operation := command.Operation.(type) {
 	case nil:
 		return nil, nil

@@ -16,6 +16,7 @@
 //
 //	"f"                     format version, one byte
 //	"v"                     map version, 8 bytes, big-endian
+//	"e"                     first version of an epoch that began without a map
 //	"r" kind identifier     clusterpb.Row
 //	"o" command ID          clusterpb.Outcome
 //	"s" map version         the ID of the command that produced this version

@@ -60,9 +60,14 @@ func (c *Config) buildTopologyRows() []*clusterpb.Row {
 	return rows
 }
 
+// NewInitialAdministrator returns the first user.
+func NewInitialAdministrator() *clusterpb.User {
+	return &clusterpb.User{Id: AdministratorID, Name: administratorName, Administrator: true}
+}
+
 // buildInitialRows returns the rows that the control group's first command installs.
 func (c *Config) buildInitialRows() []*clusterpb.Row {
 	return append(c.buildTopologyRows(),
-		newUserRow(&clusterpb.User{Id: AdministratorID, Name: administratorName, Administrator: true}),
+		newUserRow(NewInitialAdministrator()),
 		newAccessKeyRow(&clusterpb.AccessKey{Id: c.Administrator.AccessKey, Secret: c.Administrator.SecretKey, UserId: AdministratorID}))
 }

@@ -16,6 +16,11 @@ const ControlGroup consensus.GroupID = 0
 // GetShardGroup returns the Raft group of a metadata shard.
 func GetShardGroup(shard uint32) consensus.GroupID { return consensus.GroupID(shard + 1) }
 
+// GetShard is the inverse of GetShardGroup.
+func GetShard(group consensus.GroupID) (shard uint32, isShard bool) {
+	return uint32(group) - 1, group != ControlGroup
+}
+
 // IntermediateBucketID is the bucket of jobs' intermediate outputs. No user can name it.
 // It is in every Map, with generation 1. User buckets have larger IDs.
 const IntermediateBucketID = 1

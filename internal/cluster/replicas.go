@@ -142,6 +142,7 @@ func buildReplicaReport(state *consensus.Inspection) *clusterpb.ReplicaReport {
 		Voters: rpc.ConvertIDs[uint32](state.Voters), Learners: rpc.ConvertIDs[uint32](state.Learners), SilentSite: state.SilentSite,
 		HashMismatch: state.HashMismatchIndex != 0 && state.HashMismatchIndex == state.StateHashIndex,
 		DiscardCount: uint32(state.DiscardCount), DiscardReason: state.DiscardReason,
+		Blocker: state.Blocker, HaltReason: state.HaltReason, MarkTerm: state.MarkTerm, IsBehindMark: state.IsBehindMark,
 	}
 	if state.Failure != nil {
 		report.Failure = state.Failure.Error()

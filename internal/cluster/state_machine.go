@@ -31,7 +31,7 @@ type stateMachine struct {
 	// working includes the applied commands that are not yet published, and pending holds their rows.
 	working *Map
 	pending []*clusterpb.Row
-	// skippedVersions is set if pending includes a forced topology change.
+	// skippedVersions is set if pending includes a forced topology change or a new epoch.
 	skippedVersions bool
 	// formatVersion is the highest format version of the applied commands. A command of an earlier version
 	// must write exactly the rows that its release wrote: another replica may have applied it before the upgrade.
@@ -160,7 +160,8 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 		if len(command.InitialRows) == 0 {
 			return encodeOutcome(nil, rpc.Errorf(rpc.NotReady, "the cluster map is not initialized"))
 		}
-		if err := s.writeRows(batch, version, command.InitialRows); err != nil {
+		var err error
+		if version, err = s.installInitialRows(batch, command.InitialRows); err != nil {
 			return nil, err
 		}
 	}

@@ -37,6 +37,7 @@ type applyReport struct {
 	outcomes   []proposalOutcome
 	changes    []*raftpb.ConfChange
 	membership *consensuspb.Membership
+	haltReason string
 }
 
 // applier runs the state machine. Raft bounds its queue by maxApplyingBytes.
@@ -121,17 +122,19 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 	batch := d.NewIndexedBatch()
 	defer batch.Close()
 	report := applyReport{membership: a.state.membership}
-	isHashDue := false
+	state, isHashDue := appliedState{entryID: a.state.entryID, history: a.state.history}, false
 	for count < len(entries) && batch.Len() < applyBatchBytes && !isHashDue {
 		entry := entries[count]
-		if isHashDue, err = a.applyEntry(batch, entry, &report); err != nil {
+		isApplied, err := a.advanceHistory(batch, &state, entry)
+		if err == nil && !isApplied {
+			isHashDue, err = a.applyEntry(batch, entry, &report)
+		}
+		if err != nil {
 			return 0, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
 		count++
 	}
-	report.entries = entries[:count]
-	last := entries[count-1]
-	state := appliedState{entryID: entryID{term: last.GetTerm(), index: last.GetIndex()}, membership: report.membership}
+	report.entries, report.haltReason, state.membership = entries[:count], state.haltReason, report.membership
 	if damage := d.damage.Load(); damage != nil {
 		return 0, *damage
 	}

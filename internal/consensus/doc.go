@@ -19,6 +19,7 @@
 //   - An entry is committed only when every lease holder has it. See lease.go.
 //   - A follower may commit an entry before its leader does. See notice.go.
 //   - Any start may follow a loss of synced data. See recovery.go.
+//   - A group whose replicas have all lost committed entries does not serve. See marks.go.
 //
 // # Files
 //

@@ -14,11 +14,15 @@ import (
 //
 //	kindCommands | proposer's incarnation u64 | sequence u64 | fields
 //	kindStateHash
+//	kindNonce | nonce u64
+//	kindHalt | reason
 //
 // A field is a length as a uvarint, and that many bytes.
 const (
 	kindCommands       = 1
 	kindStateHash      = 2
+	kindNonce          = 3
+	kindHalt           = 4
 	commandHeaderBytes = 17
 )
 

@@ -128,7 +128,7 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 			return
 		}
 		r.handleReady()
-		generation, _ := SplitTerm(max(highestTerm, r.log.term))
+		generation, _ := SplitTerm(max(highestTerm, r.log.term, r.status.MarkTerm))
 		term := ((generation+1)<<lineageBits|rand.Uint64N(1<<lineageBits))<<electionBits + 1
 		entries, err := r.buildPromotionEntries(term)
 		if err != nil {

@@ -78,8 +78,18 @@ type Status struct {
 	AppliedIndex uint64
 	// Recovering is set while the replica neither votes nor answers.
 	Recovering bool
-	Voters     []rpc.NodeID
-	Learners   []rpc.NodeID
+	// Blocker says why a replica that has had no leader since its start is recovering, unless it only lacks a majority.
+	Blocker string
+	// IsBehindMark is set if Blocker is a mark that is beyond every log that the replica has heard of.
+	IsBehindMark bool
+	// HaltReason is set while the group refuses all requests because it has lost entries. See history.go.
+	HaltReason string
+	// MarkTerm is the highest term of a mark that the replica collected at its start, or has refused.
+	MarkTerm uint64
+	// SiteIndex is the last entry known to be committed and durable in every data site.
+	SiteIndex uint64
+	Voters    []rpc.NodeID
+	Learners  []rpc.NodeID
 	// LeaseHolder is the replica of this site that answers requests soonest, or 0. It is a hint for a Router.
 	LeaseHolder rpc.NodeID
 	// SilentSite names a data site that does not acknowledge the leader's messages.
@@ -238,7 +248,9 @@ func (g *Group) requestReadIndex(ctx context.Context) (uint64, error) {
 // but fails with NotReady if the replica stays in recovery.
 func (g *Group) View(ctx context.Context, minimumIndex uint64, view func(database *pebble.DB) error) error {
 	isReady := func(status *Status) bool { return !status.Recovering }
-	if g.GetStatus().Recovering {
+	if status := g.GetStatus(); status.HaltReason != "" {
+		return g.newHaltedError(status.HaltReason)
+	} else if status.Recovering {
 		recoveryCtx, cancel := context.WithTimeout(ctx, startupTimeout)
 		defer cancel()
 		if err := g.waitForStatus(recoveryCtx, isReady); errors.Is(err, context.DeadlineExceeded) {
@@ -291,6 +303,9 @@ func (g *Group) publishStatus(status *Status, lease leaseView) {
 }
 
 func (g *Group) newRecoveringError() error {
+	if blocker := g.GetStatus().Blocker; blocker != "" {
+		return rpc.Errorf(rpc.NotReady, "replica of group %d on node %s does not serve: %s", g.config.ID, g.host.self.Name, blocker)
+	}
 	return rpc.Errorf(rpc.NotReady, "replica of group %d on node %s is recovering", g.config.ID, g.host.self.Name)
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	// It is called often, on the event loop, and must not block.
 	DataSites func() []string
 	Logger    *slog.Logger
+	// RequireMarks makes a group whose replicas have all restarted wait for a storage node. See marks.go.
+	RequireMarks bool
 
 	// CacheBytes is the memory for the block cache and memtables of all groups. The default is 512 MiB.
 	CacheBytes int64
@@ -114,6 +116,7 @@ func OpenHost(config Config) (*Host, error) {
 	h.loop.start(log)
 	packetMethod.HandleInline(config.Transport, h.loop.receivePacket)
 	snapshotMethod.Handle(config.Transport, h.snapshots.serveChunk)
+	MarksMethod.Handle(config.Transport, h.serveMarks)
 	return h, nil
 }
 

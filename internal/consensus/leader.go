@@ -63,6 +63,7 @@ func (r *replica) startLeading() {
 	}
 	r.notices = notices{}
 	r.startLeasing()
+	r.proposeNonce()
 	// Followers do not hear each other, so only a site that was already silent counts as silent.
 	for _, id := range r.status.Voters {
 		if id != r.self && r.getSite(id) != r.status.SilentSite {

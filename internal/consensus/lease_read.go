@@ -57,7 +57,7 @@ type cachedSpans struct {
 type spanCache [spanCacheSize]atomic.Pointer[cachedSpans]
 
 func (r *replica) buildLeaseView() leaseView {
-	if r.leaseExpiry <= r.loop.clock || !r.shouldHoldLease() {
+	if r.leaseExpiry <= r.loop.clock || !r.shouldHoldLease() || r.status.HaltReason != "" {
 		return leaseView{}
 	}
 	log := r.log

@@ -222,6 +222,9 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 		r.replicatedIndex, r.status.SilentSite = envelope.ReplicatedIndex, envelope.SilentSite
 	}
 	r.receiveProposals(p, envelope.Proposals)
+	if envelope.HaltReason != "" && r.isLeader() {
+		r.requestHalt(envelope.HaltReason)
+	}
 	if envelope.StateHash != nil {
 		p.stateHash = envelope.StateHash
 		r.compareStateHashes()
@@ -238,9 +241,9 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 	switch messageType {
 	case raftpb.MsgPreVote:
 		// The rejection of an old term is how a candidate learns the current one.
-		return !id.isBehind(r.surveyEntry)
+		return !r.isOutdated(id)
 	case raftpb.MsgVote:
-		return !id.isBehind(r.surveyEntry) && message.Term > r.surveyTerm
+		return !r.isOutdated(id) && message.Term > r.surveyTerm
 	case raftpb.MsgVoteResp:
 		if !isCurrentEpoch || message.Term == r.abandonedTerm {
 			return false

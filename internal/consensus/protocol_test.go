@@ -29,7 +29,8 @@ func TestSurveyThreshold(t *testing.T) {
 		{"two of three peers", five[:4], nil, filled, []uint64{filled, filled}, surveySufficient},
 		{"two of four peers", five, nil, filled, []uint64{filled, filled}, surveyInsufficient},
 		{"three of four peers", five, nil, empty, []uint64{filled, filled, filled}, surveySufficient},
-		{"first boot", five, five, empty, []uint64{empty, empty, empty}, surveySufficient},
+		{"first boot, or four lost disks", five, five, empty, []uint64{empty, empty, empty}, surveyInsufficient},
+		{"first boot", five, five, empty, []uint64{empty, empty, empty, empty}, surveyComplete},
 		{"two lost disks and a silent peer", five, five, empty, []uint64{empty, filled, filled}, surveyInsufficient},
 		{"two lost disks and all peers", five, five, empty, []uint64{empty, filled, filled, filled}, surveyComplete},
 		{"lost disk of the only initial voter", five[:1], five[:3], empty, nil, surveyInsufficient},
@@ -230,7 +231,7 @@ func TestLostProposalIsResentOnce(t *testing.T) {
 func TestSurveyDiscardsRepliesOfEndedIncarnations(t *testing.T) {
 	runScript(t, func(s scriptedPeers) {
 		deliverReply := func(peerIndex int, echoedEpoch uint32, knownIncarnations ...uint64) {
-			reply := &consensuspb.SurveyReply{Incarnation: s.group.incarnation, Term: 1, LastTerm: initialEntry.term, LastIndex: initialEntry.index}
+			reply := &consensuspb.SurveyReply{Incarnation: s.group.incarnation, Term: 2, LastTerm: 2, LastIndex: 2}
 			s.deliver(peerIndex, &consensuspb.Envelope{SurveyReply: reply, EchoedEpoch: echoedEpoch, KnownIncarnations: knownIncarnations})
 		}
 		previousEpoch := s.getPeer(s.ids[0]).epoch

@@ -105,7 +105,7 @@ func (r *replica) finishApply(report applyReport) {
 		r.group.logger.Info("membership changed", "voters", r.status.Voters, "learners", r.status.Learners)
 	}
 	last := report.entries[len(report.entries)-1]
-	r.log.appliedIndex, r.lastApplyProgress = last.GetIndex(), r.loop.now
+	r.log.appliedIndex, r.lastApplyProgress, r.status.HaltReason = last.GetIndex(), r.loop.now, report.haltReason
 	r.step(&raftpb.Message{
 		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.self)), Entries: report.entries,
 	})

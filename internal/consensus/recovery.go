@@ -87,8 +87,11 @@ func (s survey) evaluate(self rpc.NodeID, own *consensuspb.SurveyReply, desiredV
 		if generation, _ := SplitTerm(term); generation > 0 {
 			return surveyInsufficient
 		}
-		// A new group, unless the initial voters have since been replaced.
-		return min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true))
+		// Any member that has not replied may hold the group. The initial voters may since have been replaced.
+		if min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true)) != surveyComplete {
+			return surveyInsufficient
+		}
+		return surveyComplete
 	}
 	// Two replicas that both lost their disks cannot vouch for each other.
 	return s.evaluateVoters(self, membership.Voters, getLastEntry(own) != initialEntry)
@@ -136,7 +139,13 @@ type recovery struct {
 }
 
 func (r *replica) isBehindSurvey() bool {
-	return r.isIsolated || r.log.getLastID().isBehind(r.surveyEntry)
+	return r.isIsolated || r.isOutdated(r.log.getLastID())
+}
+
+// isOutdated reports whether a log that ends at last may lack a committed entry. A leader's
+// log replaces the marks as evidence: it has their entries, or the group is about to halt.
+func (r *replica) isOutdated(last entryID) bool {
+	return last.isBehind(r.surveyEntry) || !r.hasSeenLeader && last.isBehind(r.markEntry)
 }
 
 func (r *replica) startSurvey() {
@@ -180,7 +189,11 @@ func (r *replica) sendSurveyRequests() {
 
 func (r *replica) buildSurveyReply() *consensuspb.SurveyReply {
 	last := r.log.getLastID()
-	return &consensuspb.SurveyReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership}
+	reply := &consensuspb.SurveyReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership, Participating: !r.isIsolated}
+	if !r.hasSeenLeader {
+		reply.Mark, reply.MarkHolder = &consensuspb.Mark{Term: r.markEntry.term, Index: r.markEntry.index}, r.markHolder
+	}
+	return reply
 }
 
 func (r *replica) answerSurvey(p *peer, incarnation uint64) {
@@ -218,11 +231,19 @@ func (r *replica) receiveSurveyReply(p *peer, reply *consensuspb.SurveyReply) {
 	if r.survey != nil && reply.Incarnation == r.group.incarnation && len(p.possibleIncarnations) == 1 {
 		reply.LeaderConfirmed = reply.LeaderConfirmed && r.isIsolated
 		r.survey[p.id] = reply
+		r.recordMark(reply.MarkHolder, entryID{term: reply.Mark.GetTerm(), index: reply.Mark.GetIndex()})
 		r.checkSurvey()
 	}
 }
 
 func (r *replica) evaluateSurvey() surveyProgress {
+	if r.isAwaitingMarks() {
+		return surveyInsufficient
+	}
+	return r.evaluateReplies()
+}
+
+func (r *replica) evaluateReplies() surveyProgress {
 	return r.survey.evaluate(r.self, r.buildSurveyReply(), r.group.getDesiredVoters())
 }
 

@@ -135,11 +135,11 @@ func TestLeaderVouchesForReplicaThatReachesTwoPeers(t *testing.T) {
 	require.Equal(t, count, c.read("witness-1", "key"))
 }
 
-func TestBootAndFullRestartWithOneNodeDown(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, fiveVoters)
+func TestFullRestartWithOneNodeDown(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.waitForLeader(fiveVoters...)
+	c.crash("east-2")
 	names := excludeNames(fiveVoters, "east-2")
-	c.start(names...)
 	count := c.write("west-1", "key", AllSites)
 	c.crash(names...)
 	c.start(names...)

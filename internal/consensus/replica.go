@@ -60,6 +60,7 @@ type replica struct {
 	peerSet
 	applyLag
 	recovery
+	markCollection
 	forcedRecovery
 	leadership
 	proposer
@@ -90,6 +91,7 @@ func (r *replica) restartNode(state appliedState) {
 	log.appliedIndex, r.lastApplyProgress = state.index, r.loop.now
 	r.sampleIndex, r.sampleTime, r.isLagging = 0, r.loop.now, false
 	r.setMembership(state.membership)
+	r.status.HaltReason = state.haltReason
 	if state.discardReason != nil {
 		r.status.DiscardCount++
 		r.status.DiscardReason = state.discardReason.Error()
@@ -194,6 +196,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.tickRecovery()
+	r.updateBlocker()
 	if r.isLeader() {
 		r.tickLeader()
 	}
@@ -230,7 +233,7 @@ func (r *replica) advance() {
 }
 
 func (r *replica) publishStatus() {
-	r.status.AppliedIndex, r.status.Recovering = r.log.appliedIndex, r.isRecovering()
+	r.status.AppliedIndex, r.status.SiteIndex, r.status.Recovering = r.log.appliedIndex, r.siteIndex, r.isRecovering()
 	r.group.publishStatus(&r.status, r.buildLeaseView())
 }
 
@@ -251,6 +254,7 @@ func (r *replica) observeLeader() {
 	r.dropLease()
 	r.setHolders(nil)
 	if leader != 0 {
+		r.hasSeenLeader = true
 		r.extendLeaderDeadline()
 	}
 	if r.isLeader() {
@@ -260,9 +264,11 @@ func (r *replica) observeLeader() {
 
 func (r *replica) extendLeaderDeadline() { r.leaderDeadline = r.loop.now + leaderTimeout }
 
-// checkAvailability returns the error for requests once there has been no leader for leaderTimeout.
+// checkAvailability returns the error for requests once the group is halted, or has had no leader for leaderTimeout.
 func (r *replica) checkAvailability() error {
 	switch {
+	case r.status.HaltReason != "":
+		return r.group.newHaltedError(r.status.HaltReason)
 	case r.loop.now <= r.leaderDeadline:
 		return nil
 	case r.isRecovering():

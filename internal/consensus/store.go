@@ -39,6 +39,7 @@ var appliedStateKey = []byte{ReservedKeyPrefix, 'a'}
 // appliedState describes the contents of a database.
 type appliedState struct {
 	entryID
+	history
 	// membership is replaced, never modified.
 	membership *consensuspb.Membership
 	// discardReason is set if the database is empty because its predecessor was discarded.
@@ -204,11 +205,17 @@ func (s *store) readAppliedState(reader pebble.Reader) (appliedState, error) {
 	if err := format.CheckVersion("the applied state", stored.FormatVersion); err != nil {
 		return appliedState{}, err
 	}
-	return appliedState{entryID: entryID{term: stored.Term, index: stored.Index}, membership: stored.Membership}, nil
+	return appliedState{
+		entryID: entryID{term: stored.Term, index: stored.Index}, membership: stored.Membership,
+		history: history{nonce: stored.Nonce, nonceIndex: stored.NonceIndex, epoch: stored.Epoch, haltReason: stored.HaltReason},
+	}, nil
 }
 
 func writeAppliedState(batch *pebble.Batch, state appliedState) error {
-	value, err := (&consensuspb.AppliedState{FormatVersion: format.Current, Index: state.index, Term: state.term, Membership: state.membership}).MarshalVT()
+	value, err := (&consensuspb.AppliedState{
+		FormatVersion: format.Current, Index: state.index, Term: state.term, Membership: state.membership,
+		Nonce: state.nonce, NonceIndex: state.nonceIndex, Epoch: state.epoch, HaltReason: state.haltReason,
+	}).MarshalVT()
 	if err != nil {
 		return err
 	}

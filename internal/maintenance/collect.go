@@ -10,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -19,7 +20,8 @@ const maxConcurrentSweeps = 32
 
 // Collect deletes everything that can never be read again and compacts the live storage nodes, without
 // delays or throttling. It expires the writers of nodes that are down. It restores and moves no copy.
-func Collect(ctx context.Context, objects *object.Service) (*api.CollectionReport, error) {
+// deleteKept includes the copies that were kept at a restore and that no record references; see marks.go.
+func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*api.CollectionReport, error) {
 	clusterMap, err := objects.RefreshMap(ctx)
 	if err != nil {
 		return nil, err
@@ -50,7 +52,7 @@ func Collect(ctx context.Context, objects *object.Service) (*api.CollectionRepor
 		return nil, err
 	}
 
-	var garbageCount, orphanCount atomic.Int64
+	var garbageCount, orphanCount, keptCount atomic.Int64
 	shards, shardContext := errgroup.WithContext(ctx)
 	for shardID := range objects.Metadata.GetShardCount() {
 		shards.Go(func() error {
@@ -74,8 +76,9 @@ func Collect(ctx context.Context, objects *object.Service) (*api.CollectionRepor
 	for id, node := range liveNodes {
 		if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			sweeps.Go(func() error {
-				response, err := sweepMethod.Call(ctx, transport, id, &rpc.Empty{})
+				response, err := sweepMethod.Call(ctx, transport, id, &maintenancepb.SweepRequest{DeleteKept: deleteKept})
 				orphanCount.Add(response.GetOrphanCount())
+				keptCount.Add(response.GetKeptCount())
 				return annotateWithNode(err, node)
 			})
 		}
@@ -83,7 +86,7 @@ func Collect(ctx context.Context, objects *object.Service) (*api.CollectionRepor
 	if err := sweeps.Wait(); err != nil {
 		return nil, err
 	}
-	report.GarbageCount, report.OrphanCount = garbageCount.Load(), orphanCount.Load()
+	report.GarbageCount, report.OrphanCount, report.KeptCount = garbageCount.Load(), orphanCount.Load(), keptCount.Load()
 	return report, nil
 }
 

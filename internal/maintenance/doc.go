@@ -7,11 +7,11 @@
 // # Invariants
 //
 //   - A copy is deleted only after both data sites hold a log entry by which it can never be referenced.
-//     No timeout, error or absence from a scan deletes a copy.
+//     That shard must have the entry of the node's mark; see marks.go. No timeout, error or absence from a scan deletes a copy.
 //   - A record loses a copy only in the entry that links a newly verified one, or on the condition
 //     that the others, which were just verified, are still linked.
 //   - Every action is idempotent or conditional. Leadership and liveness only avoid duplicate work.
-//   - No state is stored. A restart or a new leader derives the remaining work from the shards and the map.
+//   - No other state is stored. A restart or a new leader derives the remaining work from the shards and the map.
 //
 // The decisions are pure functions, in plan.go, topology.go and planRebalance.
 package maintenance

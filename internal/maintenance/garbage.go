@@ -9,7 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -51,6 +54,10 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 		return objects.Metadata.ScanGarbage(ctx, shardID, nodes, visit)
 	}
 	err = metadata.ScanWithTimeout(ctx, requestTimeout, scanQueue, func(page []*blobpb.Copy) error {
+		nonce, err := readNonce(ctx, objects.Member, shardID)
+		if err != nil {
+			return err
+		}
 		idsByNode := map[rpc.NodeID][]*blobpb.WriteID{}
 		for _, queued := range page {
 			if node := rpc.NodeID(queued.Node); failures[node] == nil && !isRemoved(node) {
@@ -60,7 +67,8 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 		_ = forEachNode(idsByNode, func(node rpc.NodeID, ids []*blobpb.WriteID) error {
 			ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
 			defer cancel()
-			if err := objects.Blobs.DeleteCopies(ctx, node, ids); err != nil {
+			request := &maintenancepb.GarbageRequest{Shard: shardID, Nonce: nonce, Ids: ids}
+			if _, err := deleteGarbageMethod.Call(ctx, objects.Member.GetTransport(), node, request); err != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				failures[node] = err
@@ -82,6 +90,30 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 		return deletedCount, errors.Join(err, failure)
 	}
 	return deletedCount, err
+}
+
+// readNonce returns the nonce of a shard's current term, or 0.
+func readNonce(ctx context.Context, member *cluster.Member, shardID uint32) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := requestSuccessor(ctx, member, &consensuspb.MarkReport{Marks: []*consensuspb.Mark{{Group: uint32(cluster.GetShardGroup(shardID))}}})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Marks[0].Nonce, nil
+}
+
+// deleteGarbage needs no check of the shard if this node's mark is of the same term: no term outlives a rollback.
+func (w *storageWorker) deleteGarbage(ctx context.Context, _ rpc.NodeID, request *maintenancepb.GarbageRequest) (*rpc.Empty, error) {
+	if request.Shard >= w.objects.Metadata.GetShardCount() {
+		return nil, rpc.Errorf(rpc.Invalid, "shard %d does not exist", request.Shard)
+	}
+	if request.Nonce == 0 || request.Nonce != w.marks.getMark(cluster.GetShardGroup(request.Shard)).Nonce {
+		if err := w.marks.checkShard(ctx, request.Shard); err != nil {
+			return nil, err
+		}
+	}
+	return &rpc.Empty{}, w.store.DeleteCopies(request.Ids)
 }
 
 // abortAbandonedUploads aborts the uploads that were created before cutoff. One that a completion
@@ -113,11 +145,11 @@ func emptyDeletedBuckets(ctx context.Context, objects *object.Service, shardID u
 		return err
 	}
 	for _, bucket := range buckets {
-		if bucket.FencedGeneration == 0 || bucket.ObjectCount+bucket.PartCount == 0 || objects.Member.GetMap().GetBucketByID(bucket.Id) != nil {
+		if bucket.FencedGeneration == 0 || bucket.ObjectCount+bucket.PartCount == 0 || !objects.Member.GetMap().IsBucketDeleted(bucket.Id) {
 			continue
 		}
 		clusterMap, err := objects.RefreshMap(ctx)
-		if err == nil && clusterMap.GetBucketByID(bucket.Id) == nil {
+		if err == nil && clusterMap.IsBucketDeleted(bucket.Id) {
 			err = objects.Metadata.DeletePrefix(ctx, bucket.Id, "")
 		}
 		if err != nil {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -15,13 +13,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
-	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node"
@@ -163,7 +160,7 @@ func TestOrphansOfACrashedGatewayAreCollectedInTheBackground(t *testing.T) {
 	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.countStoredCopies()) })
 }
 
-// A shard that was rolled back keeps its marks, and has not heard of the later writers.
+// A shard that was rolled back by less than the age of the marks has not heard of the later writers.
 func TestManyCopiesOfUnknownWritersAreKept(t *testing.T) {
 	f := newFixture(t, nodetest.Options{}, maintenance.Config{Disabled: true})
 	f.collectGarbage()
@@ -198,7 +195,7 @@ func TestNothingIsDeletedWithoutBothSites(t *testing.T) {
 			assert.Error(t, err)
 		})
 		steps.Go(func() {
-			_, err := maintenance.SweepMethod.Call(ctx, f.objects.Member.GetTransport(), rpc.ComputeNodeID("east-storage-1"), &rpc.Empty{})
+			_, err := maintenance.SweepMethod.Call(ctx, f.objects.Member.GetTransport(), rpc.ComputeNodeID("east-storage-1"), &maintenancepb.SweepRequest{})
 			assert.Error(t, err)
 		})
 		steps.Wait()
@@ -317,49 +314,4 @@ func TestFullDiskRefusesWritesUntilDeletesReturnSpace(t *testing.T) {
 		assert.NoError(c, err)
 	})
 	f.restartAndCheckCopies()
-}
-
-// The writer outlives the shard's state, as when every metadata node starts without its volume.
-func TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState(t *testing.T) {
-	for _, objectCount := range []int{3, 300} {
-		t.Run(fmt.Sprint(objectCount), func(t *testing.T) { testLossOfShardState(t, objectCount) })
-	}
-}
-
-func testLossOfShardState(t *testing.T, objectCount int) {
-	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
-	f.collectGarbage()
-	var writes errgroup.Group
-	for number := range objectCount {
-		writes.Go(func() error {
-			ticket, record := f.storeUncommitted(f.objects.Metadata, fmt.Sprint(number), []byte("data"))
-			defer ticket.Close()
-			return f.objects.Metadata.PutObject(f.ctx, ticket, metadatapb.NewBucketRef(f.bucket), record, nil)
-		})
-	}
-	require.NoError(t, writes.Wait())
-
-	metadataNodes := f.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_METADATA)
-	for _, stopped := range metadataNodes {
-		f.KillNode(stopped.Name)
-	}
-	for _, stopped := range metadataNodes {
-		require.NoError(t, os.RemoveAll(filepath.Join(f.GetConfig(stopped.Name).DataDirectory, "consensus")))
-		f.StartNode(stopped.Name)
-	}
-	f.waitUntil(func(c *assert.CollectT) {
-		_, err := maintenance.Collect(f.ctx, f.objects)
-		assert.NoError(c, err)
-	})
-	require.EqualValues(t, 2*objectCount, f.countStoredCopies())
-
-	for _, name := range f.listStorageNodes() {
-		f.StopNode(name)
-		f.StartNode(name)
-	}
-	f.waitUntil(func(c *assert.CollectT) {
-		_, err := maintenance.Collect(f.ctx, f.objects)
-		assert.NoError(c, err)
-	})
-	require.EqualValues(t, 2*objectCount, f.countStoredCopies(), "after a restart of the storage nodes")
 }

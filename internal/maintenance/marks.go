@@ -1,87 +1,250 @@
 package maintenance
 
-// A shard that has lost every replica knows no writer, so all its copies look like those of writers that died
-// before they registered. A mark tells the two apart. It is a row in the shard, and says that at some time the
-// shard knew the writer of every copy on one disk. A shard loses its marks with its state, and cannot regain that
-// of a disk which holds copies from before. The row is the expiry of a writer whose ID is Config.DiskID.
+// A storage node keeps a mark of each Raft group, by which the group can tell that it has lost entries; see
+// consensus/marks.go. The node deletes a copy only if the shard that says so has the entry of its mark.
+//
+// After a forced recovery or a restore, the shard may know nothing of confirmed writes. So when a mark moves to
+// another epoch, or the node has copies and no mark, all copies of the shard that it then holds are kept: they are never
+// collected as orphans. A kept copy that a record references is still deleted with that record.
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
+	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-var errUnknownWriters = errors.New("it knows nothing of some stored copies and may have lost its state; they are kept")
+const (
+	// A node renews its marks every minMarkInterval, or less often if the cluster would exceed markRenewalsPerSecond.
+	minMarkInterval       = 500 * time.Millisecond
+	markRenewalsPerSecond = 16
+	// markRetryDivisor shortens the interval while a group gives no mark, since it may be waiting for this one.
+	markRetryDivisor = 4
+)
 
-func (w *storageWorker) isShardMarked(ctx context.Context, shardID uint32) (bool, error) {
-	mark := w.makeLocalCopy(&blobpb.WriteID{Shard: shardID, Writer: w.config.DiskID})
-	statuses, err := w.objects.Metadata.ClassifyCopiesByMajority(ctx, []*blobpb.Copy{mark})
-	return err == nil && statuses[0] == metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE, err
+// markKeeper holds a storage node's marks.
+type markKeeper struct {
+	*Service
+	store *blob.Store
+	// changed wakes the goroutine that saves the marks.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// marks is indexed by group. An element is replaced, never modified.
+	marks []*consensuspb.Mark
+	// keptSequences maps a writer and shard to the highest sequence whose copy is kept.
+	keptSequences map[copyKey]uint64
+	// unrenewed holds the groups that have given no mark since the last report, and reporting the hosts with a call in flight.
+	unrenewed map[consensus.GroupID]bool
+	reporting map[rpc.NodeID]bool
 }
 
-// getMarkingInterval is short at first, because a disk is best marked before a writer can leave an orphan on it.
-func (w *storageWorker) getMarkingInterval() time.Duration {
-	return min(pollInterval<<min(w.markingAttemptCount.Load(), 8), w.scaleInterval(sweepInterval)())
+// startMarkKeeper precedes the arrival of any copy. It runs even if maintenance is disabled, as the groups wait for it.
+func (s *Service) startMarkKeeper(store *blob.Store) *markKeeper {
+	k := &markKeeper{
+		Service: s, store: store, changed: make(chan struct{}, 1),
+		keptSequences: map[copyKey]uint64{}, unrenewed: map[consensus.GroupID]bool{}, reporting: map[rpc.NodeID]bool{},
+	}
+	file, saved := openMarkFile(s.config.FS, s.config.Directory)
+	for _, kept := range saved.Kept {
+		k.keptSequences[copyKey{writer: kept.Writer, shard: kept.Shard}] = kept.Sequence
+	}
+	for _, group := range s.objects.Member.GetMap().ListGroups() {
+		mark := &consensuspb.Mark{Group: uint32(group)}
+		if int(group) < len(saved.Marks) && saved.Marks[group].Index != 0 {
+			mark = saved.Marks[group]
+		} else if shardID, isShard := cluster.GetShard(group); isShard && len(store.ListCopies(shardID, nil, 1)) > 0 || !isShard && store.GetUsage().CopyCount > 0 {
+			mark = consensus.NewLowestMark(group)
+		}
+		k.marks, k.unrenewed[group] = append(k.marks, mark), true
+	}
+	s.goroutines.Go(k.runRenewals)
+	s.goroutines.Go(func() { k.runSaves(file) })
+	return k
 }
 
-// markShards does nothing once it has succeeded.
-func (w *storageWorker) markShards(ctx context.Context) error {
-	if w.markingAttemptCount.Add(1); w.hasMarkedShards.Load() {
+func (k *markKeeper) runRenewals() {
+	for isRetry := true; k.ctx.Err() == nil; {
+		interval := max(minMarkInterval, time.Duration(k.countStorageNodes())*time.Second/markRenewalsPerSecond)
+		k.reportMarks(isRetry)
+		wait.Pause(k.ctx, interval/markRetryDivisor)
+		k.mutex.Lock()
+		isRetry = len(k.unrenewed) > 0
+		k.mutex.Unlock()
+		if !isRetry {
+			// The jitter spreads the nodes' marks over time, so that the newest is always recent.
+			wait.Pause(k.ctx, interval/2+rand.N(interval/2))
+		}
+	}
+}
+
+// reportMarks starts to renew all marks through the hosts of this site, or on a retry the remaining ones through all hosts.
+func (k *markKeeper) reportMarks(isRetry bool) {
+	topology, transport := k.objects.Member.GetTopology(), k.objects.Member.GetTransport()
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	reports := map[rpc.NodeID]*consensuspb.MarkReport{}
+	for _, group := range topology.ListGroups() {
+		if isRetry && !k.unrenewed[group] {
+			continue
+		}
+		k.unrenewed[group] = true
+		for _, host := range topology.GetReplicas(group) {
+			if !k.reporting[host] && (isRetry || topology.GetNode(host).GetSite() == transport.Self().Site) {
+				if reports[host] == nil {
+					reports[host] = k.newReport()
+				}
+				reports[host].Marks = append(reports[host].Marks, k.marks[group])
+			}
+		}
+	}
+	for host, report := range reports {
+		k.reporting[host] = true
+		k.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(k.ctx, requestTimeout)
+			defer cancel()
+			reply, _ := consensus.MarksMethod.Call(ctx, transport, host, report) // The groups stay unrenewed.
+			k.mutex.Lock()
+			defer k.mutex.Unlock()
+			delete(k.reporting, host)
+			k.acceptSuccessors(report, reply)
+		})
+	}
+}
+
+func (k *markKeeper) newReport() *consensuspb.MarkReport {
+	self := k.objects.Member.GetTransport().Self()
+	return &consensuspb.MarkReport{Holder: self.Name, Site: self.Site}
+}
+
+// acceptSuccessors runs under the mutex.
+func (k *markKeeper) acceptSuccessors(report *consensuspb.MarkReport, reply *consensuspb.MarkList) {
+	for _, successor := range reply.GetMarks() {
+		group := consensus.GroupID(successor.Group)
+		position := slices.IndexFunc(report.Marks, func(mark *consensuspb.Mark) bool { return mark.Group == successor.Group })
+		if position < 0 {
+			continue
+		}
+		if successor.Nonce != 0 {
+			delete(k.unrenewed, group)
+		}
+		// A successor is known to follow only the mark that was sent.
+		previous := report.Marks[position]
+		if k.marks[group] != previous || successor.Nonce == previous.Nonce && successor.Index == previous.Index {
+			continue
+		}
+		if shardID, isShard := cluster.GetShard(group); isShard && !isContinuous(previous, successor) {
+			k.keepCopies(shardID)
+		}
+		k.marks[group] = successor
+		wait.Notify(k.changed)
+	}
+}
+
+// isContinuous reports whether the history of successor is known to have every write that a holder of previous has stored.
+func isContinuous(previous, successor *consensuspb.Mark) bool {
+	return previous.Index == 0 || previous.Nonce != 0 && consensus.GetEpoch(previous.Term) == consensus.GetEpoch(successor.Term)
+}
+
+func (k *markKeeper) keepCopies(shardID uint32) {
+	copyCount := 0
+	_ = visitCopies(k.store, shardID, func(stored blob.CopyInfo) error {
+		writer := copyKey{writer: stored.ID.Writer, shard: shardID}
+		k.keptSequences[writer] = max(k.keptSequences[writer], stored.ID.Sequence)
+		copyCount++
 		return nil
+	})
+	if copyCount > 0 {
+		k.logger.Info("the shard's history may have a gap, so its present copies will not be collected as orphans", "shard", shardID, "copy_count", copyCount)
 	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCalls)
-	for shardID := range w.objects.Metadata.GetShardCount() {
-		group.Go(func() error { return w.markShard(ctx, shardID) })
-	}
-	err := group.Wait()
-	w.hasMarkedShards.Store(err == nil)
-	return err
 }
 
-func (w *storageWorker) markShard(ctx context.Context, shardID uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, passTimeout)
-	defer cancel()
-	if isMarked, err := w.isShardMarked(ctx, shardID); isMarked || err != nil {
-		return err
-	}
-	// A live writer registers within registrationDelay. A new listing would meet newer writers.
-	ids := w.listCopyOfEachWriter(shardID)
-	for deadline := time.Now().Add(registrationDelay); len(ids) > 0; wait.Pause(ctx, pollInterval) {
-		unknown, err := w.selectUnknown(ctx, ids)
+func (k *markKeeper) isKept(id *blobpb.WriteID) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	sequence, found := k.keptSequences[copyKey{writer: id.Writer, shard: id.Shard}]
+	return found && id.Sequence <= sequence
+}
+
+// releaseKeptCopies lets the sweeps collect the kept copies.
+func (k *markKeeper) releaseKeptCopies() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	clear(k.keptSequences)
+	wait.Notify(k.changed)
+}
+
+func (k *markKeeper) getMark(group consensus.GroupID) *consensuspb.Mark {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.marks[group]
+}
+
+// checkShard fails unless the shard now has the entry of this node's mark, or isKept covers the copies that it may have forgotten.
+func (k *markKeeper) checkShard(ctx context.Context, shardID uint32) error {
+	group := cluster.GetShardGroup(shardID)
+	for {
+		report, mark := k.newReport(), k.getMark(group)
+		report.Marks = []*consensuspb.Mark{mark}
+		reply, err := requestSuccessor(ctx, k.objects.Member, report)
 		if err != nil {
 			return err
 		}
-		if ids = unknown; len(ids) > 0 && time.Now().After(deadline) {
-			return fmt.Errorf("shard %d: %w", shardID, errUnknownWriters)
+		k.mutex.Lock()
+		k.acceptSuccessors(report, reply)
+		k.mutex.Unlock()
+		if isContinuous(mark, reply.Marks[0]) {
+			return nil
 		}
-	}
-	return w.objects.Metadata.ExpireWriter(ctx, shardID, w.config.DiskID)
-}
-
-func (w *storageWorker) listCopyOfEachWriter(shardID uint32) (ids []*blobpb.WriteID) {
-	for after := (*blobpb.WriteID)(nil); ; {
-		page := w.store.ListCopies(shardID, after, 1)
-		if len(page) == 0 {
-			return ids
+		if reply.Marks[0].Nonce == 0 {
+			return rpc.Errorf(rpc.SiteUnreachable, "shard %d has no entry of its term in every data site yet", shardID)
 		}
-		ids, after = append(ids, page[0].ID), &blobpb.WriteID{Shard: shardID, Writer: page[0].ID.Writer, Sequence: math.MaxUint64}
 	}
 }
 
-// selectUnknown returns those of ids whose writers their shard has neither registered nor expired.
-func (w *storageWorker) selectUnknown(ctx context.Context, ids []*blobpb.WriteID) ([]*blobpb.WriteID, error) {
-	_, undecided, err := w.classifyCopies(ctx, ids)
-	if err != nil {
-		return nil, err
+// requestSuccessor sends a report of one mark, which is compared after a linearizable read.
+func requestSuccessor(ctx context.Context, member *cluster.Member, report *consensuspb.MarkReport) (*consensuspb.MarkList, error) {
+	group := consensus.GroupID(report.Marks[0].Group)
+	report.Linearizable = true
+	return consensus.Route(ctx, member.GetRouter(), group, func(ctx context.Context, host rpc.NodeID) (*consensuspb.MarkList, error) {
+		reply, err := consensus.MarksMethod.Call(ctx, member.GetTransport(), host, report)
+		if err == nil && len(reply.Marks) == 0 {
+			return nil, rpc.Errorf(rpc.NotReady, "node %d has no replica of group %d", host, group)
+		}
+		return reply, err
+	})
+}
+
+// runSaves is not awaited by deletions. An old mark detects less, and at worst makes the node keep its copies again.
+func (k *markKeeper) runSaves(file *markFile) {
+	for hasFailed := false; k.ctx.Err() == nil; {
+		select {
+		case <-k.changed:
+		case <-k.ctx.Done():
+		}
+		k.mutex.Lock()
+		state := &maintenancepb.MarkState{Marks: slices.Clone(k.marks)}
+		for writer := range maps.Keys(k.keptSequences) {
+			state.Kept = append(state.Kept, &blobpb.WriteID{Shard: writer.shard, Writer: writer.writer, Sequence: k.keptSequences[writer]})
+		}
+		k.mutex.Unlock()
+		err := file.saveState(state)
+		if err != nil && !hasFailed {
+			k.logger.Warn("the marks of the metadata were not saved", "error", err)
+		}
+		hasFailed = err != nil
+		// The replies of several hosts share a write.
+		wait.Pause(k.ctx, minMarkInterval/markRetryDivisor)
 	}
-	return w.selectUnregistered(ctx, undecided)
 }

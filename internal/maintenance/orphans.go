@@ -3,13 +3,15 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -77,43 +79,74 @@ func (w *storageWorker) sweepNewCopies(ctx context.Context) error {
 }
 
 // sweepStore deletes every orphan and compacts the segments, now.
-func (w *storageWorker) sweepStore(ctx context.Context) (orphanCount int64, err error) {
-	if err := w.markShards(ctx); err != nil && !errors.Is(err, errUnknownWriters) {
-		return 0, err
-	}
+func (w *storageWorker) sweepStore(ctx context.Context, deleteKept bool) (*maintenancepb.SweepResponse, error) {
 	var ids []*blobpb.WriteID
 	for shardID := range w.objects.Metadata.GetShardCount() {
-		_ = w.visitLocalCopies(shardID, func(stored blob.CopyInfo) error {
+		_ = visitCopies(w.store, shardID, func(stored blob.CopyInfo) error {
 			ids = append(ids, stored.ID)
 			return nil
 		})
 	}
-	if orphanCount, _, err = w.deleteOrphans(ctx, ids); err != nil {
-		return orphanCount, err
+	if deleteKept {
+		// The check takes note of a new epoch, which would otherwise keep the copies again.
+		if err := w.checkShards(ctx, ids); err != nil {
+			return nil, err
+		}
+		w.marks.releaseKeptCopies()
 	}
-	return orphanCount, w.store.Compact(ctx)
+	counts, _, err := w.deleteOrphans(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	return counts, w.store.Compact(ctx)
 }
 
-// deleteOrphans deletes those of ids that their shards call unreferenceable, and returns the undecided ones.
-func (w *storageWorker) deleteOrphans(ctx context.Context, ids []*blobpb.WriteID) (orphanCount int64, undecided []*blobpb.WriteID, err error) {
+// deleteOrphans deletes those of ids that their shards call unreferenceable, unless they are kept, and returns the undecided ones.
+func (w *storageWorker) deleteOrphans(ctx context.Context, ids []*blobpb.WriteID) (counts *maintenancepb.SweepResponse, undecided []*blobpb.WriteID, err error) {
+	counts = &maintenancepb.SweepResponse{}
+	removeKept := func(ids []*blobpb.WriteID) []*blobpb.WriteID {
+		remaining := slices.DeleteFunc(ids, w.marks.isKept)
+		counts.KeptCount += int64(len(ids) - len(remaining))
+		return remaining
+	}
 	for range 2 {
 		undecided = nil
 		for batch := range slices.Chunk(ids, sweepBatchSize) {
 			orphans, undecidedInBatch, err := w.classifyCopies(ctx, batch)
+			// The check follows the answer, so that no rollback fits between them.
 			if err == nil {
+				err = w.checkShards(ctx, orphans)
+			}
+			if err == nil {
+				orphans = removeKept(orphans)
 				err = w.store.DeleteCopies(orphans)
 			}
 			if err != nil {
-				return orphanCount, nil, err
+				return nil, nil, err
 			}
-			orphanCount, undecided = orphanCount+int64(len(orphans)), append(undecided, undecidedInBatch...)
+			counts.OrphanCount, undecided = counts.OrphanCount+int64(len(orphans)), append(undecided, removeKept(undecidedInBatch)...)
 		}
 		if expired, err := w.expireUnregisteredWriters(ctx, undecided); err != nil || !expired {
-			return orphanCount, undecided, err
+			return counts, undecided, err
 		}
 		ids = undecided
 	}
-	return orphanCount, undecided, nil
+	return counts, undecided, nil
+}
+
+// checkShards calls markKeeper.checkShard for the shards of ids.
+func (w *storageWorker) checkShards(ctx context.Context, ids []*blobpb.WriteID) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	isChecked := map[uint32]bool{}
+	for _, id := range ids {
+		if !isChecked[id.Shard] {
+			isChecked[id.Shard] = true
+			checks.Go(func() error { return w.marks.checkShard(ctx, id.Shard) })
+		}
+	}
+	return checks.Wait()
 }
 
 func (w *storageWorker) classifyCopies(ctx context.Context, ids []*blobpb.WriteID) (orphans, undecided []*blobpb.WriteID, err error) {
@@ -153,11 +186,7 @@ func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*bl
 	}
 	isIntact := map[uint32]bool{}
 	for shardID, count := range copyCounts {
-		isMarked, err := w.isShardMarked(ctx, shardID)
-		if err != nil {
-			return false, err
-		}
-		if isIntact[shardID] = isMarked && count <= maxUnregisteredCopyCount; !isIntact[shardID] {
+		if isIntact[shardID] = count <= maxUnregisteredCopyCount; !isIntact[shardID] {
 			w.logger.Error("shard knows nothing of stored copies and may have lost its state; they are kept", "shard", shardID, "copy_count", count)
 		}
 	}

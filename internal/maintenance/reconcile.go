@@ -65,7 +65,7 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool *transferPool, rows *pacer, isRoutine bool) (missingCount int, err error) {
 	// The listing precedes the scan, so that it leaves out the copies of later writes.
 	unreferenced := map[copyKey]*blobpb.WriteID{}
-	_ = w.visitLocalCopies(shardID, func(stored blob.CopyInfo) error {
+	_ = visitCopies(w.store, shardID, func(stored blob.CopyInfo) error {
 		unreferenced[makeCopyKey(stored.ID)] = stored.ID
 		return nil
 	})
@@ -125,7 +125,7 @@ func (w *storageWorker) scrubIfDue(ctx context.Context) error {
 	var copies []blob.CopyInfo
 	for offset, first := uint32(0), rand.Uint32N(shardCount); offset < shardCount; offset++ {
 		copies = copies[:0]
-		_ = w.visitLocalCopies((first+offset)%shardCount, func(stored blob.CopyInfo) error {
+		_ = visitCopies(w.store, (first+offset)%shardCount, func(stored blob.CopyInfo) error {
 			copies = append(copies, stored)
 			return nil
 		})

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -38,10 +40,11 @@ const (
 )
 
 var (
-	getWritersMethod   = rpc.NewMethod[rpc.Empty, maintenancepb.WriterList]("maintenance.GetWriters", rpc.Data)
-	flushWriterMethod  = rpc.NewMethod[rpc.Empty, rpc.Empty]("maintenance.FlushWriter", rpc.Control)
-	sweepMethod        = rpc.NewMethod[rpc.Empty, maintenancepb.SweepResponse]("maintenance.Sweep", rpc.Data)
-	reportDamageMethod = rpc.NewMethod[blobpb.WriteID, rpc.Empty]("maintenance.ReportDamage", rpc.Data)
+	getWritersMethod    = rpc.NewMethod[rpc.Empty, maintenancepb.WriterList]("maintenance.GetWriters", rpc.Data)
+	flushWriterMethod   = rpc.NewMethod[rpc.Empty, rpc.Empty]("maintenance.FlushWriter", rpc.Control)
+	sweepMethod         = rpc.NewMethod[maintenancepb.SweepRequest, maintenancepb.SweepResponse]("maintenance.Sweep", rpc.Data)
+	deleteGarbageMethod = rpc.NewMethod[maintenancepb.GarbageRequest, rpc.Empty]("maintenance.DeleteGarbage", rpc.Data)
+	reportDamageMethod  = rpc.NewMethod[blobpb.WriteID, rpc.Empty]("maintenance.ReportDamage", rpc.Data)
 )
 
 // Config holds the operator's settings, which should be the same on all nodes. A zero field takes its default.
@@ -56,9 +59,10 @@ type Config struct {
 	ScrubInterval time.Duration
 	// RebalanceThreshold is the least deficit, in bytes, for which a node receives copies from others.
 	RebalanceThreshold uint64
-	// DiskID is no setting: it is a random number that stays with the data directory. See marks.go.
-	DiskID uint64
-	// Disabled stops all background work, for tests that inspect damage. Collect and Checker still work.
+	// FS and Directory are no settings: they hold a storage node's marks.
+	FS        vfs.FS
+	Directory string
+	// Disabled stops all background work but the marks, for tests that inspect damage. Collect and Checker still work.
 	Disabled bool
 }
 

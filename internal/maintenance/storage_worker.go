@@ -25,6 +25,7 @@ const (
 type storageWorker struct {
 	*Service
 	store   *blob.Store
+	marks   *markKeeper
 	repairs repairQueue
 	// transfers limits the bandwidth of all restorations together.
 	transfers pacer
@@ -32,8 +33,6 @@ type storageWorker struct {
 	needsReconciliation atomic.Bool
 	wakeReconciliation  chan struct{}
 	hasReconciled       atomic.Bool
-	hasMarkedShards     atomic.Bool
-	markingAttemptCount atomic.Int64
 	// undecided receives the copies that the next sweep must classify again.
 	undecided copyList
 
@@ -45,7 +44,7 @@ type storageWorker struct {
 }
 
 func (s *Service) startStorageWorker(store *blob.Store) {
-	w := &storageWorker{Service: s, store: store, wakeReconciliation: make(chan struct{}, 1), repairs: repairQueue{wake: make(chan struct{}, 1)}}
+	w := &storageWorker{Service: s, store: store, marks: s.startMarkKeeper(store), wakeReconciliation: make(chan struct{}, 1), repairs: repairQueue{wake: make(chan struct{}, 1)}}
 	member := s.objects.Member
 	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
 		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
@@ -56,26 +55,25 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 		w.queueRepair(id)
 		reply(&rpc.Empty{}, nil)
 	})
-	sweepMethod.Handle(member.GetTransport(), func(ctx context.Context, _ rpc.NodeID, _ *rpc.Empty) (*maintenancepb.SweepResponse, error) {
-		orphanCount, err := w.sweepStore(ctx)
-		return &maintenancepb.SweepResponse{OrphanCount: orphanCount}, err
+	sweepMethod.Handle(member.GetTransport(), func(ctx context.Context, _ rpc.NodeID, request *maintenancepb.SweepRequest) (*maintenancepb.SweepResponse, error) {
+		return w.sweepStore(ctx, request.DeleteKept)
 	})
+	deleteGarbageMethod.Handle(member.GetTransport(), w.deleteGarbage)
 	if !s.config.Disabled {
 		store.TakeNewCopies() // The first reconciliation covers the earlier ones.
 	}
 	s.runOnDemand("reconciliation", w.wakeReconciliation, func() time.Duration { return computeDelay(w.reconciliation.dueTime) }, w.reconcileIfDue)
 	s.runOnDemand("repair", w.repairs.wake, w.repairs.getPollInterval, w.repairQueuedCopies)
 	s.runPeriodically("scrub", func() time.Duration { return max(time.Until(w.nextScrubTime)/2, time.Second) }, w.scrubIfDue)
-	s.runPeriodically("marking of shards", w.getMarkingInterval, w.markShards)
 	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)
 	s.runPeriodically("rebalancing", s.scaleInterval(rebalanceInterval), w.rebalanceCopies)
 }
 
-// visitLocalCopies visits the stored copies of a shard in order, until visit fails.
-func (w *storageWorker) visitLocalCopies(shardID uint32, visit func(blob.CopyInfo) error) error {
+// visitCopies visits the stored copies of a shard in order, until visit fails.
+func visitCopies(store *blob.Store, shardID uint32, visit func(blob.CopyInfo) error) error {
 	var after *blobpb.WriteID
 	for {
-		page := w.store.ListCopies(shardID, after, localPageSize)
+		page := store.ListCopies(shardID, after, localPageSize)
 		for _, stored := range page {
 			if err := visit(stored); err != nil {
 				return err

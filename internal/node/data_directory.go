@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,7 +18,6 @@ import (
 // The entries of a data directory.
 const (
 	identityFileName       = "identity"
-	diskIDFileName         = "disk-id"
 	topologyFileName       = "topology"
 	consensusDirectoryName = "consensus"
 	blobDirectoryName      = "blobs"
@@ -72,19 +69,4 @@ func claimDataDirectory(directory, clusterID, nodeName string) error {
 		}
 	}
 	return durable.ReplaceFile(vfs.Default, path, []byte(encodeIdentity(fmt.Sprintf("format=%d %s", format.Current, expectedOwner))))
-}
-
-// loadDiskID returns the directory's random ID, which is not 0. A lost or damaged ID is replaced, which only delays the collection of some orphans.
-func loadDiskID(directory string, logger *slog.Logger) (id uint64) {
-	const layout = "format=1 disk=%x"
-	path := filepath.Join(directory, diskIDFileName)
-	content, _ := os.ReadFile(path)
-	if _, err := fmt.Sscanf(string(content), layout, &id); err == nil && string(content) == encodeIdentity(fmt.Sprintf(layout, id)) {
-		return id
-	}
-	id = rand.Uint64() | 1
-	if err := os.WriteFile(path, []byte(encodeIdentity(fmt.Sprintf(layout, id))), 0o600); err != nil {
-		logger.Warn("disk ID was not saved", "error", err)
-	}
-	return id
 }

@@ -5,6 +5,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -182,7 +184,7 @@ func (n *Node) startMaintenance() error {
 		isShardLeader = n.isShardLeader
 	}
 	config := n.config.Maintenance
-	config.DiskID = loadDiskID(n.config.DataDirectory, n.logger)
+	config.FS, config.Directory = cmp.Or(n.config.FS, vfs.Default), n.config.DataDirectory
 	n.Maintenance = maintenance.Start(config, n.Objects, isShardLeader, n.Store, n.logger)
 	n.addCloser(n.Maintenance.Close)
 	return nil

@@ -37,8 +37,10 @@ type Settings struct {
 	JoiningSite string `protobuf:"bytes,6,opt,name=joining_site,json=joiningSite,proto3" json:"joining_site,omitempty"`
 	// The map version of the last change to where copies may be placed. The shards are fenced with it.
 	PlacementEpoch uint64 `protobuf:"varint,7,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first map version of the current recovery epoch, or 0. Rows of earlier versions may have been lost.
+	RecoveryVersion uint64 `protobuf:"varint,10,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -116,6 +118,13 @@ func (x *Settings) GetJoiningSite() string {
 func (x *Settings) GetPlacementEpoch() uint64 {
 	if x != nil {
 		return x.PlacementEpoch
+	}
+	return 0
+}
+
+func (x *Settings) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
 	}
 	return 0
 }
@@ -1652,7 +1661,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\x8c\x02\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xb7\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1663,7 +1672,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"data_sites\x18\x04 \x03(\tR\tdataSites\x12!\n" +
 	"\fwitness_site\x18\x05 \x01(\tR\vwitnessSite\x12!\n" +
 	"\fjoining_site\x18\x06 \x01(\tR\vjoiningSite\x12'\n" +
-	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\"Z\n" +
+	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\x12)\n" +
+	"\x10recovery_version\x18\n" +
+	" \x01(\x04R\x0frecoveryVersion\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +

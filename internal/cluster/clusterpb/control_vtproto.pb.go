@@ -50,6 +50,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.PlacementEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementEpoch))
 		i--
@@ -1757,6 +1762,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.PlacementEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementEpoch))
 	}
+	if m.RecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2710,6 +2718,25 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6412,6 +6439,25 @@ func (m *Settings) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -157,6 +157,10 @@ type ReplicaReport struct {
 	DiscardReason string `protobuf:"bytes,13,opt,name=discard_reason,json=discardReason,proto3" json:"discard_reason,omitempty"`
 	Failure       string `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
 	SilentSite    string `protobuf:"bytes,15,opt,name=silent_site,json=silentSite,proto3" json:"silent_site,omitempty"`
+	Blocker       string `protobuf:"bytes,30,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	HaltReason    string `protobuf:"bytes,31,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	MarkTerm      uint64 `protobuf:"varint,32,opt,name=mark_term,json=markTerm,proto3" json:"mark_term,omitempty"`
+	IsBehindMark  bool   `protobuf:"varint,33,opt,name=is_behind_mark,json=isBehindMark,proto3" json:"is_behind_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +300,34 @@ func (x *ReplicaReport) GetSilentSite() string {
 	return ""
 }
 
+func (x *ReplicaReport) GetBlocker() string {
+	if x != nil {
+		return x.Blocker
+	}
+	return ""
+}
+
+func (x *ReplicaReport) GetHaltReason() string {
+	if x != nil {
+		return x.HaltReason
+	}
+	return ""
+}
+
+func (x *ReplicaReport) GetMarkTerm() uint64 {
+	if x != nil {
+		return x.MarkTerm
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIsBehindMark() bool {
+	if x != nil {
+		return x.IsBehindMark
+	}
+	return false
+}
+
 type PromoteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -361,7 +393,7 @@ const file_internal_cluster_clusterpb_replicas_proto_rawDesc = "" +
 	"\n" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fdisk_problem\x18\x03 \x01(\tR\vdiskProblem\x129\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1d.mobula.cluster.ReplicaReportR\breplicas\"\xd9\x03\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1d.mobula.cluster.ReplicaReportR\breplicas\"\xd7\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\aR\x06leader\x12\x12\n" +
@@ -382,7 +414,12 @@ const file_internal_cluster_clusterpb_replicas_proto_rawDesc = "" +
 	"\x0ediscard_reason\x18\r \x01(\tR\rdiscardReason\x12\x18\n" +
 	"\afailure\x18\x0e \x01(\tR\afailure\x12\x1f\n" +
 	"\vsilent_site\x18\x0f \x01(\tR\n" +
-	"silentSite\"I\n" +
+	"silentSite\x12\x18\n" +
+	"\ablocker\x18\x1e \x01(\tR\ablocker\x12\x1f\n" +
+	"\vhalt_reason\x18\x1f \x01(\tR\n" +
+	"haltReason\x12\x1b\n" +
+	"\tmark_term\x18  \x01(\x04R\bmarkTerm\x12$\n" +
+	"\x0eis_behind_mark\x18! \x01(\bR\fisBehindMark\"I\n" +
 	"\x0ePromoteRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fhighest_term\x18\x02 \x01(\x04R\vhighestTermB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"

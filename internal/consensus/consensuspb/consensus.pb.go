@@ -98,6 +98,8 @@ type Envelope struct {
 	Survey      bool         `protobuf:"varint,13,opt,name=survey,proto3" json:"survey,omitempty"`
 	SurveyReply *SurveyReply `protobuf:"bytes,14,opt,name=survey_reply,json=surveyReply,proto3" json:"survey_reply,omitempty"`
 	StateHash   *StateHash   `protobuf:"bytes,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// Asks the leader to halt the group. See history.go.
+	HaltReason string `protobuf:"bytes,30,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The high bits of the sender's term. See forced.go.
 	RecoveryEpoch uint64 `protobuf:"varint,40,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	// The sender's term. It holds no lease of an earlier one.
@@ -251,6 +253,13 @@ func (x *Envelope) GetStateHash() *StateHash {
 		return x.StateHash
 	}
 	return nil
+}
+
+func (x *Envelope) GetHaltReason() string {
+	if x != nil {
+		return x.HaltReason
+	}
+	return ""
 }
 
 func (x *Envelope) GetRecoveryEpoch() uint64 {
@@ -820,8 +829,13 @@ type SurveyReply struct {
 	Membership  *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The sender leads, and a majority without the asker confirmed that after the request.
 	LeaderConfirmed bool `protobuf:"varint,6,opt,name=leader_confirmed,json=leaderConfirmed,proto3" json:"leader_confirmed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender has finished its own survey.
+	Participating bool `protobuf:"varint,10,opt,name=participating,proto3" json:"participating,omitempty"`
+	// The highest mark that the sender has collected, and the node that holds it.
+	Mark          *Mark  `protobuf:"bytes,11,opt,name=mark,proto3" json:"mark,omitempty"`
+	MarkHolder    string `protobuf:"bytes,12,opt,name=mark_holder,json=markHolder,proto3" json:"mark_holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyReply) Reset() {
@@ -896,6 +910,212 @@ func (x *SurveyReply) GetLeaderConfirmed() bool {
 	return false
 }
 
+func (x *SurveyReply) GetParticipating() bool {
+	if x != nil {
+		return x.Participating
+	}
+	return false
+}
+
+func (x *SurveyReply) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *SurveyReply) GetMarkHolder() string {
+	if x != nil {
+		return x.MarkHolder
+	}
+	return ""
+}
+
+// Mark names an entry that was committed and durable in every data site. Index 0 names none. See marks.go.
+type Mark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Its high bits are the recovery epoch.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// 0 stands for any history.
+	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Mark) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Mark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Mark) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Mark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type MarkReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name and site of the storage node.
+	Holder string  `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Site   string  `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Marks  []*Mark `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	// Each mark is compared after a linearizable read, and a refusal fails the call.
+	Linearizable  bool `protobuf:"varint,4,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkReport) Reset() {
+	*x = MarkReport{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkReport) ProtoMessage() {}
+
+func (x *MarkReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkReport.ProtoReflect.Descriptor instead.
+func (*MarkReport) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MarkReport) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *MarkReport) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *MarkReport) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *MarkReport) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+type MarkList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Marks         []*Mark                `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkList) Reset() {
+	*x = MarkList{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkList) ProtoMessage() {}
+
+func (x *MarkList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkList.ProtoReflect.Descriptor instead.
+func (*MarkList) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MarkList) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 type StateHash struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -906,7 +1126,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1138,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1151,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StateHash) GetIndex() uint64 {
@@ -960,7 +1180,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1192,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1205,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1016,13 +1236,18 @@ type AppliedState struct {
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Membership    *Membership            `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
+	// See history.go.
+	Nonce         uint64 `protobuf:"fixed64,10,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	NonceIndex    uint64 `protobuf:"varint,11,opt,name=nonce_index,json=nonceIndex,proto3" json:"nonce_index,omitempty"`
+	Epoch         uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	HaltReason    string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1259,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1272,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppliedState) GetFormatVersion() uint32 {
@@ -1078,6 +1303,34 @@ func (x *AppliedState) GetMembership() *Membership {
 	return nil
 }
 
+func (x *AppliedState) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *AppliedState) GetNonceIndex() uint64 {
+	if x != nil {
+		return x.NonceIndex
+	}
+	return 0
+}
+
+func (x *AppliedState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AppliedState) GetHaltReason() string {
+	if x != nil {
+		return x.HaltReason
+	}
+	return ""
+}
+
 // LogFrame is the payload of one frame of the write-ahead log.
 type LogFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1088,7 +1341,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1353,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1366,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogFrame) GetRecords() []*LogRecord {
@@ -1142,7 +1395,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1407,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1420,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogRecord) GetGroup() uint32 {
@@ -1239,7 +1492,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1504,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1517,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotRequest) GetGroup() uint32 {
@@ -1307,7 +1560,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1572,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1585,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetChunkNumber() uint64 {
@@ -1362,7 +1615,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"B\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\x9e\a\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xbf\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1383,7 +1636,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06survey\x18\r \x01(\bR\x06survey\x12@\n" +
 	"\fsurvey_reply\x18\x0e \x01(\v2\x1d.mobula.consensus.SurveyReplyR\vsurveyReply\x12:\n" +
 	"\n" +
-	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\x12%\n" +
+	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\x12\x1f\n" +
+	"\vhalt_reason\x18\x1e \x01(\tR\n" +
+	"haltReason\x12%\n" +
 	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x120\n" +
 	"\x06notice\x18\x15 \x01(\v2\x18.mobula.consensus.NoticeR\x06notice\x12=\n" +
@@ -1434,7 +1689,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
-	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xe8\x01\n" +
+	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xdb\x02\n" +
 	"\vSurveyReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1444,7 +1699,25 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x1c.mobula.consensus.MembershipR\n" +
 	"membership\x12)\n" +
-	"\x10leader_confirmed\x18\x06 \x01(\bR\x0fleaderConfirmed\"5\n" +
+	"\x10leader_confirmed\x18\x06 \x01(\bR\x0fleaderConfirmed\x12$\n" +
+	"\rparticipating\x18\n" +
+	" \x01(\bR\rparticipating\x12*\n" +
+	"\x04mark\x18\v \x01(\v2\x16.mobula.consensus.MarkR\x04mark\x12\x1f\n" +
+	"\vmark_holder\x18\f \x01(\tR\n" +
+	"markHolder\"\\\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x8a\x01\n" +
+	"\n" +
+	"MarkReport\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12,\n" +
+	"\x05marks\x18\x03 \x03(\v2\x16.mobula.consensus.MarkR\x05marks\x12\"\n" +
+	"\flinearizable\x18\x04 \x01(\bR\flinearizable\"8\n" +
+	"\bMarkList\x12,\n" +
+	"\x05marks\x18\x01 \x03(\v2\x16.mobula.consensus.MarkR\x05marks\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"V\n" +
@@ -1452,14 +1725,21 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x04R\blearners\"\x9d\x01\n" +
+	"\blearners\x18\x03 \x03(\x04R\blearners\"\x8b\x02\n" +
 	"\fAppliedState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12<\n" +
 	"\n" +
 	"membership\x18\x04 \x01(\v2\x1c.mobula.consensus.MembershipR\n" +
-	"membership\"A\n" +
+	"membership\x12\x14\n" +
+	"\x05nonce\x18\n" +
+	" \x01(\x06R\x05nonce\x12\x1f\n" +
+	"\vnonce_index\x18\v \x01(\x04R\n" +
+	"nonceIndex\x12\x14\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vhalt_reason\x18\r \x01(\tR\n" +
+	"haltReason\"A\n" +
 	"\bLogFrame\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.mobula.consensus.LogRecordR\arecords\"\xfa\x01\n" +
 	"\tLogRecord\x12\x14\n" +
@@ -1494,7 +1774,7 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Packet)(nil),          // 0: mobula.consensus.Packet
 	(*Envelope)(nil),        // 1: mobula.consensus.Envelope
@@ -1506,34 +1786,40 @@ var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Entry)(nil),           // 7: mobula.consensus.Entry
 	(*Proposal)(nil),        // 8: mobula.consensus.Proposal
 	(*SurveyReply)(nil),     // 9: mobula.consensus.SurveyReply
-	(*StateHash)(nil),       // 10: mobula.consensus.StateHash
-	(*Membership)(nil),      // 11: mobula.consensus.Membership
-	(*AppliedState)(nil),    // 12: mobula.consensus.AppliedState
-	(*LogFrame)(nil),        // 13: mobula.consensus.LogFrame
-	(*LogRecord)(nil),       // 14: mobula.consensus.LogRecord
-	(*SnapshotRequest)(nil), // 15: mobula.consensus.SnapshotRequest
-	(*SnapshotChunk)(nil),   // 16: mobula.consensus.SnapshotChunk
+	(*Mark)(nil),            // 10: mobula.consensus.Mark
+	(*MarkReport)(nil),      // 11: mobula.consensus.MarkReport
+	(*MarkList)(nil),        // 12: mobula.consensus.MarkList
+	(*StateHash)(nil),       // 13: mobula.consensus.StateHash
+	(*Membership)(nil),      // 14: mobula.consensus.Membership
+	(*AppliedState)(nil),    // 15: mobula.consensus.AppliedState
+	(*LogFrame)(nil),        // 16: mobula.consensus.LogFrame
+	(*LogRecord)(nil),       // 17: mobula.consensus.LogRecord
+	(*SnapshotRequest)(nil), // 18: mobula.consensus.SnapshotRequest
+	(*SnapshotChunk)(nil),   // 19: mobula.consensus.SnapshotChunk
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: mobula.consensus.Packet.envelopes:type_name -> mobula.consensus.Envelope
 	6,  // 1: mobula.consensus.Envelope.messages:type_name -> mobula.consensus.Message
 	8,  // 2: mobula.consensus.Envelope.proposals:type_name -> mobula.consensus.Proposal
 	9,  // 3: mobula.consensus.Envelope.survey_reply:type_name -> mobula.consensus.SurveyReply
-	10, // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
+	13, // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
 	2,  // 5: mobula.consensus.Envelope.notice:type_name -> mobula.consensus.Notice
 	3,  // 6: mobula.consensus.Envelope.lease_offer:type_name -> mobula.consensus.LeaseOffer
 	4,  // 7: mobula.consensus.Envelope.lease_reply:type_name -> mobula.consensus.LeaseReply
 	5,  // 8: mobula.consensus.Envelope.promises:type_name -> mobula.consensus.Promise
 	7,  // 9: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
-	11, // 10: mobula.consensus.SurveyReply.membership:type_name -> mobula.consensus.Membership
-	11, // 11: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
-	14, // 12: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
-	7,  // 13: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 10: mobula.consensus.SurveyReply.membership:type_name -> mobula.consensus.Membership
+	10, // 11: mobula.consensus.SurveyReply.mark:type_name -> mobula.consensus.Mark
+	10, // 12: mobula.consensus.MarkReport.marks:type_name -> mobula.consensus.Mark
+	10, // 13: mobula.consensus.MarkList.marks:type_name -> mobula.consensus.Mark
+	14, // 14: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
+	17, // 15: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
+	7,  // 16: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }
@@ -1547,7 +1833,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,6 +82,7 @@ func (h *handler) listRoutes() []route {
 		{"POST", "admin/nodes/{name}/undrain", accessAdministrator, h.withChange((*topology.Administrator).UndrainNode)},
 		{"POST", "admin/nodes/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveNode)},
 		{"POST", "admin/sites/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveSite)},
+		{"POST", "admin/restore", accessAdministrator, h.withChange((*topology.Administrator).RestoreMetadata)},
 		{"POST", "admin/sites/{name}/add", accessAdministrator, h.withChange((*topology.Administrator).AddSite)},
 		{"PUT", "admin/buckets/{name}/settings", accessAdministrator, withBody(maxBodyBytes, h.setBucketSettings)},
 		{"POST", "shells", accessUser, withBody(maxShellBodyBytes, h.openShell)},
@@ -138,7 +139,7 @@ func (h *handler) authorize(c *call, required access) (err error) {
 	if err := h.requireRecentMap(c); err != nil {
 		return err
 	}
-	if c.user, err = h.authenticator.Authenticate(c.Request); err != nil {
+	if c.user, err = h.chooseAuthenticator(c).Authenticate(c.Request); err != nil {
 		return err
 	}
 	c.ticket.UserID = c.user.Id

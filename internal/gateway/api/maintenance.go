@@ -13,7 +13,11 @@ import (
 const fsckProgressInterval = time.Second
 
 func (h *handler) collectGarbage(c *call) (*api.CollectionReport, error) {
-	return maintenance.Collect(c.Context(), h.objects)
+	deleteKept, err := c.parseBoolean("delete_kept")
+	if err != nil {
+		return nil, err
+	}
+	return maintenance.Collect(c.Context(), h.objects, deleteKept)
 }
 
 func (h *handler) streamFsck(c *call) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // Error is a rejected request, with its S3 error code and HTTP status.
@@ -60,6 +61,19 @@ func NewAuthenticator(objects *object.Service) *Authenticator {
 			}
 			user, secret := getAccount(current, accessKeyID)
 			return user, secret, nil
+		},
+	}
+}
+
+// NewInitialAuthenticator returns an Authenticator that knows only the first administrator.
+func NewInitialAuthenticator(credentials *cluster.Credentials) *Authenticator {
+	return &Authenticator{
+		getTime: time.Now,
+		findAccount: func(_ context.Context, accessKeyID string) (*clusterpb.User, string, error) {
+			if accessKeyID != credentials.AccessKey {
+				return nil, "", rpc.Errorf(rpc.NotReady, "the cluster map was lost; run 'mobula admin restore' with the key in %s", cluster.AdministratorFileName)
+			}
+			return cluster.NewInitialAdministrator(), credentials.SecretKey, nil
 		},
 	}
 }

@@ -237,7 +237,7 @@ func TestStaleAndConcurrentWritersKeepEveryVersion(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	_, err = maintenance.Collect(f.ctx, objects)
+	_, err = maintenance.Collect(f.ctx, objects, false)
 	require.NoError(t, err)
 	for index, versionID := range versionIDs {
 		require.Equal(t, fmt.Sprint(index), f.requireStatus(200, "GET", "/hot?versionId="+versionID, "").body)

@@ -9,6 +9,8 @@
 package maintenancepb
 
 import (
+	blobpb "github.com/mobula-store/mobula/internal/blob/blobpb"
+	consensuspb "github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -23,6 +25,176 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// MarkState is what a storage node saves of the metadata's progress. See marks.go.
+type MarkState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Indexed by group.
+	Marks []*consensuspb.Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	// For each writer and shard, the highest sequence whose copy is never collected as an orphan.
+	Kept          []*blobpb.WriteID `protobuf:"bytes,3,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkState) Reset() {
+	*x = MarkState{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkState) ProtoMessage() {}
+
+func (x *MarkState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkState.ProtoReflect.Descriptor instead.
+func (*MarkState) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *MarkState) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *MarkState) GetMarks() []*consensuspb.Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *MarkState) GetKept() []*blobpb.WriteID {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// GarbageRequest asks a storage node to delete copies that a shard has queued.
+type GarbageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The nonce of the shard's term after the queue was read.
+	Nonce         uint64            `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Ids           []*blobpb.WriteID `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GarbageRequest) Reset() {
+	*x = GarbageRequest{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageRequest) ProtoMessage() {}
+
+func (x *GarbageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageRequest.ProtoReflect.Descriptor instead.
+func (*GarbageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GarbageRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GarbageRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *GarbageRequest) GetIds() []*blobpb.WriteID {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type SweepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The kept copies that no record references are deleted too.
+	DeleteKept    bool `protobuf:"varint,1,opt,name=delete_kept,json=deleteKept,proto3" json:"delete_kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepRequest) Reset() {
+	*x = SweepRequest{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepRequest) ProtoMessage() {}
+
+func (x *SweepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
+func (*SweepRequest) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SweepRequest) GetDeleteKept() bool {
+	if x != nil {
+		return x.DeleteKept
+	}
+	return false
+}
+
 // WriterList holds a node's current writer incarnations, indexed by shard.
 type WriterList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -33,7 +205,7 @@ type WriterList struct {
 
 func (x *WriterList) Reset() {
 	*x = WriterList{}
-	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[0]
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +217,7 @@ func (x *WriterList) String() string {
 func (*WriterList) ProtoMessage() {}
 
 func (x *WriterList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[0]
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +230,7 @@ func (x *WriterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterList.ProtoReflect.Descriptor instead.
 func (*WriterList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{0}
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WriterList) GetWriters() []uint64 {
@@ -71,13 +243,14 @@ func (x *WriterList) GetWriters() []uint64 {
 type SweepResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OrphanCount   int64                  `protobuf:"varint,1,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
+	KeptCount     int64                  `protobuf:"varint,2,opt,name=kept_count,json=keptCount,proto3" json:"kept_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SweepResponse) Reset() {
 	*x = SweepResponse{}
-	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[1]
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +262,7 @@ func (x *SweepResponse) String() string {
 func (*SweepResponse) ProtoMessage() {}
 
 func (x *SweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[1]
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,12 +275,19 @@ func (x *SweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepResponse.ProtoReflect.Descriptor instead.
 func (*SweepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{1}
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SweepResponse) GetOrphanCount() int64 {
 	if x != nil {
 		return x.OrphanCount
+	}
+	return 0
+}
+
+func (x *SweepResponse) GetKeptCount() int64 {
+	if x != nil {
+		return x.KeptCount
 	}
 	return 0
 }
@@ -121,7 +301,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[2]
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +313,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[2]
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +326,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{2}
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Clock) GetUnixMs() int64 {
@@ -160,12 +340,25 @@ var File_internal_maintenance_maintenancepb_maintenance_proto protoreflect.FileD
 
 const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
 	"\n" +
-	"4internal/maintenance/maintenancepb/maintenance.proto\x12\x12mobula.maintenance\"&\n" +
+	"4internal/maintenance/maintenancepb/maintenance.proto\x12\x12mobula.maintenance\x1a\x1finternal/blob/blobpb/blob.proto\x1a.internal/consensus/consensuspb/consensus.proto\"{\n" +
+	"\tMarkState\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
+	"\x05marks\x18\x02 \x03(\v2\x16.mobula.consensus.MarkR\x05marks\x12(\n" +
+	"\x04kept\x18\x03 \x03(\v2\x14.mobula.blob.WriteIDR\x04kept\"d\n" +
+	"\x0eGarbageRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12&\n" +
+	"\x03ids\x18\x03 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\"/\n" +
+	"\fSweepRequest\x12\x1f\n" +
+	"\vdelete_kept\x18\x01 \x01(\bR\n" +
+	"deleteKept\"&\n" +
 	"\n" +
 	"WriterList\x12\x18\n" +
-	"\awriters\x18\x01 \x03(\x06R\awriters\"2\n" +
+	"\awriters\x18\x01 \x03(\x06R\awriters\"Q\n" +
 	"\rSweepResponse\x12!\n" +
-	"\forphan_count\x18\x01 \x01(\x03R\vorphanCount\" \n" +
+	"\forphan_count\x18\x01 \x01(\x03R\vorphanCount\x12\x1d\n" +
+	"\n" +
+	"kept_count\x18\x02 \x01(\x03R\tkeptCount\" \n" +
 	"\x05Clock\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMsBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
 
@@ -181,18 +374,26 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP() []b
 	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescData
 }
 
-var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
-	(*WriterList)(nil),    // 0: mobula.maintenance.WriterList
-	(*SweepResponse)(nil), // 1: mobula.maintenance.SweepResponse
-	(*Clock)(nil),         // 2: mobula.maintenance.Clock
+	(*MarkState)(nil),        // 0: mobula.maintenance.MarkState
+	(*GarbageRequest)(nil),   // 1: mobula.maintenance.GarbageRequest
+	(*SweepRequest)(nil),     // 2: mobula.maintenance.SweepRequest
+	(*WriterList)(nil),       // 3: mobula.maintenance.WriterList
+	(*SweepResponse)(nil),    // 4: mobula.maintenance.SweepResponse
+	(*Clock)(nil),            // 5: mobula.maintenance.Clock
+	(*consensuspb.Mark)(nil), // 6: mobula.consensus.Mark
+	(*blobpb.WriteID)(nil),   // 7: mobula.blob.WriteID
 }
 var file_internal_maintenance_maintenancepb_maintenance_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	6, // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
+	7, // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
+	7, // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_maintenancepb_maintenance_proto_init() }
@@ -206,7 +407,7 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc), len(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,7 @@ func (v view) describeGroup(group consensus.GroupID) api.GroupStatus {
 	if leader != nil {
 		status.Leader = v.getName(rpc.NodeID(leader.Leader))
 	}
+	status.StopReason, status.MetadataLost = v.describeStop(group)
 	assigned, voters := v.GetReplicas(group), rpc.ConvertIDs[rpc.NodeID](leader.GetVoters())
 	members := slices.Compact(slices.Sorted(slices.Values(slices.Concat(assigned, voters))))
 	var highestTerm uint64
@@ -197,7 +198,9 @@ func evaluateHealth(status *api.ClusterStatus) {
 		}
 	}
 	for _, group := range status.Groups {
-		if group.Leader == "" {
+		if group.MetadataLost {
+			unavailable.add("metadata was lost or rolled back; start any intact replica, or run 'mobula admin restore'; stopped", group.Name)
+		} else if group.Leader == "" {
 			unavailable.add("no leader", group.Name)
 		} else if group.SilentSite != "" {
 			readOnly.add("writes are not acknowledged by site", group.SilentSite)

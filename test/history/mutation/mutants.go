@@ -25,6 +25,15 @@ var Mutants = []Mutant{
 		Checks: lostWriteChecks, Faults: []string{"empty-witness-cut"},
 	},
 	{
+		// The groups take no notice of the storage nodes' marks.
+		Name: "no-marks",
+		Edits: []Edit{
+			{"internal/consensus/marks.go", "if !r.hasSeenLeader && r.markEntry.isBehind(mark) {", "if false {"},
+			{"internal/consensus/history.go", "case markGeneration < generation:", "case markGeneration <= generation:"},
+		},
+		Checks: lostWriteChecks, Faults: []string{"roll-back-groups"},
+	},
+	{
 		// A copy counts as an orphan before its write has been fenced.
 		Name: "no-orphan-fence",
 		Edits: []Edit{

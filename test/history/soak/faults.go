@@ -49,6 +49,8 @@ var faults = map[string]func(*run) error{
 	"roll-back-storage":  func(r *run) error { return r.rollBackDisk(r.chooseNode("storage")) },
 	"flip-metadata":      func(r *run) error { return r.damageDisk(r.chooseNode("metadata"), r.flipBits) },
 	"flip-storage":       func(r *run) error { return r.damageDisk(r.chooseNode("storage"), r.flipBits) },
+	"empty-groups":       func(r *run) error { return r.loseGroups(true) },
+	"roll-back-groups":   func(r *run) error { return r.loseGroups(false) },
 	"empty-witness-cut":  (*run).emptyWitnessDuringCut,
 	"overlap-metadata":   func(r *run) error { return r.overlapDiskFault(r.chooseNode("metadata")) },
 	"overlap-storage":    func(r *run) error { return r.overlapDiskFault(r.chooseNode("storage")) },

@@ -1,0 +1,59 @@
+package cluster
+
+// A forced recovery or a restore may have discarded commands whose effects members and shards have seen. So the
+// map continues at a version beyond any of an earlier epoch. Bucket and user IDs, bucket generations and the
+// placement epoch derive from the version, and so are never reused and pass every fence of the lost history.
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+)
+
+// epochKey holds the first version of an epoch that began with an empty map.
+const epochKey = "e"
+
+// BeginEpoch implements consensus.EpochObserver.
+func (s *stateMachine) BeginEpoch(batch *pebble.Batch, version uint64) error {
+	if s.working.version == 0 {
+		return batch.Set([]byte(epochKey), encodeNumericKey("", version), nil)
+	}
+	settings := proto.CloneOf(s.working.settings)
+	settings.PlacementEpoch, settings.RecoveryVersion = version, version
+	rows := []*clusterpb.Row{newSettingsRow(settings)}
+	for _, bucket := range s.working.ListBuckets() {
+		bucket = proto.CloneOf(bucket)
+		bucket.Generation, bucket.Deleting = version, false
+		rows = append(rows, newBucketRow(bucket))
+	}
+	s.skippedVersions = true
+	return s.writeRows(batch, version, rows)
+}
+
+// installInitialRows creates the map, and returns the version of the command that does so.
+func (s *stateMachine) installInitialRows(batch *pebble.Batch, rows []*clusterpb.Row) (version uint64, err error) {
+	if err := s.writeRows(batch, 1, rows); err != nil {
+		return 0, err
+	}
+	value, exists, err := getValue(batch, []byte(epochKey))
+	if err != nil || !exists {
+		return 1, err
+	}
+	version = binary.BigEndian.Uint64(value)
+	return version, s.BeginEpoch(batch, version)
+}
+
+// IsBucketDeleted reports whether the map proves that a bucket which once existed has been deleted.
+// One from before the last recovery may be absent because its row was lost.
+func (m *Map) IsBucketDeleted(id uint64) bool {
+	return m.GetBucketByID(id) == nil && id > m.settings.GetRecoveryVersion() && id <= computeID(m.version)
+}
+
+// computeID returns the ID of what the command at version creates.
+func computeID(version uint64) uint64 { return version + max(IntermediateBucketID, AdministratorID) }
+
+// GetInitialAdministrator returns the key that creating the map installs, or nil if this node lacks its file.
+func (m *Member) GetInitialAdministrator() *Credentials { return m.config.Administrator }

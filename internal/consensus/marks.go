@@ -1,0 +1,170 @@
+package consensus
+
+// Replicas cannot tell by themselves that all their disks are old or empty. So storage nodes each keep a mark of
+// every group: an entry that was committed and durable in every data site. A node replaces its mark only
+// with one from a history that has the previous one. Marks are used twice.
+//
+//   - A started replica that no running peer vouches for waits for marks, and takes the highest as a further reply
+//     to its survey. Every leader has every committed entry, so this blocks no election of an intact group. A
+//     rolled-back group elects nobody and appends nothing, so it continues by itself if an intact replica returns.
+//   - A mark that arrives after the election is compared with the history, after a linearizable read. If the entry is
+//     missing, the group halts. A node deletes copies only after such a comparison.
+//
+// test/model/marks.pml models this file.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// markCollectionPeriod is how long after the first report of marks a started replica waits for further ones.
+const markCollectionPeriod = 400 * time.Millisecond
+
+// MarksMethod reports a storage node's marks to a host. The reply has a successor for each that a local replica accepts.
+var MarksMethod = rpc.NewMethod[consensuspb.MarkReport, consensuspb.MarkList]("consensus.marks", rpc.Control)
+
+// NewLowestMark returns the mark of a node that knows only that group has committed some entry.
+func NewLowestMark(group GroupID) *consensuspb.Mark {
+	return &consensuspb.Mark{Group: uint32(group), Term: initialEntry.term, Index: initialEntry.index + 1}
+}
+
+// markCollection is what a replica has heard from storage nodes between its start and its first leader.
+type markCollection struct {
+	hasSeenLeader, hasLoggedLoss bool
+	// markEntry is the highest mark, which markHolder has reported to this replica or to a surveyed one.
+	markEntry  entryID
+	markHolder string
+	// collectionEnd is 0 until the first report.
+	collectionEnd time.Duration
+}
+
+func (r *replica) recordMark(holder string, mark entryID) {
+	if !r.hasSeenLeader && r.markEntry.isBehind(mark) {
+		r.markEntry, r.markHolder, r.status.MarkTerm = mark, holder, mark.term
+	}
+}
+
+func (r *replica) receiveMarkReport(holder string, mark entryID) {
+	r.recordMark(holder, mark)
+	if r.collectionEnd == 0 {
+		r.collectionEnd = r.loop.now + markCollectionPeriod
+	}
+}
+
+// isAwaitingMarks reports whether the survey cannot end, because all that replied may have restarted on old disks.
+func (r *replica) isAwaitingMarks() bool {
+	if !r.group.host.config.RequireMarks || !r.isIsolated || r.collectionEnd != 0 && r.loop.now >= r.collectionEnd {
+		return false
+	}
+	for _, reply := range r.survey {
+		if reply.Participating {
+			return false
+		}
+	}
+	return true
+}
+
+// updateBlocker logs a cause that outlasts the start.
+func (r *replica) updateBlocker() {
+	r.status.Blocker, r.status.IsBehindMark = r.describeBlocker()
+	if r.status.IsBehindMark && !r.hasLoggedLoss && r.loop.now > r.leaderDeadline {
+		r.hasLoggedLoss = true
+		r.group.logger.Error("the replica does not serve", "reason", r.status.Blocker)
+	}
+}
+
+// describeBlocker says why a started replica has had no leader, if the cause is not simply a missing majority.
+func (r *replica) describeBlocker() (description string, isBehindMark bool) {
+	if r.hasSeenLeader {
+		return "", false
+	}
+	_, best, _ := r.survey.summarize(r.buildSurveyReply())
+	switch {
+	case best.isBehind(r.markEntry) && r.surveyEntry.isBehind(r.markEntry):
+		return fmt.Sprintf("metadata was lost or rolled back: %s, which no reachable replica has; start the other replicas, or run 'mobula admin restore'",
+			describeLoss(r.markHolder, r.markEntry)), true
+	case r.isIsolated && best == initialEntry && r.evaluateReplies() == surveyInsufficient:
+		return "it is empty, and waits for every other member", false
+	case r.isAwaitingMarks():
+		return "it waits for a storage node to confirm that its disk is current", false
+	default:
+		return "", false
+	}
+}
+
+func (h *Host) serveMarks(ctx context.Context, _ rpc.NodeID, report *consensuspb.MarkReport) (*consensuspb.MarkList, error) {
+	// A removed site may have continued a history of its own, which is no loss of this one.
+	isBinding := slices.Contains(h.config.DataSites(), report.Site)
+	reply := &consensuspb.MarkList{}
+	for _, mark := range report.Marks {
+		g := h.getGroup(GroupID(mark.Group))
+		if g == nil {
+			continue
+		}
+		hasLeader := g.GetStatus().Leader != 0
+		if !hasLeader && isBinding {
+			g.post(func(r *replica) { r.receiveMarkReport(report.Holder, entryID{term: mark.Term, index: mark.Index}) })
+		}
+		if !hasLeader && !report.Linearizable {
+			continue
+		}
+		if successor, err := g.checkMark(ctx, report, mark, isBinding); err == nil {
+			reply.Marks = append(reply.Marks, successor)
+		} else if report.Linearizable {
+			return nil, err
+		}
+	}
+	return reply, nil
+}
+
+// checkMark returns the successor of mark. Applied entries are committed, so only a refusal needs a linearizable read.
+func (g *Group) checkMark(ctx context.Context, report *consensuspb.MarkReport, mark *consensuspb.Mark, isBinding bool) (*consensuspb.Mark, error) {
+	var state appliedState
+	var isAdmitted bool
+	view := func(database *pebble.DB) (err error) {
+		if state, err = g.store.readAppliedState(database); err == nil {
+			isAdmitted, err = state.admitsMark(database, mark)
+		}
+		return err
+	}
+	if status := g.GetStatus(); !report.Linearizable {
+		if status.Recovering {
+			return nil, g.newRecoveringError()
+		}
+		if err := g.View(ctx, 0, view); err != nil {
+			return nil, err
+		}
+	}
+	if !isAdmitted {
+		if err := g.Read(ctx, view); err != nil {
+			return nil, err
+		}
+	}
+	if !isAdmitted {
+		reason := describeLoss(report.Holder, entryID{term: mark.Term, index: mark.Index})
+		if isBinding {
+			g.post(func(r *replica) {
+				r.status.MarkTerm = max(r.status.MarkTerm, mark.Term)
+				r.requestHalt(reason)
+			})
+		}
+		return nil, rpc.Errorf(rpc.NotReady, "%s, which the history of group %d lacks", reason, g.config.ID)
+	}
+	successor := &consensuspb.Mark{Group: mark.Group, Term: state.term, Nonce: state.nonce, Index: min(state.index, g.GetStatus().SiteIndex)}
+	switch isSameEpoch := GetEpoch(state.term) == GetEpoch(mark.Term); {
+	case state.nonce != 0 && successor.Index >= state.nonceIndex && (successor.Index > mark.Index || !isSameEpoch):
+		return successor, nil
+	case isSameEpoch || mark.Index == 0:
+		return mark, nil
+	default:
+		// The holder must learn of the epoch before it deletes anything.
+		return nil, rpc.Errorf(rpc.SiteUnreachable, "no entry of the new epoch of group %d is in every data site yet", g.config.ID)
+	}
+}

@@ -1,0 +1,166 @@
+package consensus
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// markedCluster is a group that requires marks. The test plays the storage nodes.
+type markedCluster struct {
+	*testCluster
+	storage *rpc.Transport
+}
+
+func startMarkedCluster(t *testing.T) markedCluster {
+	t.Parallel()
+	c := markedCluster{testCluster: newTestCluster(t, fiveVoters)}
+	c.adjustConfig = func(_ *testNode, config *Config) { config.RequireMarks = true }
+	c.storage = c.AddNode("east-storage", "east")
+	c.start(fiveVoters...)
+	c.reportMark(&consensuspb.Mark{Group: uint32(testGroup)}, fiveVoters...)
+	c.waitForLeader(fiveVoters...)
+	return c
+}
+
+func (c markedCluster) sendReport(name, site string, mark *consensuspb.Mark, isLinearizable bool) (*consensuspb.MarkList, error) {
+	report := &consensuspb.MarkReport{Holder: "east-storage", Site: site, Marks: []*consensuspb.Mark{mark}, Linearizable: isLinearizable}
+	return MarksMethod.Call(c.t.Context(), c.storage, c.nodes[name].id, report)
+}
+
+func (c markedCluster) reportMark(mark *consensuspb.Mark, names ...string) {
+	for _, name := range names {
+		c.waitUntil(name+" has the report", func() bool {
+			_, err := c.sendReport(name, "east", mark, false)
+			return err == nil
+		})
+	}
+}
+
+// writeAndRenew returns a successor of mark that covers a new write.
+func (c markedCluster) writeAndRenew(mark *consensuspb.Mark) (successor *consensuspb.Mark) {
+	c.write("east-1", "key", AllSites)
+	index := c.nodes["east-1"].getStatus().AppliedIndex
+	c.waitUntil("the mark covers the write", func() bool {
+		reply, err := c.sendReport("east-1", "east", mark, true)
+		if err == nil {
+			successor = reply.Marks[0]
+		}
+		return successor.GetIndex() >= index
+	})
+	return successor
+}
+
+func (c markedCluster) copyDisks() map[string]*vfs.MemFS {
+	disks := map[string]*vfs.MemFS{}
+	for name, node := range c.nodes {
+		disks[name] = node.disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+	return disks
+}
+
+// restartOn takes an absent disk as an empty one.
+func (c markedCluster) restartOn(disks map[string]*vfs.MemFS, names ...string) {
+	c.crash(fiveVoters...)
+	for _, name := range names {
+		if c.nodes[name].disk = disks[name]; disks[name] == nil {
+			c.nodes[name].disk = vfs.NewCrashableMem()
+		}
+	}
+	c.start(names...)
+}
+
+func (c markedCluster) requireRefusal(name, cause string) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	_, err := c.nodes[name].readCounter(ctx, "key")
+	require.ErrorContains(c.t, err, cause)
+	require.True(c.t, rpc.IsTransient(err))
+	_, err = c.nodes[name].increment(ctx, "key", Majority)
+	require.ErrorContains(c.t, err, cause)
+}
+
+func TestRestartedGroupWaitsForMarksAndAcceptsItsOwn(t *testing.T) {
+	c := startMarkedCluster(t)
+	first := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+	for range 2 {
+		count := c.read("east-1", "key")
+		c.crash(fiveVoters...)
+		c.start(fiveVoters...)
+		c.requireRefusal("west-1", "waits for a storage node")
+		c.reportMark(first, "west-2")
+		require.Equal(t, count, c.read("east-1", "key"))
+		require.NotEqual(t, first.Nonce, c.writeAndRenew(first).Nonce)
+	}
+	c.crash("west-1")
+	c.start("west-1")
+	c.read("west-1", "key") // Running peers vouch for a single restart.
+}
+
+func TestOldOrEmptyReplicasDoNotOutvoteASurvivor(t *testing.T) {
+	for name, isEmpty := range map[string]bool{"old": false, "empty": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startMarkedCluster(t)
+			disks := c.copyDisks()
+			if isEmpty {
+				clear(disks)
+			}
+			mark := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+			count, others := c.read("east-1", "key"), excludeNames(fiveVoters, "east-1")
+			c.waitUntil("the survivor has synced", func() (isSynced bool) {
+				c.nodes["east-1"].inspect(func(r *replica) { isSynced = r.pendingWriteCount == 0 })
+				return isSynced
+			})
+			c.restartOn(disks, others...)
+			c.reportMark(mark, others...)
+			c.requireRefusal("west-1", "metadata was lost or rolled back")
+			c.start("east-1")
+			require.Equal(t, count, c.read("west-1", "key"))
+		})
+	}
+}
+
+func TestLateMarkHaltsARolledBackGroupUntilANewEpoch(t *testing.T) {
+	c := startMarkedCluster(t)
+	early := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+	disks := c.copyDisks()
+	late := c.writeAndRenew(early)
+	c.restartOn(disks, fiveVoters...)
+	c.reportMark(early, fiveVoters...)
+	// The new history passes the index of the mark, in a higher term.
+	for range 5 {
+		c.write("east-1", "key", AllSites)
+	}
+	_, err := c.sendReport("west-1", "removed", late, true)
+	require.ErrorContains(t, err, "lacks")
+	c.write("east-1", "key", AllSites)
+
+	c.waitUntil("the group has halted", func() bool {
+		_, err := c.sendReport("west-1", "east", late, true)
+		require.Error(t, err)
+		return c.nodes["east-1"].getStatus().HaltReason != ""
+	})
+	c.requireRefusal("east-1", "is halted")
+	c.crash(fiveVoters...)
+	c.start(fiveVoters...)
+	c.reportMark(early, fiveVoters...)
+	leader := c.waitForLeader(fiveVoters...)
+	c.waitUntil("the halt is replayed", func() bool { return leader.getStatus().HaltReason != "" })
+	c.requireRefusal(leader.name, "is halted")
+
+	c.setReplicas(leader.name)
+	c.crash(excludeNames(fiveVoters, leader.name)...)
+	_, err = leader.host.InspectGroups(t.Context(), []GroupID{testGroup})
+	require.NoError(t, err)
+	require.NoError(t, leader.host.PromoteReplica(t.Context(), testGroup, 0))
+	require.NoError(t, leader.host.ResetGroup(testGroup))
+	c.startGroup(leader)
+	c.reportMark(late, leader.name)
+	c.write(leader.name, "key", Majority)
+}

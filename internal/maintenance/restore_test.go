@@ -1,0 +1,154 @@
+package maintenance_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+// restartNodes stops all nodes that have role, calls change with each data directory, and starts them again.
+func (f *fixture) restartNodes(role clusterpb.Role, change func(name, directory string)) {
+	nodes := f.objects.Member.GetMap().ListNodes(role)
+	for _, stopped := range nodes {
+		f.KillNode(stopped.Name)
+	}
+	for _, stopped := range nodes {
+		change(stopped.Name, f.GetConfig(stopped.Name).DataDirectory)
+	}
+	for _, stopped := range nodes {
+		f.StartNode(stopped.Name)
+	}
+	f.objects = f.GetGateway("east").Objects
+}
+
+// requireStop waits for the report of lost metadata, and checks that nothing is answered or collected.
+func (f *fixture) requireStop(key string) {
+	f.waitUntil(func(c *assert.CollectT) {
+		status, err := f.client.GetClusterStatus(f.ctx)
+		if assert.NoError(c, err) && assert.Equal(c, api.HealthUnavailable, status.Health) {
+			assert.Contains(c, status.Problems[0], "mobula admin restore")
+		}
+	})
+	_, err := maintenance.Collect(f.ctx, f.objects, false)
+	require.ErrorContains(f.t, err, "lost")
+	if f.objects.Member.GetMap().GetVersion() > 0 {
+		_, err = f.objects.GetObject(f.ctx, f.bucket, key)
+		require.ErrorContains(f.t, err, "lost")
+	}
+}
+
+// restoreMetadata returns the report of the first collection afterwards.
+func (f *fixture) restoreMetadata() (report *api.CollectionReport) {
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{Apply: true})
+		assert.NoError(c, err)
+	})
+	f.waitUntil(func(c *assert.CollectT) {
+		status, err := f.client.GetClusterStatus(f.ctx)
+		if assert.NoError(c, err) && assert.Equal(c, api.HealthHealthy, status.Health, "%q", status.Problems) {
+			report, err = maintenance.Collect(f.ctx, f.objects, false)
+			assert.NoError(c, err)
+		}
+	})
+	return report
+}
+
+// waitForMarks returns once the storage nodes have marks of the shards' current terms, as deleting garbage needs those.
+func (f *fixture) waitForMarks() {
+	for range 4 {
+		f.putObject("garbage", []byte("data"))
+	}
+	require.NoError(f.t, f.client.DeleteObject(f.ctx, bucketName, "garbage"))
+	delete(f.expected, "garbage")
+	f.collectGarbage()
+}
+
+func TestRolledBackMetadataStopsAndARestoreKeepsNewerCopies(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	plan, err := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"no Raft group has lost metadata"}, plan.Problems)
+	f.putObject("before", []byte("before"))
+	backup := t.TempDir()
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(directory)))
+	})
+	f.WaitReady()
+	require.NoError(t, f.client.CreateBucket(f.ctx, "lost"))
+	lostBucket := f.objects.Member.GetMap().GetBucket("lost")
+	f.putObject("after", []byte("after"))
+	f.waitForMarks()
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(filepath.Join(backup, name), directory))
+	})
+	f.requireStop("after")
+
+	require.EqualValues(t, 2, f.restoreMetadata().KeptCount)
+	require.EqualValues(t, 4, f.countStoredCopies())
+	require.NotNil(t, f.getBlob("before"))
+	require.NoError(t, f.client.CreateBucket(f.ctx, "new"))
+	require.Greater(t, f.objects.Member.GetMap().GetBucket("new").Id, lostBucket.Id)
+
+	f.restartNodes(clusterpb.Role_ROLE_STORAGE, func(string, string) {})
+	f.WaitReady()
+	require.NoError(t, f.client.DeleteObject(f.ctx, bucketName, "before"))
+	require.EqualValues(t, 2, f.collectGarbage().KeptCount)
+	require.EqualValues(t, 2, f.countStoredCopies(), "a kept copy with a record is deleted with it")
+	_, err = f.client.DeleteKeptCopies(f.ctx)
+	require.NoError(t, err)
+	require.Zero(t, f.countStoredCopies())
+}
+
+// Without marks, the storage nodes are those of a cluster that an earlier release wrote.
+func TestEmptiedMetadataStopsAndARestoreReusesNoID(t *testing.T) {
+	for name, hasMarks := range map[string]bool{"with marks": true, "without marks": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+			f.putObject("key", []byte("data"))
+			f.waitForMarks()
+			// It fences the bucket in the shard, as a deletion does.
+			require.NoError(t, f.client.SetVersioning(f.ctx, bucketName, client.VersioningEnabled))
+			f.restartNodes(clusterpb.Role_ROLE_UNSPECIFIED, func(name, directory string) {
+				require.NoError(t, os.RemoveAll(filepath.Join(directory, "consensus")))
+				for _, file := range []string{"marks-0", "marks-1"} {
+					if !hasMarks {
+						require.NoError(t, os.RemoveAll(filepath.Join(directory, file)))
+					}
+				}
+			})
+			f.requireStop("key")
+			require.EqualValues(t, 2, f.restoreMetadata().KeptCount)
+			require.EqualValues(t, 2, f.countStoredCopies())
+			require.NoError(t, f.client.CreateBucket(f.ctx, bucketName))
+			require.Greater(t, f.objects.Member.GetMap().GetBucket(bucketName).Id, f.bucket.Id)
+			_, err := f.client.PutObject(f.ctx, bucketName, "key", []byte("new"), client.PutOptions{})
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestShardsKeepTheBucketsOfAnEmptiedControlGroup(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.putObject("key", []byte("data"))
+	f.waitForMarks()
+	require.NoError(t, f.client.SetVersioning(f.ctx, bucketName, client.VersioningEnabled))
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(_, directory string) {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "consensus", "group-0")))
+		// The shard's database is flushed, so it needs no log.
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "consensus", "log")))
+	})
+	require.Zero(t, f.restoreMetadata().KeptCount)
+	require.Nil(t, f.objects.Member.GetMap().GetBucket(bucketName))
+	f.collectGarbage()
+	require.EqualValues(t, 2, f.countStoredCopies())
+}
