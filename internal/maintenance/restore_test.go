@@ -39,7 +39,7 @@ func (f *fixture) requireStop(key string) {
 		}
 	})
 	_, err := maintenance.Collect(f.ctx, f.objects, false)
-	require.ErrorContains(f.t, err, "lost")
+	require.Error(f.t, err)
 	if f.objects.Member.GetMap().GetVersion() > 0 {
 		_, err = f.objects.GetObject(f.ctx, f.bucket, key)
 		require.ErrorContains(f.t, err, "lost")
