@@ -39,7 +39,7 @@ The leader instead asks the writer's node for its current writer, once for each 
 gateway's orphans then go in two rounds of 10 s. A writer that died before any shard heard of it is found by the
 storage node, from its copies. That rule has a bad corner: a shard that has lost every replica has heard of nobody,
 and the nodes would delete everything. The first remedy was a limit of 256 such copies, which still deleted those.
-Now the shard must also hold the disk's mark; see [the third review](protocol-review.md).
+Now the shard must also have the entry of the node's mark; see [lost metadata](lost-metadata.md).
 
 ## A test that could not fail
 

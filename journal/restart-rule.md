@@ -28,8 +28,8 @@ four peers again, heard through the leader. Hence a replica that restarts during
 - **A best log that nobody has.** The best log may end in uncommitted entries of a node that then
   dies. Passing survey results on to other surveys could make that a permanent deadlock. Replies carry only
   a replica's own log, and a replica without a leader surveys again.
-- **Two empty disks** would vouch for each other. An empty replica counts an empty peer only if all
-  replies are empty (first boot) or all peers have replied.
+- **Two empty disks** would vouch for each other. An empty replica counts an empty peer only if
+  all peers have replied. At first three empty replies passed for a first boot; see [lost metadata](lost-metadata.md).
 - **Ignoring pre-votes of old terms** kept the candidate with the best log from learning the current term.
 
 ## The library
@@ -69,4 +69,4 @@ order (1.0 million states), and loses a committed entry without the first rule. 
 
 ## Not covered
 
-Disks of a majority lost at once, and more than 16 incarnations of one peer without a round trip to any of them.
+Disks of a majority lost at once, for which there are [marks](lost-metadata.md), and more than 16 incarnations of one peer without a round trip to any of them.

@@ -1,0 +1,48 @@
+# Lost or old metadata
+
+## Problem
+
+The restart rule protects a group from one forgetful disk. It did nothing when most or all replicas forgot together. Reproduced on local clusters:
+
+- Four empty replicas took themselves for a new group and outvoted the intact fifth. Confirmed objects answered 404.
+- With five empty replicas, the status was `healthy` and fsck was clean.
+- An empty control group reused bucket IDs, and shards emptied each fenced bucket that the new map lacked.
+- After a restore of all metadata nodes from a backup, the orphan sweep deleted the newer copies within 15 s.
+
+No rule among the replicas can tell five old disks from five current ones. The evidence has to lie elsewhere, and the storage nodes are what stands to lose.
+
+## Options
+
+All reasoned; the last two were built, and complement each other.
+
+1. *A row in the shard for each disk* (the previous design). It shows an empty shard, but a backup has the row too. It stopped no answers. Removed.
+2. *The highest index or term seen.* A rolled-back group elects higher terms and passes any index by itself. `BUG_NO_NONCE` in the model is this.
+3. *A nonce for each term, checked by the leader, which halts the group.* Exact, but it comes after an election. Four old replicas would then have a higher term than
+   the intact fifth and overwrite its log on its return, so a recoverable accident would become a restore.
+4. *Marks as further replies to the survey.* A mark is a committed entry, so Raft's own order applies: no log behind it may be elected. The group appends
+   nothing, and continues by itself when an intact replica returns. It needs no nonce, but sees only the marks that arrive before the election. So option 3 handles later ones.
+
+## Details that took thought
+
+- **Push, not pull.** An empty control group does not know the storage nodes, while they know the metadata nodes from their configuration.
+- **How long to wait.** Waiting for all storage nodes would make any dead one stop a restart. A replica waits 0.4 s after the first report, and not at all if a peer is already running.
+- **The end of a term.** The first plan stored the index at which each nonce starts. The entries between an election and its nonce then count toward
+  the previous term, and can stand in for lost ones. The applier now records where a nonce ends. Logs of version 1 have no nonce, so their replay writes nothing new.
+- **Only entries of both sites.** Otherwise the loss of one site's disks and the witness's, which loses no confirmed write, would stop the cluster (`BUG_ONE_SITE_MARK`).
+- **No barrier for a renewal.** Applied entries are committed, so any replica can accept a mark. Only a refusal needs a linearizable read (`BUG_NO_BARRIER`).
+  A renewal is one call to each metadata node of the site and adds no log entry. Nodes renew every 0.5 s, or less often so that the cluster makes 16 renewals a second.
+- **A restore is a forced recovery.** The epoch was already in the high bits of the term, so older marks fall behind by the same comparison, and newer ones ahead.
+- **Who remembers what to keep.** A restored shard cannot list writers that it never heard of. So each node keeps every copy that it holds when it
+  first sees the new epoch, as one sequence number for each writer. A node that has copies and no mark does the same, which covers the upgrade and a damaged
+  mark file. The cost is that the few real orphans of that moment stay until `gc --delete-kept`.
+- **IDs.** A separate "restore" command in the control group would leave a gap in which a running gateway could create a bucket. The map instead
+  jumps to a version derived from the epoch, in the entry that starts the epoch's first term.
+
+## Evidence
+
+`test/model/marks.pml` passes with 3 entries (0.45 million states) and 4 (5.7 million), and fails with each of seven seeded bugs. It has three replicas, one storage node, one rollback and one promotion,
+and takes elections and replication as single steps. A version with two storage nodes passed 8 million states and was not run to its end.
+
+## Not covered
+
+A rollback to a moment after every mark: the last fraction of a second before all metadata nodes stopped. If such a group has already elected a leader when an intact replica returns, that replica's log is overwritten.
