@@ -38,6 +38,11 @@ All reasoned; the last two were built, and complement each other.
 - **IDs.** A separate "restore" command in the control group would leave a gap in which a running gateway could create a bucket. The map instead
   jumps to a version derived from the epoch, in the entry that starts the epoch's first term.
 
+## A mistake
+
+The first renewal loop only repeated the groups that had not answered. While one group had no quorum, the others were never reported again, so a promoted
+control replica waited for marks for ever. The existing test of a forced site removal found it.
+
 ## Evidence
 
 `test/model/marks.pml` passes with 3 entries (0.45 million states) and 4 (5.7 million), and fails with each of seven seeded bugs. It has three replicas, one storage node, one rollback and one promotion,

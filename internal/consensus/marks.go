@@ -102,17 +102,21 @@ func (r *replica) describeBlocker() (description string, isBehindMark bool) {
 func (h *Host) serveMarks(ctx context.Context, _ rpc.NodeID, report *consensuspb.MarkReport) (*consensuspb.MarkList, error) {
 	// A removed site may have continued a history of its own, which is no loss of this one.
 	isBinding := slices.Contains(h.config.DataSites(), report.Site)
+	for _, mark := range report.Marks {
+		if g := h.getGroup(GroupID(mark.Group)); g != nil && isBinding && g.GetStatus().Leader == 0 {
+			g.post(func(r *replica) { r.receiveMarkReport(report.Holder, entryID{term: mark.Term, index: mark.Index}) })
+		}
+	}
+	if !report.Linearizable {
+		// A group that has just lost its majority must not delay the node's next report for long.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, leaderTimeout)
+		defer cancel()
+	}
 	reply := &consensuspb.MarkList{}
 	for _, mark := range report.Marks {
 		g := h.getGroup(GroupID(mark.Group))
-		if g == nil {
-			continue
-		}
-		hasLeader := g.GetStatus().Leader != 0
-		if !hasLeader && isBinding {
-			g.post(func(r *replica) { r.receiveMarkReport(report.Holder, entryID{term: mark.Term, index: mark.Index}) })
-		}
-		if !hasLeader && !report.Linearizable {
+		if g == nil || !report.Linearizable && g.GetStatus().Leader == 0 {
 			continue
 		}
 		if successor, err := g.checkMark(ctx, report, mark, isBinding); err == nil {

@@ -75,28 +75,33 @@ func (s *Service) startMarkKeeper(store *blob.Store) *markKeeper {
 }
 
 func (k *markKeeper) runRenewals() {
-	for isRetry := true; k.ctx.Err() == nil; {
+	for renewalTime := time.Now(); k.ctx.Err() == nil; {
 		interval := max(minMarkInterval, time.Duration(k.countStorageNodes())*time.Second/markRenewalsPerSecond)
-		k.reportMarks(isRetry)
+		isRenewalDue := !time.Now().Before(renewalTime)
+		if isRenewalDue {
+			// The jitter spreads the nodes' marks over time, so that the newest is always recent.
+			renewalTime = time.Now().Add(interval*3/4 + rand.N(interval/2))
+		}
+		k.reportMarks(isRenewalDue)
 		wait.Pause(k.ctx, interval/markRetryDivisor)
 		k.mutex.Lock()
-		isRetry = len(k.unrenewed) > 0
+		isComplete := len(k.unrenewed) == 0
 		k.mutex.Unlock()
-		if !isRetry {
-			// The jitter spreads the nodes' marks over time, so that the newest is always recent.
-			wait.Pause(k.ctx, interval/2+rand.N(interval/2))
+		if isComplete {
+			wait.Pause(k.ctx, time.Until(renewalTime))
 		}
 	}
 }
 
-// reportMarks starts to renew all marks through the hosts of this site, or on a retry the remaining ones through all hosts.
-func (k *markKeeper) reportMarks(isRetry bool) {
+// reportMarks sends the unrenewed marks to all hosts of their groups, and if isRenewalDue the others to those in this site.
+func (k *markKeeper) reportMarks(isRenewalDue bool) {
 	topology, transport := k.objects.Member.GetTopology(), k.objects.Member.GetTransport()
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	reports := map[rpc.NodeID]*consensuspb.MarkReport{}
 	for _, group := range topology.ListGroups() {
-		if isRetry && !k.unrenewed[group] {
+		isRetry := k.unrenewed[group]
+		if !isRetry && !isRenewalDue {
 			continue
 		}
 		k.unrenewed[group] = true
