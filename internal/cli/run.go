@@ -8,8 +8,8 @@ import (
 
 const inputHelp = `An INPUT is an object, a prefix that ends in "/", or a quoted glob such as 's3://runs/**/*.vcf'.
 Inputs are read as they stood at submission. A map task gets one input on stdin and as the file
-$MOBULA_INPUT_FILE, and its stdout is its output. Commands run as under bash -e -o pipefail, except
-that grep without a match and a stage ended by SIGPIPE succeed.`
+$MOBULA_INPUT_FILE, and its stdout is its output. Commands run as in plain bash. A program that
+fails, at any depth, fails the task unless the command tests it; grep without a match and SIGPIPE pass.`
 
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -3,13 +3,11 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
@@ -22,7 +20,6 @@ const (
 
 	stderrTailBytes   = 4 << 10
 	stderrBufferBytes = 64<<10 + stderrTailBytes
-	maxReportBytes    = 1 << 10
 
 	// The runner has no descriptor for a task's orphans, so it looks for their end at growing intervals.
 	minOrphanInterval = 250 * time.Microsecond
@@ -233,7 +230,8 @@ func (e *execution) enforceLimits() (err error) {
 	if e.limitFailure == nil {
 		e.limitFailure = failure
 	}
-	if e.limitFailure != nil {
+	// A stage that failed in a subshell does not end the main shell.
+	if e.limitFailure != nil || e.runsBash() && e.planner.current.command.Judge(readStageReport(), 0) != nil {
 		signalAll(unix.SIGKILL)
 	}
 	if err == nil && len(e.stdout) > 0 && time.Since(e.watchdog.start) > maxOutputDelay {
@@ -244,40 +242,6 @@ func (e *execution) enforceLimits() (err error) {
 
 // signalAll signals every process of the PID namespace but the runner. No fork escapes it.
 func signalAll(signal unix.Signal) { _ = unix.Kill(-1, signal) }
-
-func (e *execution) classifyStages() *sandboxpb.Failure {
-	for index, stage := range e.stages {
-		child := e.processes[index]
-		if shell.StagePassed(stage.name, child.status, index == len(e.stages)-1) {
-			continue
-		}
-		if child.status == shell.SignalStatusBase+int(unix.SIGXFSZ) {
-			return newDiskFailure(e.setup.DiskLimitBytes)
-		}
-		failed := shell.StageFailure{Program: stage.name, Index: index, StageCount: len(e.stages), Status: child.status}
-		if stage.name == "" {
-			failed = readStageReport(child.status)
-		}
-		message := failed.String()
-		if errno := unix.Errno(child.request.errno); errno != 0 {
-			message += ": cannot execute: " + errno.Error()
-		}
-		return &sandboxpb.Failure{Code: string(api.NonZeroExit), ExitCode: int32(child.status), Message: []byte(message)}
-	}
-	return nil
-}
-
-// readStageReport returns the stage that made bash exit with status. The task controls the file.
-func readStageReport(status int) shell.StageFailure {
-	if file, err := os.OpenFile(shell.ReportPath, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0); err == nil {
-		defer file.Close()
-		report, _ := io.ReadAll(io.NewSectionReader(file, 0, maxReportBytes))
-		if failed, ok := shell.ParseReport(string(report)); ok && failed.Status == status {
-			return failed
-		}
-	}
-	return shell.StageFailure{Program: "command", StageCount: 1, Status: status}
-}
 
 // hasNewOOMKills reports whether the memory limit has killed a process since the last call.
 func (r *runner) hasNewOOMKills() (bool, error) {

@@ -1,208 +1,354 @@
 package shell
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
 )
 
-// ReportPath is the file in which the script names a stage that did not pass. See ParseReport.
-const ReportPath = "/dev/shm/.mobula-failed-stage"
+// The inserted text must not change $?, PIPESTATUS or $_, and must cost no fork. A case command changes none of them
+// before its body runs, and without a match it only sets $? to 0, so it serves as test, assignment and no-op.
+const (
+	// keepStatus follows a call whose status must neither trigger set -e nor an ERR trap.
+	keepStatus = " && case _ in esac"
+	// callDepth is an expansion that is valid at any depth under set -u.
+	callDepth = "${#BASH_LINENO[@]}"
+)
 
-// prelude defines the functions that evaluate a pipeline. It is one line, so that bash's messages
-// keep the user's line numbers.
-//
-//	_mb_save     records a pipeline's $? and PIPESTATUS
-//	_mb_stage    evaluates the next stage, given its program
-//	_mb_check    fails, and so triggers -e and an ERR trap, if a stage did not pass
-//	_mb_status   sets $? back to the recorded value
-//	_mb_suspend  turns -e off; _mb_resume restores it
-var prelude = `_mb_save() { _mb_result=$1; shift; _mb_statuses=("$@"); _mb_index=0; _mb_failure=0; }; ` +
-	`_mb_stage() { local name="${1-}" status="${_mb_statuses[_mb_index]-0}" count="${#_mb_statuses[@]}"; ` +
-	`_mb_index=$((_mb_index + 1)); ` +
-	`case $status:${name##*/} in 0:*|1:` + strings.Join(searchPrograms, "|1:") + `) return 0;; esac; ` +
-	`if ((_mb_failure || _mb_result == 0 || status == ` + strconv.Itoa(sigpipeStatus) + ` && _mb_index < count)); then return 0; fi; ` +
-	`_mb_failure=$status; builtin printf '%s %s %s %s' "$status" "$_mb_index" "$count" "$name" >|` + ReportPath + ` || :; }; ` +
-	`_mb_check() { return "$_mb_failure"; }; ` +
-	`_mb_status() { return "$_mb_result"; }; ` +
-	`_mb_suspend() { _mb_result=$?; _mb_options=$-; set +e; return "$_mb_result"; }; ` +
-	`_mb_resume() { case $_mb_options in *e*) set -e;; esac; return "$_mb_result"; }; `
+// The values of position.tested that are known before the command runs.
+const (
+	untested     = "0"
+	alwaysTested = "1"
+	// testedByCaller holds in the last statement of a function.
+	testedByCaller = `"${_mb_tested[` + callDepth + `]-0}"`
+)
 
-// ParseReport decodes the content of ReportPath.
-func ParseReport(report string) (StageFailure, bool) {
-	var failure StageFailure
-	fields := strings.SplitN(report, " ", 4)
-	if _, err := fmt.Sscan(report, &failure.Status, &failure.Index, &failure.StageCount); err != nil || len(fields) < 4 {
-		return StageFailure{}, false
-	}
-	failure.Index--
-	failure.Program = fields[3]
-	return failure, true
+// position says what becomes of a statement's status.
+type position struct {
+	// tested is a word that expands to 1 if the command tests the status.
+	tested string
+	// isFinal is set if only the end of the shell process follows, so that set -e skips nothing.
+	isFinal bool
+	// isInFunction is set in a function's body, outside subshells.
+	isInFunction bool
 }
+
+// withTested returns the position of a statement that is not the last of the one at p.
+func (p position) withTested(tested string) position {
+	return position{tested: tested, isInFunction: p.isInFunction}
+}
+
+var (
+	tracePattern        = regexp.MustCompile(`\bset\s[^;\n]*(-[a-zA-Z]*x|xtrace)`)
+	hereOperatorPattern = regexp.MustCompile(`(^|[^<])<<[^<]`)
+	killPattern         = regexp.MustCompile(`\bkill\s`)
+	// parserOptionPattern matches commands after which bash parses the next line differently.
+	parserOptionPattern = regexp.MustCompile(`\b(shopt|alias|source)\s|(^|[\s;])\.\s`)
+)
 
 // scriptBuilder inserts text into the user's command, and never reprints it,
 // so bash sees the user's own quoting, here-documents and line breaks.
 type scriptBuilder struct {
-	source    string
-	functions []string
-	output    strings.Builder
-	// offset is the length of the source that is already in output.
-	offset uint
+	parsedCommand
+	// insertions at one offset keep their order.
+	insertions []insertion
+	sites      []site
+
+	// arithmeticDepth counts the $((...)) around the current statement. There, bash 5.2 takes
+	// the unbalanced parenthesis of a case pattern for the end of a command substitution.
+	arithmeticDepth int
+
+	functions     []string
+	maxStageCount int
+	// These are set if the command's text suggests that it uses set -x, kill, PIPESTATUS, pipefail, lastpipe, trap or <<.
+	traces, killsJobs, readsStatuses, setsPipefail, setsLastpipe, setsTraps, hasHereDocument bool
 }
 
-func buildScript(source string, file *syntax.File) string {
-	builder := scriptBuilder{source: source}
-	syntax.Walk(file, func(node syntax.Node) bool {
+type insertion struct {
+	offset uint
+	text   string
+}
+
+func buildScript(parsed parsedCommand) (string, []site) {
+	source := parsed.source
+	b := &scriptBuilder{
+		parsedCommand: parsed, sites: []site{endSite: nil},
+		traces: tracePattern.MatchString(source), killsJobs: killPattern.MatchString(source),
+		readsStatuses: strings.Contains(source, "PIPESTATUS"), setsPipefail: strings.Contains(source, "pipefail"),
+		setsLastpipe: strings.Contains(source, "lastpipe"), setsTraps: strings.Contains(source, "trap"),
+		hasHereDocument: strings.Contains(source, "<<"),
+	}
+	syntax.Walk(b.file, func(node syntax.Node) bool {
 		if declaration, ok := node.(*syntax.FuncDecl); ok && declaration.Name != nil {
-			builder.functions = append(builder.functions, declaration.Name.Value)
+			b.functions = append(b.functions, declaration.Name.Value)
 		}
-		if call, ok := node.(*syntax.CallExpr); ok && len(call.Args) > 0 && slices.Contains(evaluators, call.Args[0].Lit()) {
-			builder.functions = append(builder.functions, anyFunction)
+		if statement, ok := node.(*syntax.Stmt); ok && b.readsStatuses {
+			stages, _ := flattenPipeline(statement)
+			b.maxStageCount = max(b.maxStageCount, len(stages))
 		}
 		return true
 	})
-	builder.output.WriteString(prelude)
-	for index, statement := range file.Stmts {
-		builder.addStatement(statement, index == len(file.Stmts)-1)
+	b.insert(0, buildPrelude(b.functions))
+
+	// After an expansion error such as $((1/0)), bash goes on with the next line. In a group it skips all, _mb_leave included.
+	statements := b.file.Stmts
+	groupStart := statements[0]
+	for index, statement := range statements[:len(statements)-1] {
+		if parserOptionPattern.MatchString(getSource(source, statement)) {
+			groupStart = statements[index+1]
+		}
 	}
-	builder.insert(uint(len(source)), "")
-	return builder.output.String()
+	b.insert(groupStart.Pos().Offset(), "{ ")
+	b.addList(statements, position{tested: untested, isFinal: true})
+	ending := "\n}; "
+	if b.killsJobs {
+		ending += b.formatCall("_mb_end") + keepStatus + "; "
+	}
+	b.insert(uint(len(source)), ending+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
+
+	slices.SortStableFunc(b.insertions, func(first, second insertion) int { return cmp.Compare(first.offset, second.offset) })
+	var script strings.Builder
+	var offset uint
+	for _, insertion := range b.insertions {
+		script.WriteString(source[offset:insertion.offset])
+		script.WriteString(insertion.text)
+		offset = insertion.offset
+	}
+	return script.String(), b.sites
 }
-
-// evaluators run shell code that the parser does not see, and which may define any function.
-var evaluators = []string{"eval", "source", "."}
-
-const anyFunction = "*"
 
 func (b *scriptBuilder) insert(offset uint, text string) {
-	b.output.WriteString(b.source[b.offset:offset])
-	b.output.WriteString(text)
-	b.offset = offset
+	// Between backquotes, the parser's offset of an escaped character is after its backslashes.
+	if unescaped := uint(len(strings.TrimRight(b.source[:offset], `\`))); (offset-unescaped)%2 == 1 {
+		offset = unescaped
+	}
+	b.insertions = append(b.insertions, insertion{offset, text})
 }
 
-// addStatement adds the status check of the statement's top-level pipeline, if it has one.
-func (b *scriptBuilder) addStatement(statement *syntax.Stmt, isLast bool) {
-	if statement.Background || statement.Coprocess {
-		return
+// wrap surrounds the text from start to end, and what addContents inserts there.
+func (b *scriptBuilder) wrap(start, end uint, prefix, suffix string, addContents func()) {
+	b.insert(start, prefix)
+	addContents()
+	b.insert(end, suffix)
+}
+
+func (b *scriptBuilder) addSite(stages ...siteStage) int {
+	b.sites = append(b.sites, stages)
+	return len(b.sites) - 1
+}
+
+// formatCall keeps inserted commands out of the command's own trace.
+func (b *scriptBuilder) formatCall(commands string) string {
+	if b.traces {
+		return "{ " + commands + "; } 2>/dev/null"
 	}
-	for {
-		list, ok := statement.Cmd.(*syntax.BinaryCmd)
-		if !ok || list.Op != syntax.AndStmt {
-			break
+	return commands
+}
+
+// formatUnlessZero skips commands if all the statuses are 0.
+func (b *scriptBuilder) formatUnlessZero(statuses, commands string) string {
+	if b.arithmeticDepth > 0 {
+		return b.formatCall(commands)
+	}
+	return b.formatCall("case " + statuses + " in (*[1-9]*) " + commands + ";; esac")
+}
+
+// formatGroup returns the text around a statement that more commands follow on its line. Bash 5.2 reprints a command
+// substitution, and up to patch 15 at least drops the first semicolon after a here-document unless a redirection intervenes.
+func (b *scriptBuilder) formatGroup(start, end uint) (prefix, suffix string) {
+	if b.hasHereDocument && hereOperatorPattern.MatchString(b.source[start:end]) {
+		return "{ ", "; } 2>&2"
+	}
+	return "", ""
+}
+
+// formatAssignment returns the text around a statement before which expression is evaluated.
+func (b *scriptBuilder) formatAssignment(expression string) (prefix, suffix string) {
+	if b.arithmeticDepth > 0 {
+		return "{ _mb_return $? $((" + expression + "))" + keepStatus + "; ", "; }"
+	}
+	return "case $((" + expression + ")) in (*) ", ";; esac"
+}
+
+// formatStatusRestore returns a pipeline that sets PIPESTATUS to _mb_statuses.
+func formatStatusRestore(stageCount int) string {
+	exits := make([]string, stageCount)
+	for index := range exits {
+		exits[index] = fmt.Sprintf(`(exit "${_mb_statuses[%d]-0}")`, index)
+	}
+	return strings.Join(exits, "|")
+}
+
+func (b *scriptBuilder) addList(statements []*syntax.Stmt, at position) {
+	for index, statement := range statements {
+		switch {
+		case index == len(statements)-1:
+			b.addStatement(statement, at)
+		case at.isInFunction && b.returnsLastStatus(statements[index+1]):
+			// The statement's status is the function's, and is judged once.
+			b.addStatement(statement, at.withTested(testedByCaller))
+			return
+		default:
+			b.addStatement(statement, at.withTested(untested))
 		}
-		statement = list.Y
 	}
-	start := statement.Pos().Offset()
-	if timed, ok := statement.Cmd.(*syntax.TimeClause); ok && timed.Stmt != nil && !statement.Negated {
-		statement = timed.Stmt
+}
+
+func (b *scriptBuilder) returnsLastStatus(statement *syntax.Stmt) bool {
+	text := b.source[statement.Pos().Offset():getEndOffset(statement)]
+	return !statement.Background && (text == "return" || text == "return $?" || text == `return "$?"`)
+}
+
+func (b *scriptBuilder) addStatement(statement *syntax.Stmt, at position) {
+	if !statement.Background {
+		b.addForeground(statement, at)
+	} else if !b.killsJobs {
+		b.addSubshell(statement.Pos().Offset(), getEndOffset(statement), untested, false, func(inner position) { b.addForeground(statement, inner) })
+	} else if !b.addKillableJob(statement) {
+		b.wrap(statement.Pos().Offset(), getEndOffset(statement), "{ ", "; }", func() { b.addForeground(statement, position{tested: untested}) })
 	}
+}
+
+func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 	stages, _ := flattenPipeline(statement)
 	if statement.Negated || stages[0].Negated {
+		at = at.withTested(alwaysTested)
+	}
+	if len(stages) > 1 {
+		b.addPipeline(stages, at)
 		return
 	}
-	end := getEndOffset(stages[len(stages)-1])
-	statusCheck := b.buildStatusCheck(stages, isLast)
-	const save = `_mb_save $? "${PIPESTATUS[@]}"; `
+	switch command := statement.Cmd.(type) {
+	case *syntax.BinaryCmd:
+		b.addForeground(command.X, at.withTested(alwaysTested))
+		b.addForeground(command.Y, at)
+	case *syntax.TimeClause:
+		if command.Stmt != nil {
+			b.addForeground(command.Stmt, at)
+		}
+	default:
+		b.addCommand(statement, at)
+	}
+}
 
-	switch {
-	case !slices.ContainsFunc(stages, b.runsShellCode), len(stages) == 1 && b.isSearch(stages[0]):
-		b.insert(start, "{ ")
-		b.insert(end, " || { "+save+statusCheck+"}; }")
-	case len(stages) > 1:
-		// Left of ||, bash would ignore -e inside the stages too. Turn it off in this shell only.
-		b.insert(start, "{ _mb_suspend && :; ")
-		for _, stage := range stages {
-			if b.runsShellCode(stage) {
-				b.insert(stage.Pos().Offset(), "{ _mb_resume && :; ")
-				b.insert(getEndOffset(stage), "; }")
+// addSubshell wraps the text that a subshell runs. With needsPipefail, its status is tested only under set -o pipefail.
+func (b *scriptBuilder) addSubshell(start, end uint, tested string, needsPipefail bool, addContents func(position)) {
+	siteIndex := b.addSite(siteStage{"subshell", start, end})
+	inner := position{tested: tested, isFinal: true}
+	pipefailArgument := 0
+	if needsPipefail && tested != untested {
+		inner.tested, pipefailArgument = fmt.Sprintf(`"${_mb_subshell[%d]-0}"`, siteIndex), 1
+	}
+	entry := fmt.Sprintf(`_mb_enter %d %s %d "$_"%s`, siteIndex, tested, pipefailArgument, keepStatus)
+	if b.readsStatuses && b.maxStageCount > 1 && (len(b.functions) > 0 || strings.Contains(b.source[start:end], "PIPESTATUS")) {
+		entry += "; if ((${#_mb_statuses[@]} < 2)); then _mb_return $_mb_status" + keepStatus
+		for stageCount := 2; stageCount <= b.maxStageCount; stageCount++ {
+			entry += fmt.Sprintf("; elif ((${#_mb_statuses[@]} == %d)); then %s%s", stageCount, formatStatusRestore(stageCount), keepStatus)
+		}
+		entry += "; fi"
+	}
+	prefix, suffix := b.formatGroup(start, end)
+	b.wrap(start, end, "{ "+b.formatCall(entry)+"; "+prefix, suffix+"; "+b.formatUnlessZero("$?", "_mb_leave"+keepStatus)+"; }", func() { addContents(inner) })
+}
+
+func (b *scriptBuilder) addSubshellList(statements []*syntax.Stmt, tested string) {
+	if len(statements) == 0 {
+		return
+	}
+	last := statements[len(statements)-1]
+	if last.Background {
+		// The group must close after the ampersand.
+		end := last.Semicolon.Offset() + 1
+		b.addSubshell(statements[0].Pos().Offset(), end, tested, false, func(inner position) {
+			b.addList(statements, inner)
+			b.insert(end, " case _ in esac")
+		})
+		return
+	}
+	b.addSubshell(statements[0].Pos().Offset(), getEndOffset(last), tested, false, func(inner position) { b.addList(statements, inner) })
+}
+
+// addContents adds the statements and substitutions within one stage.
+func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
+	condition, loopBody := at.withTested(alwaysTested), at.withTested(untested)
+	switch command := stage.Cmd.(type) {
+	case *syntax.Block:
+		b.addList(command.Stmts, at)
+	case *syntax.Subshell:
+		b.addSubshellList(command.Stmts, at.tested)
+	case *syntax.IfClause:
+		for clause := command; clause != nil; clause = clause.Else {
+			b.addList(clause.Cond, condition)
+			b.addList(clause.Then, at)
+		}
+	case *syntax.WhileClause:
+		b.addList(command.Cond, condition)
+		b.addList(command.Do, loopBody)
+	case *syntax.ForClause:
+		b.addList(command.Do, loopBody)
+	case *syntax.CaseClause:
+		for _, item := range command.Items {
+			if item.Op == syntax.Break {
+				b.addList(item.Stmts, at)
+			} else {
+				b.addList(item.Stmts, loopBody)
 			}
 		}
-		b.insert(end, "; "+save+"_mb_resume || :; "+statusCheck+"}")
+	case *syntax.FuncDecl:
+		b.wrap(getStartOffset(command.Body), getEndOffset(command.Body), "{ "+foreignPrelude, ";; esac; }", func() {
+			b.addCommand(command.Body, position{tested: testedByCaller, isInFunction: true})
+		})
+	case *syntax.CoprocClause:
+		b.addSubshell(getStartOffset(command.Stmt), getEndOffset(command.Stmt), untested, false, func(inner position) { b.addForeground(command.Stmt, inner) })
 	}
+	b.addSubstitutions(stage, at)
 }
 
-// buildStatusCheck returns commands that fail if a stage did not pass,
-// and otherwise leave $? and PIPESTATUS as the pipeline did.
-func (b *scriptBuilder) buildStatusCheck(stages []*syntax.Stmt, isLast bool) string {
-	var text strings.Builder
-	var exits []string
-	for index, stage := range stages {
-		fmt.Fprintf(&text, "_mb_stage %s; ", b.getProgramWord(stage))
-		exits = append(exits, fmt.Sprintf(`(exit "${_mb_statuses[%d]}")`, index))
+func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
+	for _, substitution := range findNodes[*syntax.ProcSubst](stage) {
+		b.addSubshellList(substitution.Stmts, untested)
 	}
-	text.WriteString("_mb_check; ")
-	switch {
-	case isLast:
-	case strings.Contains(b.source, "PIPESTATUS"):
-		text.WriteString(strings.Join(exits, "|") + " && " + strings.Join(exits, "|") + "; ")
-	default:
-		text.WriteString("_mb_status && :; ")
-	}
-	return text.String()
-}
-
-// getProgramWord returns shell text without side effects that expands to the stage's program.
-func (b *scriptBuilder) getProgramWord(stage *syntax.Stmt) string {
-	call, ok := stage.Cmd.(*syntax.CallExpr)
-	if !ok || len(call.Args) == 0 {
-		return "'shell code'"
-	}
-	isPure := true
-	syntax.Walk(call.Args[0], func(node syntax.Node) bool {
-		switch node := node.(type) {
-		case nil, *syntax.Word, *syntax.Lit, *syntax.SglQuoted, *syntax.DblQuoted:
-		case *syntax.ParamExp:
-			isPure = isPure && (node.Exp == nil || node.Exp.Op == syntax.DefaultUnsetOrNull)
+	substitutions, expansions := findNodes[*syntax.CmdSubst](stage), findNodes[*syntax.ArithmExp](stage)
+	outerDepth := b.arithmeticDepth
+	for index, substitution := range substitutions {
+		tested := untested
+		// An assignment's status is that of its last substitution.
+		if isAssignment(stage) && index == len(substitutions)-1 {
+			tested = at.tested
+		}
+		for len(expansions) > 0 && substitution.Pos().After(expansions[0].End()) {
+			expansions = expansions[1:]
+		}
+		if len(expansions) > 0 && substitution.Pos().After(expansions[0].Pos()) {
+			b.arithmeticDepth++
+		}
+		switch statements := substitution.Stmts; {
+		case substitution.TempFile || substitution.ReplyVar:
+			b.addList(statements, at.withTested(tested))
+		case isFileRead(statements):
+			// Bash reads $(<FILE) itself only if nothing else is in it.
+			b.addSubshell(statements[0].Pos().Offset(), getEndOffset(statements[0]), tested, false, func(inner position) {
+				b.addJudged(statements, []stagePlan{{name: "redirection", kind: programStage}}, inner, func() {
+					b.insert(statements[0].Pos().Offset(), "command -p cat ")
+					b.addSubstitutions(statements[0], inner)
+				})
+			})
 		default:
-			isPure = false
+			b.addSubshellList(statements, tested)
 		}
-		return isPure
-	})
-	if !isPure {
-		return "'computed program'"
+		b.arithmeticDepth = outerDepth
 	}
-	return getSource(b.source, call.Args[0])
 }
 
-func (b *scriptBuilder) isSearch(stage *syntax.Stmt) bool {
-	program := strings.Trim(b.getProgramWord(stage), `'"\`)
-	return StagePassed(program, 1, true) && !slices.Contains(b.functions, program)
-}
-
-// runsShellCode reports whether -e can have an effect inside the stage.
-func (b *scriptBuilder) runsShellCode(stage *syntax.Stmt) bool {
+func isAssignment(stage *syntax.Stmt) bool {
 	call, ok := stage.Cmd.(*syntax.CallExpr)
-	if !ok {
-		return true
-	}
-	if len(call.Args) > 0 && len(b.functions) > 0 {
-		name := call.Args[0].Lit()
-		if name == "" || strings.Contains(name, `\`) || slices.Contains(b.functions, name) || slices.Contains(b.functions, anyFunction) {
-			return true
-		}
-	}
-	hasSubstitution := false
-	syntax.Walk(stage, func(node syntax.Node) bool {
-		switch node.(type) {
-		case *syntax.ProcSubst, *syntax.CmdSubst:
-			hasSubstitution = true
-		}
-		return !hasSubstitution
-	})
-	return hasSubstitution
+	return ok && len(call.Args) == 0 && len(stage.Redirs) == 0
 }
 
-// getEndOffset returns where the stage's words end: before any semicolon or here-document body.
-func getEndOffset(stage *syntax.Stmt) uint {
-	var end uint
-	if stage.Cmd != nil {
-		end = stage.Cmd.End().Offset()
-	}
-	for _, redirect := range stage.Redirs {
-		end = max(end, redirect.Word.End().Offset())
-	}
-	return end
+func isFileRead(statements []*syntax.Stmt) bool {
+	return len(statements) == 1 && statements[0].Cmd == nil && len(statements[0].Redirs) == 1 && statements[0].Redirs[0].Op == syntax.RdrIn
 }

@@ -1,8 +1,8 @@
 // Package shell decides how a user's command runs and whether it succeeded.
 //
-// A command behaves as under bash -e -o pipefail, except that each stage of a top-level pipeline
-// is evaluated separately (see StagePassed). Parse yields two equivalent forms: a script for bash,
-// and, if the command is one simple pipeline, stages that can be executed without a shell.
+// A command behaves as under plain bash, and every pipeline in it is judged by stage (see StagePassed and
+// docs/sandbox.md). Parse yields two equivalent forms: a script for bash, which is the command with calls of
+// prelude.bash inserted, and, if the command is one simple pipeline, stages that can be executed without a shell.
 // Whatever this package cannot reproduce exactly is left to bash.
 //
 // A Command is immutable and safe for concurrent use. The package does no I/O.
@@ -11,10 +11,7 @@ package shell
 import (
 	"errors"
 	"fmt"
-	"path"
-	"slices"
 	"strings"
-	"syscall"
 
 	"mvdan.cc/sh/v3/syntax"
 )
@@ -22,20 +19,16 @@ import (
 const (
 	// MaxCommandBytes bounds a command's text. Longer programs belong in an asset.
 	MaxCommandBytes = 64 << 10
-	// maxScriptBytes is the kernel's limit on one argument of execve (MAX_ARG_STRLEN).
-	maxScriptBytes = 128<<10 - 1
-
-	// SignalStatusBase plus a signal's number is the status of a process that the signal ended.
-	SignalStatusBase = 128
-	sigpipeStatus    = SignalStatusBase + int(syscall.SIGPIPE)
+	// maxArgumentBytes is the kernel's limit on one argument of execve (MAX_ARG_STRLEN).
+	maxArgumentBytes = 128<<10 - 1
+	// maxScriptBytes leaves room for the environment within the limit on all arguments, 2 MiB with an 8 MiB stack.
+	maxScriptBytes = 1536 << 10
 )
-
-// searchPrograms exit 1 to report that nothing matched.
-var searchPrograms = []string{"grep", "egrep", "fgrep", "zgrep", "rg"}
 
 // Command is a parsed command.
 type Command struct {
-	script string
+	bashArguments []string
+	sites         []site
 	// pipeline is nil if the command needs bash.
 	pipeline []stageTemplate
 }
@@ -54,68 +47,47 @@ func Parse(command string) (*Command, error) {
 	if index := strings.IndexByte(command, 0); index >= 0 {
 		return nil, fmt.Errorf("command has a NUL byte at offset %d", index)
 	}
-	// The parser takes CRLF for a line end and bash does not, so they would run different commands.
-	if index := strings.Index(command, "\r\n"); index >= 0 {
-		return nil, fmt.Errorf(`command has a CRLF line ending at offset %d: use LF, and $'\r' for a carriage return`, index)
+	// Bash would take the carriage return for a part of the line's last word. "$(cat FILE)" leaves one at the end.
+	if index := strings.Index(command+"\n", "\r\n"); index >= 0 {
+		return nil, fmt.Errorf(`command has a carriage return at the end of a line (offset %d), as in a file with CRLF line endings: `+
+			`use LF, and $'\r' for a carriage return`, index)
 	}
+	command = strings.TrimPrefix(command, "\uFEFF")
 	// A backslash that ends the text is literal. Quoted, it stays so when the script continues after it.
 	if (len(command)-len(strings.TrimRight(command, `\`)))%2 == 1 {
 		command += `\`
 	}
-	file, err := parseFile(command)
+	parsed, err := parseCommand(command)
 	if err != nil {
 		return nil, fmt.Errorf("command has a syntax error: %w", err)
 	}
-	if len(file.Stmts) == 0 {
+	if len(parsed.file.Stmts) == 0 {
 		return nil, errors.New("command is empty")
 	}
-	script := buildScript(command, file)
+	script, sites := buildScript(parsed)
 	if len(script) > maxScriptBytes {
-		return nil, fmt.Errorf("command has too many statements (%d): pass a script as an asset", len(file.Stmts))
+		return nil, fmt.Errorf("command has too many statements (%d): pass a script as an asset", len(sites))
 	}
-	return &Command{script: script, pipeline: compilePipeline(command, file)}, nil
-}
-
-func parseFile(text string) (*syntax.File, error) {
-	return syntax.NewParser(syntax.Variant(syntax.LangBash)).Parse(strings.NewReader(text), "")
-}
-
-// BashArguments returns the argument vector that runs the command in bash.
-func (c *Command) BashArguments() []string {
-	return []string{"bash", "-e", "-o", "pipefail", "-c", c.script}
-}
-
-// StagePassed evaluates one stage of a top-level pipeline by its status as bash reports it.
-// The prelude in script.go states the same rule in bash.
-func StagePassed(program string, status int, isLast bool) bool {
-	return status == 0 ||
-		status == 1 && slices.Contains(searchPrograms, path.Base(program)) ||
-		status == sigpipeStatus && !isLast
-}
-
-// StageFailure identifies the first stage of a pipeline that did not pass.
-type StageFailure struct {
-	Program    string
-	Index      int
-	StageCount int
-	Status     int
-}
-
-func (f StageFailure) String() string {
-	if f.StageCount == 1 {
-		return f.Program + " " + DescribeStatus(f.Status)
+	result := &Command{bashArguments: buildBashArguments(script), sites: sites}
+	if parsed.masked == command {
+		result.pipeline = compilePipeline(command, parsed.file)
 	}
-	return fmt.Sprintf("%s (stage %d of %d) %s", f.Program, f.Index+1, f.StageCount, DescribeStatus(f.Status))
+	return result, nil
 }
 
-// DescribeStatus returns a predicate such as "exited with status 2".
-func DescribeStatus(status int) string {
-	const lastStandardSignal = 31
-	if signal := status - SignalStatusBase; signal > 0 && signal <= lastStandardSignal {
-		return fmt.Sprintf("exited with status %d (signal: %v)", status, syscall.Signal(signal))
+func buildBashArguments(script string) []string {
+	if len(script) <= maxArgumentBytes {
+		return []string{"bash", "-c", script}
 	}
-	return fmt.Sprintf("exited with status %d", status)
+	arguments := []string{"bash", "-c", `IFS=; eval "IFS=$' \t\n'; set --; $*"`, "bash"}
+	for ; script != ""; script = script[min(len(script), maxArgumentBytes):] {
+		arguments = append(arguments, script[:min(len(script), maxArgumentBytes)])
+	}
+	return arguments
 }
+
+// BashArguments returns the argument vector that runs the command in bash. The caller must not change it.
+func (c *Command) BashArguments() []string { return c.bashArguments }
 
 // flattenPipeline returns the stages of statement, and whether any are joined by |&.
 func flattenPipeline(statement *syntax.Stmt) (stages []*syntax.Stmt, pipesStderr bool) {

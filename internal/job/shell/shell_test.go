@@ -1,7 +1,6 @@
 package shell
 
 import (
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -15,9 +14,11 @@ func TestValidate(t *testing.T) {
 		"cat |":                                "syntax error: 1:5",
 		"echo 'open":                           "syntax error",
 		"a\x00b":                               "NUL byte at offset 1",
+		"wc -l\r":                              "carriage return",
+		"echo ${a[b.c]} |":                     "syntax error",
 		"cat\r\n":                              "CRLF",
 		strings.Repeat("a", MaxCommandBytes+1): "limit is 65536",
-		strings.Repeat("a;", 10_000):           "too many statements",
+		strings.Repeat("a|b;", 16_000):         "too many statements",
 	} {
 		require.ErrorContains(t, Validate(command), expected)
 	}
@@ -42,40 +43,6 @@ func TestComplexCommandsNeedBash(t *testing.T) {
 		command, err := Parse(text)
 		require.NoError(t, err, text)
 		require.Nil(t, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "two words", JobID: "job"}), text)
-	}
-}
-
-// TestScriptKeepsBashSemantics compares the script with the unchanged command, where no stage needs the exceptions.
-func TestScriptKeepsBashSemantics(t *testing.T) {
-	for _, text := range []string{
-		"echo a | cat; echo $? ${PIPESTATUS[@]} $LINENO $#",
-		"! true; echo $? | cat; ! true; { echo $?; } | cat",
-		"echo a |\n  cat # comment\necho \\\n  b;",
-		"x=1; y=$((x + 1)) && echo $y | (cat; echo $-)",
-		"f() { echo $1; return 3; }; f a || echo $?; f b | cat || echo $?",
-		"cat <<A | cat - <(echo c)\na\nA\ncat <<-'B' && echo d | cat\n\t$b\n\tB",
-		"while read -r x; do echo $x; done <<EOF | cat\na\nEOF\necho b",
-		"if true; then echo a; fi | for i in 1; do cat; done | case a in a) cat;; esac",
-		"[[ a ]] | ((1)) | declare x=1 | echo `echo é`",
-		"exec 3>&1; >&3 echo a | 2>/dev/null cat",
-		"set -- a b; shift; eval 'g() { echo $1; }'; g $1 | cat",
-		"shopt -s lastpipe; echo a | read -r x; echo $x",
-		"trap 'echo exit' EXIT; echo a | cat & wait; (exit 0)",
-		"time -p echo a | { cat; }",
-		"echo 'a\nb' | 'ca\\\nt' 2>/dev/null || echo $LINENO",
-		"(true; exit 3) && echo no | cat; echo $?; exit 4",
-		"! false && echo a | cat", "echo a && ! false | false", "echo a \\\n", `echo a\`, `echo a\\`, `echo a\ `, `echo a | cat #\`,
-	} {
-		command, err := Parse(text)
-		require.NoError(t, err, text)
-		arguments := command.BashArguments()
-		actual := exec.Command(arguments[0], arguments[1:]...)
-		expected := exec.Command("bash", "-e", "-o", "pipefail", "-c", text)
-		actualOutput, _ := actual.Output()
-		expectedOutput, _ := expected.Output()
-		require.NotEmpty(t, expectedOutput, text)
-		require.Equal(t, string(expectedOutput), string(actualOutput), text)
-		require.Equal(t, expected.ProcessState.ExitCode(), actual.ProcessState.ExitCode(), text)
 	}
 }
 

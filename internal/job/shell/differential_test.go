@@ -1,0 +1,126 @@
+package shell
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	differentialSeed  = flag.Uint64("shell.seed", 1, "first seed of the differential test")
+	differentialCount = flag.Int("shell.commands", 150, "number of commands in the differential test")
+)
+
+// commandGenerator builds commands that succeed on an intact input. Plain bash is the oracle for their output. It is also the
+// oracle for their verdict: a stage whose failure the command does not test gets UNTESTED, which there becomes a
+// program that leaves a trace on stderr when zcat fails.
+type commandGenerator struct {
+	*rand.Rand
+	functions []string
+}
+
+func (g *commandGenerator) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
+
+// generatePipeline returns a pipeline whose status is tested or not. No stage's outcome depends on a race with SIGPIPE.
+func (g *commandGenerator) generatePipeline(depth int, isTested bool) string {
+	reader := "UNTESTED"
+	if isTested {
+		reader = "zcat"
+	}
+	if depth == 0 || g.IntN(5) == 0 {
+		leaves := []string{
+			"UNTESTED $F | wc -l", "UNTESTED $F | grep -c X", "UNTESTED <$F | grep -v GATTACA | tail -1", reader + " $F >/dev/null",
+			"yes | head -1", "seq 100000 | grep -q 1", "grep -c X /dev/null", "((0))", "echo $?", "echo ${PIPESTATUS[@]}", "v=$?",
+			"echo a | cat", "x=$(" + reader + " $F)", "cat <<<a | grep b", "echo `echo \\`echo $?\\` | cat`",
+			// Without the redirection, bash 5.2 itself loses the next semicolon in a command substitution.
+			"{ cat <<E\n$(UNTESTED $F | wc -l)\nE\n} 2>&2", "{ cat <<E | grep -c X\na\nE\n} 2>&2", "{ true | cat <<E\na\nE\n} 2>&2",
+		}
+		if isTested {
+			leaves = append(leaves, "false", "[ -f x ]", "[[ a ]]", "true | sh -c 'exit 3'", "(exit 4)")
+		}
+		return g.pick(leaves...)
+	}
+	tail := func() string { return g.generateList(depth-1, isTested) }
+	list := func() string { return g.generateList(depth-1, false) }
+	condition := func() string { return g.generateList(depth-1, true) }
+	switch g.IntN(17) {
+	case 0:
+		return "{ " + tail() + "; }" + g.pick("", " </dev/null", " 3>&1")
+	case 1:
+		return "( " + tail() + " )"
+	case 2:
+		return "if " + condition() + "; then " + tail() + "; else " + tail() + "; fi"
+	case 3:
+		return "for i in 1 2; do " + list() + "; done"
+	case 4:
+		return "while " + condition() + "; do " + list() + "; break; done"
+	case 5:
+		return "case a in a) " + tail() + ";; esac"
+	case 6:
+		return "x=$( " + tail() + " )"
+	case 7:
+		return `echo "$( ` + list() + ` )"`
+	case 8:
+		return "cat <( " + list() + " )"
+	case 9:
+		return "{ { " + list() + "; } & wait; }"
+	case 10:
+		return "{ " + list() + "; } | cat"
+	case 11:
+		return "true | { " + tail() + "; }"
+	case 12:
+		return "{ ! " + g.generatePipeline(depth-1, true) + "; }"
+	case 13:
+		return "echo $(( $( { " + list() + "; } | wc -l) + 1 ))"
+	case 14:
+		return "{ " + g.generatePipeline(depth-1, false) + " & wait; }"
+	}
+	body := tail()
+	name := fmt.Sprint("f", len(g.functions))
+	g.functions = append(g.functions, name+"() "+g.pick("{ "+body+"; }", "( "+body+" )")+"\n")
+	return g.pick(name, "true | "+name)
+}
+
+func (g *commandGenerator) generateList(depth int, isTested bool) string {
+	last := g.generatePipeline(depth, isTested)
+	switch g.IntN(4) {
+	case 0:
+		return g.generatePipeline(depth, false) + g.pick("; ", "\n", " # comment\n") + last
+	case 1:
+		return g.generatePipeline(depth, true) + g.pick(" && ", " || ", " ||\n") + last
+	}
+	return last
+}
+
+func TestGeneratedCommandsMatchBash(t *testing.T) {
+	const failureTrace = "untested stage failed"
+	seeds := make([]uint64, *differentialCount)
+	for index := range seeds {
+		seeds[index] = *differentialSeed + uint64(index)
+	}
+	runEach(t, seeds, func(t *testing.T, seed uint64) {
+		g := &commandGenerator{Rand: rand.New(rand.NewPCG(seed, 0))}
+		template := g.generateList(1+g.IntN(3), false)
+		template = strings.Join(g.functions, "") + "true; " + template
+		text := strings.ReplaceAll(template, "UNTESTED", "zcat")
+		intact, truncated := smallInput, truncatedSmallInput
+		if seed%3 == 0 {
+			intact, truncated = largeInput, truncatedLargeInput
+		}
+		requireSameAsBash(t, text, intact)
+
+		oracle := strings.ReplaceAll(template, "UNTESTED", `sh -c 'zcat "$@" || { echo `+failureTrace+` >&2; exit 1; }' sh`)
+		if !strings.Contains(runBash(t, []string{"bash", "-c", oracle}, truncated).stderr, failureTrace) {
+			requireSameAsBash(t, text, truncated)
+			return
+		}
+		_, failure := runJudged(t, text, truncated)
+		require.NotNil(t, failure, text)
+		require.Equal(t, "zcat", failure.Program, text)
+		require.Equal(t, 1, failure.Status, text)
+	})
+}

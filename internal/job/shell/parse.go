@@ -1,0 +1,209 @@
+package shell
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+const (
+	// maxParsedBytes bounds the text that the repairs of one command pass to the parser, and so their time.
+	maxParsedBytes = 16 << 20
+	// maxRepairDistance is how far before a syntax error the construct that caused it may start.
+	maxRepairDistance = 1 << 10
+)
+
+// parsedCommand is a command and its syntax tree. Bash parses subscripts, arithmetic and parameter expansions only when it
+// evaluates them, so it accepts more than the parser does. Only the commands in them matter here, so the rest can be masked.
+type parsedCommand struct {
+	// source is what bash runs, and masked is what file was parsed from. Their offsets agree.
+	source, masked string
+	file           *syntax.File
+}
+
+var (
+	// After a pipe, time is a program and not the keyword.
+	pipedTimePattern    = regexp.MustCompile(`([^|]\|&?\s*tim)e\b`)
+	hereDocumentPattern = regexp.MustCompile("^unclosed here-document [`\"'](.*)[`\"']$")
+	// constructPattern matches the start of what a repair can mask.
+	constructPattern = regexp.MustCompile(`\$\{|\$?\(\(|\$?\[\[?|\b(let|declare|export|local|readonly|typeset|nameref)\b|! +!`)
+)
+
+func parseFile(text string) (*syntax.File, error) {
+	return syntax.NewParser(syntax.Variant(syntax.LangBash)).Parse(strings.NewReader(text), "")
+}
+
+// parseCommand returns the parser's error at the first construct that no repair helps with.
+func parseCommand(source string) (current parsedCommand, err error) {
+	// The parser takes a carriage return for white space, and bash does not.
+	current = parsedCommand{source: source, masked: strings.ReplaceAll(source, "\r", "_")}
+	current.file, err = parseFile(current.masked)
+	for parsedBytes := 0; err != nil; {
+		isRepaired := false
+		for _, repaired := range current.listRepairs(err) {
+			if parsedBytes += len(repaired.masked); parsedBytes > maxParsedBytes {
+				break
+			}
+			var repairedErr error
+			repaired.file, repairedErr = parseFile(repaired.masked)
+			if isRepaired = repairedErr == nil || getErrorOffset(repairedErr) > getErrorOffset(err)+len(repaired.source)-len(current.source); isRepaired {
+				current, err = repaired, repairedErr
+				break
+			}
+		}
+		if !isRepaired {
+			return current, err
+		}
+	}
+	if masked := pipedTimePattern.ReplaceAllString(current.masked, "${1}_"); masked != current.masked {
+		if file, err := parseFile(masked); err == nil {
+			current.masked, current.file = masked, file
+		}
+	}
+	return current, nil
+}
+
+func getErrorOffset(err error) int {
+	if parseError, ok := errors.AsType[syntax.ParseError](err); ok {
+		return int(parseError.Pos.Offset())
+	}
+	if languageError, ok := errors.AsType[syntax.LangError](err); ok {
+		return int(languageError.Pos.Offset())
+	}
+	return 0
+}
+
+// listRepairs returns variants that mean the same to bash, starting with the construct nearest to the error.
+func (p parsedCommand) listRepairs(err error) (repairs []parsedCommand) {
+	if parseError, ok := errors.AsType[syntax.ParseError](err); ok {
+		if match := hereDocumentPattern.FindStringSubmatch(parseError.Text); match != nil {
+			// The end of the text ends a here-document.
+			return []parsedCommand{p.insert(len(p.source), strings.TrimPrefix("\n"+match[1], p.source[len(p.source)-1:]))}
+		}
+	}
+	errorOffset := getErrorOffset(err)
+	base := max(0, errorOffset-maxRepairDistance)
+	for _, match := range slices.Backward(constructPattern.FindAllStringIndex(p.masked[base:min(len(p.masked), errorOffset+maxRepairDistance)], -1)) {
+		start, bodyStart := base+match[0], base+match[1]
+		// The parser reports a[b] at the start of the name.
+		if start > errorOffset && strings.ContainsAny(p.masked[errorOffset:start], " \t\n;") {
+			continue
+		}
+		opener := p.masked[start:bodyStart]
+		end := findCloser(p.masked, bodyStart-1)
+		switch {
+		case opener[0] == '!':
+			repairs = append(repairs, p.mask(start, bodyStart, ' '))
+		case !strings.ContainsAny(opener, "{(["):
+			repairs = append(repairs, p.mask(start, start+1, '_'))
+		case end < 0:
+		case strings.HasSuffix(opener, "((") && !strings.HasPrefix(p.masked[end:], "))"):
+			// Bash falls back to two nested parentheses.
+			repairs = append(repairs, p.insert(bodyStart-1, " "))
+		case opener == "[[":
+			repairs = append(repairs, p.mask(min(bodyStart+1, end), max(bodyStart+1, end-1), '0'))
+		default:
+			repairs = append(repairs, p.mask(bodyStart, end, '0'), p.mask(start, end+1, '_'))
+		}
+	}
+	return repairs
+}
+
+func (p parsedCommand) insert(offset int, text string) parsedCommand {
+	return parsedCommand{source: p.source[:offset] + text + p.source[offset:], masked: p.masked[:offset] + text + p.masked[offset:]}
+}
+
+// mask overwrites the range, except for the command substitutions in it.
+func (p parsedCommand) mask(start, end int, filler byte) parsedCommand {
+	masked := []byte(p.masked)
+	for index := start; index < end; index++ {
+		if rest := p.masked[index:end]; strings.HasPrefix(rest, "$(") && !strings.HasPrefix(rest, "$((") {
+			if closer := findCloser(p.masked[:end], index+1); closer >= 0 {
+				index = closer
+				continue
+			}
+		}
+		masked[index] = filler
+	}
+	return parsedCommand{source: p.source, masked: string(masked)}
+}
+
+// findCloser returns the offset of the bracket that closes the one at start, or -1.
+func findCloser(text string, start int) int {
+	opener := text[start]
+	closer, isBracket := map[byte]byte{'(': ')', '[': ']', '{': '}'}[opener]
+	var quote byte
+	for index, depth := start, 0; isBracket && index < len(text); index++ {
+		switch character := text[index]; {
+		case character == '\\' && quote != '\'':
+			index++
+		case quote != 0:
+			if character == quote {
+				quote = 0
+			}
+		case character == '\'' || character == '"':
+			quote = character
+		case character == opener:
+			depth++
+		case character == closer:
+			if depth--; depth == 0 {
+				return index
+			}
+		}
+	}
+	return -1
+}
+
+// getStartOffset returns where the statement's words start: after any "!".
+func getStartOffset(statement *syntax.Stmt) uint {
+	if binary, ok := statement.Cmd.(*syntax.BinaryCmd); ok {
+		return getStartOffset(binary.X)
+	}
+	start := statement.End().Offset()
+	if statement.Cmd != nil {
+		start = statement.Cmd.Pos().Offset()
+	}
+	if len(statement.Redirs) > 0 {
+		start = min(start, statement.Redirs[0].Pos().Offset())
+	}
+	return start
+}
+
+// getEndOffset returns where the statement's words end: before any semicolon, ampersand or here-document body.
+func getEndOffset(statement *syntax.Stmt) (end uint) {
+	switch command := statement.Cmd.(type) {
+	case nil:
+	case *syntax.BinaryCmd:
+		end = getEndOffset(command.Y)
+	case *syntax.FuncDecl:
+		end = getEndOffset(command.Body)
+	case *syntax.CoprocClause:
+		end = getEndOffset(command.Stmt)
+	case *syntax.TimeClause:
+		if end = command.End().Offset(); command.Stmt != nil {
+			end = getEndOffset(command.Stmt)
+		}
+	default:
+		end = command.End().Offset()
+	}
+	for _, redirect := range statement.Redirs {
+		end = max(end, redirect.Word.End().Offset())
+	}
+	return end
+}
+
+// findNodes returns the nodes of type T below root, without those in other ones or in nested statements.
+func findNodes[T syntax.Node](root *syntax.Stmt) (found []T) {
+	syntax.Walk(root, func(node syntax.Node) bool {
+		if match, ok := node.(T); ok {
+			found = append(found, match)
+			return false
+		}
+		statement, isStatement := node.(*syntax.Stmt)
+		return !isStatement || statement == root
+	})
+	return found
+}

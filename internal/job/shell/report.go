@@ -1,0 +1,99 @@
+package shell
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+const (
+	// ReportPath is the file in which the script records stages that did not pass. See Command.Judge.
+	ReportPath = "/dev/shm/.mobula-failed-stage"
+
+	// SignalStatusBase plus a signal's number is the status of a process that the signal ended.
+	SignalStatusBase = 128
+	sigpipeStatus    = SignalStatusBase + int(syscall.SIGPIPE)
+
+	// endSite has no stages. It marks the record with which the main shell says that it reached its end with a non-zero status.
+	endSite = 0
+)
+
+// searchPrograms exit 1 to report that nothing matched.
+var searchPrograms = strings.Fields(`grep egrep fgrep zgrep zegrep zfgrep bzgrep bzegrep bzfgrep
+	xzgrep xzegrep xzfgrep zstdgrep zstdegrep zstdfgrep rg`)
+
+// StagePassed judges one stage by its status as bash reports it. _mb_judge in prelude.bash states the same rule.
+func StagePassed(program string, status int) bool {
+	return status == 0 || status == sigpipeStatus || status == 1 && slices.Contains(searchPrograms, path.Base(program))
+}
+
+// StageFailure identifies a stage that did not pass.
+type StageFailure struct {
+	Program    string
+	Index      int
+	StageCount int
+	Status     int
+}
+
+func (f StageFailure) String() string {
+	if f.StageCount == 1 {
+		return f.Program + " " + DescribeStatus(f.Status)
+	}
+	return fmt.Sprintf("%s (stage %d of %d) %s", f.Program, f.Index+1, f.StageCount, DescribeStatus(f.Status))
+}
+
+// DescribeStatus returns a predicate such as "exited with status 2".
+func DescribeStatus(status int) string {
+	const lastStandardSignal = 31
+	if signal := status - SignalStatusBase; signal > 0 && signal <= lastStandardSignal {
+		return fmt.Sprintf("exited with status %d (signal: %v)", status, syscall.Signal(signal))
+	}
+	return fmt.Sprintf("exited with status %d", status)
+}
+
+// site is a pipeline or a subshell of the command. Records refer to it by its index.
+type site []siteStage
+
+type siteStage struct {
+	name string
+	// start and end are offsets in the command.
+	start, end uint
+}
+
+// Judge returns the first stage that did not pass, or nil. report is the content of ReportPath, which the
+// task controls, and status is bash's. For a bash that still runs, pass 0: a failure found then is final.
+func (c *Command) Judge(report string, status int) *StageFailure {
+	var first *StageFailure
+	var firstStage siteStage
+	hasEnded := status == 0
+	for record := range strings.SplitSeq(report, "\x00") {
+		var siteIndex int
+		var failure StageFailure
+		if _, err := fmt.Sscan(record, &siteIndex, &failure.Index, &failure.Status); err != nil {
+			continue
+		}
+		if siteIndex == endSite {
+			hasEnded = hasEnded || failure.Status == status
+		}
+		if siteIndex < 0 || siteIndex >= len(c.sites) || failure.Index < 0 || failure.Index >= len(c.sites[siteIndex]) {
+			continue
+		}
+		stages := c.sites[siteIndex]
+		stage := stages[failure.Index]
+		// A pipeline is judged after the shell code in its later stages, which may have failed on this stage's output.
+		if first != nil && (firstStage.start < stage.end || firstStage.end > stages[len(stages)-1].end) {
+			continue
+		}
+		failure.Program, failure.StageCount = stage.name, len(stages)
+		if fields := strings.SplitN(record, " ", 4); len(fields) == 4 && fields[3] != "" {
+			failure.Program = fields[3]
+		}
+		first, firstStage = &failure, stage
+	}
+	if first == nil && !hasEnded {
+		return &StageFailure{Program: "command", StageCount: 1, Status: status}
+	}
+	return first
+}
