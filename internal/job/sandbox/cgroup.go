@@ -203,6 +203,9 @@ type cgroup struct {
 	directories []string
 	// descriptors are those of sandboxpb.Setup.
 	descriptors []int
+	// oomEvents are eventfds, with cgroup v1. oomCount is the last reading, with v2.
+	oomEvents []int
+	oomCount  int64
 }
 
 func (t *cgroupTree) createCgroup(name string, limits Limits) (*cgroup, error) {
@@ -237,6 +240,9 @@ func (c *cgroup) create(tree *cgroupTree, name string, limits Limits) error {
 		oomFile, joinFile = "memory.events", "cgroup.procs"
 	}
 	err := c.openFile(filepath.Join(tree.directories["memory"], name, oomFile), unix.O_RDONLY)
+	if !tree.isUnified {
+		err = errors.Join(err, c.watchLimit(filepath.Join(tree.directories["memory"], name)))
+	}
 	for _, directory := range c.directories {
 		err = errors.Join(err, c.openFile(filepath.Join(directory, joinFile), unix.O_WRONLY))
 	}
@@ -273,6 +279,7 @@ func getCgroupSettings(isUnified bool, limits Limits) []cgroupSetting {
 
 func (c *cgroup) remove() {
 	closeAll(c.descriptors...)
+	closeAll(c.oomEvents...)
 	for _, directory := range c.directories {
 		removeCgroupDirectory(directory)
 	}
@@ -280,12 +287,16 @@ func (c *cgroup) remove() {
 
 // readOOMKillCount reads memory.oom_control or memory.events.
 func readOOMKillCount(descriptor int) (int64, error) {
+	return readCgroupField(descriptor, "\noom_kill ")
+}
+
+func readCgroupField(descriptor int, label string) (int64, error) {
 	var buffer [256]byte
 	count, err := unix.Pread(descriptor, buffer[:], 0)
 	if err != nil {
-		return 0, fmt.Errorf("read the cgroup's OOM kill count: %w", err)
+		return 0, fmt.Errorf("read the cgroup's counters: %w", err)
 	}
-	return parseField(buffer[:count], "\noom_kill "), nil
+	return parseField(buffer[:count], label), nil
 }
 
 // parseField returns the integer that follows label in a kernel file, or 0.

@@ -8,6 +8,8 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
+const diskInputPath = inputRootPath + "/" + diskInputName
+
 // inputStore makes inputPath hold one task's files. Small ones are written to
 // a tmpfs, where creating a file takes no lock that other sandboxes share.
 type inputStore struct {
@@ -35,6 +37,9 @@ func (s *inputStore) present(request *sandboxpb.Request) error {
 	location := memoryInputName
 	if len(request.InputName) > 0 && len(request.Files) == 0 {
 		location = diskInputName
+		if err := runPrivileged(func() error { return mountPrivateView(linkedInputPath, emptyPath, diskInputPath) }); err != nil {
+			return err
+		}
 	}
 	if location == s.selected {
 		return nil
@@ -60,6 +65,9 @@ func (s *inputStore) writeFile(file *sandboxpb.File) error {
 }
 
 func (s *inputStore) withdraw(request *sandboxpb.Request) error {
+	if s.selected == diskInputName {
+		return runPrivileged(func() error { return unix.Unmount(diskInputPath, unix.MNT_DETACH) })
+	}
 	for _, file := range request.Files {
 		if err := unix.Unlinkat(s.memory, string(file.Name), 0); err != nil {
 			return err

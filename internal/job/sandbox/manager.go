@@ -9,7 +9,7 @@
 // The launcher exits when the node's socket closes, the runners die with the launcher, and the
 // kernel kills a PID namespace with its PID 1, so nothing outlives the node.
 //
-// A task costs no namespace, mount or cgroup operation: those take kernel-global locks. Instead
+// A small task costs no namespace, mount or cgroup operation: those take kernel-global locks. Instead
 // the runner checks after each task that nothing is left, and cleans up only if something is.
 //
 // A Manager is safe for concurrent use. A Sandbox runs one task at a time.
@@ -54,6 +54,7 @@ type Manager struct {
 	lock *os.File
 	// cgroups is nil if the runners enforce all limits themselves.
 	cgroups      *cgroupTree
+	machineKills machineKills
 	launcher     launcher
 	spareSlot    spareSlot
 	runnerNumber atomic.Uint64
@@ -69,7 +70,7 @@ func NewManager(config Config) (*Manager, error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	m := &Manager{config: config, sandboxes: map[*Sandbox]struct{}{}}
+	m := &Manager{config: config, machineKills: machineKills{path: "/proc/vmstat"}, sandboxes: map[*Sandbox]struct{}{}}
 	if err := m.prepareDirectory(); err != nil {
 		m.Close()
 		return nil, fmt.Errorf("prepare sandbox directory %s: %w", config.Directory, err)
@@ -82,7 +83,7 @@ func NewManager(config Config) (*Manager, error) {
 	}
 	if err := m.runTrialTask(); err != nil {
 		m.Close()
-		return nil, fmt.Errorf("cannot build a task sandbox: %w; it needs Linux 5.14 or later, bash, and user namespaces "+
+		return nil, fmt.Errorf("cannot build a task sandbox: %w; it needs Linux 5.14 or later with overlayfs, bash, and user namespaces "+
 			"(sysctl user.max_user_namespaces above 0, kernel.unprivileged_userns_clone=1, "+
 			"kernel.apparmor_restrict_unprivileged_userns=0; in a container, no seccomp profile and an unmasked /proc)", err)
 	}
@@ -128,7 +129,7 @@ func (m *Manager) runTrialTask() (err error) {
 		return err
 	}
 	defer sandbox.Close()
-	failure, err := sandbox.RunTask(ctx, Task{Command: "true", Input: &File{Name: "input"}, Stdout: io.Discard})
+	failure, err := sandbox.RunTask(ctx, Task{Command: "true", Input: &File{Name: "input", Data: make([]byte, maxInlineBytes+1)}, Stdout: io.Discard})
 	if failure != nil {
 		return fmt.Errorf("trial task: %s: %s", failure.Message, failure.Stderr)
 	}

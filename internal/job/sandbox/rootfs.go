@@ -31,6 +31,8 @@ const (
 	runnerPath      = "/mobula/runner"
 	scratchPath     = runnerPath + "/scratch"
 	assetsPath      = runnerPath + "/assets"
+	linkedInputPath = runnerPath + "/linked"
+	emptyPath       = runnerPath + "/empty"
 	writableInput   = runnerPath + "/input"
 	systemPathValue = "/usr/local/bin:/usr/bin:/bin:/usr/local/sbin:/usr/sbin:/sbin"
 
@@ -112,6 +114,16 @@ func bindMount(source, target string, attributes uint64) error {
 	return unix.MountSetattr(unix.AT_FDCWD, target, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: attributes})
 }
 
+// mountPrivateView mounts a read-only overlay of source, which must not change while it is mounted. A bind mount would
+// expose the store's own inodes. An overlay shares their page cache, but locks, leases and watches attach to its own
+// inodes, and it passes no ioctl on. Without an upper layer it needs a second lower one: emptyDirectory.
+func mountPrivateView(source, emptyDirectory, target string) error {
+	if err := unix.Mount("overlay", target, "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "userxattr,lowerdir="+source+":"+emptyDirectory); err != nil {
+		return fmt.Errorf("mount an overlay at %s: %w", target, err)
+	}
+	return nil
+}
+
 // enterRoot replaces the mount namespace's root. The working directory is Sandbox.directory.
 func enterRoot(setup *sandboxpb.Setup) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
@@ -125,7 +137,7 @@ func enterRoot(setup *sandboxpb.Setup) error {
 		b.addBind("/dev/tty", "/dev/tty", unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
 	}
 	b.addMount("proc", "/proc", "")
-	b.addTaskDirectories()
+	b.addTaskDirectories(len(setup.Assets) > 0)
 	for _, directory := range setup.ToolDirectories {
 		b.addBind(string(directory), string(directory), readOnlyAttributes)
 	}
@@ -182,9 +194,13 @@ func (b *rootBuilder) addDevices(memoryLimitBytes int64) {
 	b.addMount("tmpfs", sharedMemoryPath, fmt.Sprint("mode=755,size=", getBackstop(memoryLimitBytes)))
 }
 
-func (b *rootBuilder) addTaskDirectories() {
+func (b *rootBuilder) addTaskDirectories(hasAssets bool) {
 	b.addBind(scratchDirectory, scratchPath, writableAttributes)
-	b.addBind(assetsDirectory, assetsPath, readOnlyAttributes)
+	b.addDirectory(emptyPath)
+	if hasAssets {
+		b.addDirectory(assetsPath)
+		b.apply(assetsPath, func(path string) error { return mountPrivateView(assetsDirectory, b.prefix+emptyPath, path) })
+	}
 	b.addDirectory(workPath)
 	b.addDirectory(scratchPath + temporaryPath)
 	b.addBind(b.prefix+scratchPath+temporaryPath, temporaryPath, writableAttributes)
@@ -192,7 +208,8 @@ func (b *rootBuilder) addTaskDirectories() {
 
 	b.addMount("tmpfs", writableInput, "mode=755")
 	b.addDirectory(writableInput + "/" + memoryInputName)
-	b.addBind(inputDirectory, writableInput+"/"+diskInputName, readOnlyAttributes)
+	b.addDirectory(writableInput + "/" + diskInputName)
+	b.addBind(inputDirectory, linkedInputPath, readOnlyAttributes)
 	b.addLink(memoryInputName, writableInput+"/"+inputSelectorName)
 	b.addBind(b.prefix+writableInput, inputRootPath, readOnlyAttributes)
 	b.addLink(inputRootPath+"/"+inputSelectorName, inputPath)

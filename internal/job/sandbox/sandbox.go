@@ -19,7 +19,7 @@ import (
 
 // File is a read-only file of a task: Data, or the node's file at Path if that is set.
 //
-// A file at Path is hard-linked, never copied, so it shares its inode with the task's view. It may
+// A file at Path is hard-linked, never copied, and the task sees it through an overlay (see mountPrivateView). It may
 // gain the permissions that tasks need, and a new modification time. Its bytes never change.
 type File struct {
 	// Name is a base name.
@@ -190,8 +190,15 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
 	}
+	var killBaseline int64
+	if runner.cgroup == nil {
+		killBaseline = s.manager.machineKills.getCount(maxKillCountAge)
+	}
 	stopKill := context.AfterFunc(ctx, runner.kill)
 	result, err := runner.run(ctx, request, task)
+	if err == nil && s.wasKilledByMachine(result, killBaseline) {
+		err = errMachineOutOfMemory
+	}
 	if !stopKill() {
 		err = ctx.Err()
 	}
@@ -218,6 +225,9 @@ func (s *Sandbox) handleError(cause error) (*api.TaskError, error) {
 	s.runner = nil
 	isRunnerLost := errors.Is(cause, errRunnerLost)
 	isOutOfMemory := isRunnerLost && runner.hasNewOOMKills()
+	if isOutOfMemory && !runner.cgroup.hasReachedLimit() {
+		cause, isOutOfMemory = errMachineOutOfMemory, false
+	}
 	diagnostics := runner.stop()
 	switch {
 	case s.closing.Err() != nil:

@@ -22,6 +22,12 @@ const (
 // The preallocating ioctls: FS_IOC_RESVSP, FS_IOC_RESVSP64 and FS_IOC_ZERO_RANGE.
 var preallocationIoctls = []uint32{0x40305828, 0x4030582a, 0x40305839}
 
+// allowedFcntls are Linux's own commands that act on a descriptor, a pipe or a memory file. The others let a file's owner, whom a task may share
+// with the node, act on the inode: a lease or a delegation blocks every other open. 1027 and 1028 are F_DUPFD_QUERY and F_CREATED_QUERY.
+var allowedFcntls = []uint32{
+	unix.F_DUPFD_CLOEXEC, 1027, 1028, unix.F_GETLEASE, unix.F_SETPIPE_SZ, unix.F_GETPIPE_SZ, unix.F_ADD_SEALS, unix.F_GET_SEALS,
+}
+
 // unavailableSyscalls fail with ENOSYS. They reach state that no namespace isolates or that would outlive
 // a task, or large parts of the kernel that no analysis needs. clone3 hides its flags from the filter.
 var unavailableSyscalls = []uint32{
@@ -66,6 +72,8 @@ func buildSeccompFilter() []bpf.Instruction {
 		// A process may change the resource limits of any other of its user, the runner included.
 		checkArgument(unix.SYS_PRLIMIT64, 0, returnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
 		checkArgument(unix.SYS_IOPRIO_SET, 2, returnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),
+		checkArgument(unix.SYS_FCNTL, 1, slices.Concat(
+			returnIf(bpf.JumpLessThan, allow, unix.F_SETLEASE), returnIf(bpf.JumpEqual, allow, allowedFcntls...)), fail(unix.EINVAL)),
 		// Other families, such as AF_VSOCK, are not confined by a network namespace.
 		checkArgument(unix.SYS_SOCKET, 0,
 			returnIf(bpf.JumpEqual, allow, unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK), fail(unix.EAFNOSUPPORT)),
