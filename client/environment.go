@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -12,6 +13,8 @@ import (
 	"unicode"
 
 	"github.com/aws/aws-sdk-go-v2/config"
+	encodings "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // NewFromEnvironment returns a client with the settings of LoadConfig.
@@ -78,9 +81,12 @@ func LoadCABundle(path string) (*tls.Config, error) {
 func loadProfile() (config.SharedConfig, error) {
 	selected := cmp.Or(os.Getenv("AWS_PROFILE"), os.Getenv("AWS_DEFAULT_PROFILE"))
 	name := cmp.Or(selected, "default")
+	configPath, closeConfig := decodeMarkedFile(cmp.Or(os.Getenv("AWS_CONFIG_FILE"), config.DefaultSharedConfigFilename()))
+	defer closeConfig()
+	credentialsPath, closeCredentials := decodeMarkedFile(cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), config.DefaultSharedCredentialsFilename()))
+	defer closeCredentials()
 	profile, err := config.LoadSharedConfigProfile(context.Background(), name, func(options *config.LoadSharedConfigOptions) {
-		options.ConfigFiles = []string{cmp.Or(os.Getenv("AWS_CONFIG_FILE"), config.DefaultSharedConfigFilename())}
-		options.CredentialsFiles = []string{cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), config.DefaultSharedCredentialsFilename())}
+		options.ConfigFiles, options.CredentialsFiles = []string{configPath}, []string{credentialsPath}
 	})
 	if _, absent := errors.AsType[config.SharedConfigProfileNotExistError](err); absent && selected == "" {
 		return profile, nil
@@ -88,4 +94,26 @@ func loadProfile() (config.SharedConfig, error) {
 		return profile, fmt.Errorf("load AWS profile %q: %w", name, err)
 	}
 	return profile, nil
+}
+
+// decodeMarkedFile returns a path from which the file can be read once without its byte order mark. The SDK's
+// parser takes only paths, and would skip the first profile. A pipe keeps the secrets off the disk.
+func decodeMarkedFile(path string) (decodedPath string, release func()) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return path, func() {}
+	}
+	content, readErr := os.ReadFile(path)
+	decoded, _, decodeErr := transform.Bytes(encodings.BOMOverride(transform.Nop), content)
+	if readErr != nil || decodeErr != nil || bytes.Equal(decoded, content) {
+		return path, func() {}
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return path, func() {}
+	}
+	go func() {
+		_, _ = writer.Write(decoded) // It fails only after release.
+		writer.Close()
+	}()
+	return fmt.Sprint("/dev/fd/", reader.Fd()), func() { reader.Close() }
 }

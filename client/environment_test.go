@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -40,6 +41,10 @@ func TestLoadConfig(t *testing.T) {
 	_, err = client.LoadConfig()
 	assert.ErrorContains(t, err, "no access key is configured")
 	require.NoError(t, os.WriteFile(credentialsPath, []byte("[lab]\naws_access_key_id = A\naws_secret_access_key = B\n"), 0o600))
+	checkConfig(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, AccessKey: "A", SecretKey: "B"})
+	utf16Config := "\xff\xfe" + strings.Join(strings.Split("[profile lab]\r\nendpoint_url = http://127.0.0.1:1\r\n", ""), "\x00") + "\x00"
+	require.NoError(t, os.WriteFile(configPath, []byte(utf16Config), 0o600))
+	require.NoError(t, os.WriteFile(credentialsPath, []byte("\ufeff[lab]\naws_access_key_id = A\naws_secret_access_key = B\n"), 0o600))
 	checkConfig(client.Config{Endpoints: []string{"http://127.0.0.1:1"}, AccessKey: "A", SecretKey: "B"})
 
 	t.Setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:2")

@@ -80,3 +80,9 @@ absent features, leave 353 tests, of which 239 pass. The first run found three w
 | 5 | The test tries to remove a header, and boto3 adds it again |
 | 1 | Interference between tests that ran in parallel |
 | 16 | Other differences, left as they are: 409 for creating one's own bucket again, 416 for a missing part number, 404 for `If-Match` on deleting an absent key, a repeated part number, the encoded `Prefix` of ListObjects, and date, `Expect`, region, anonymous and non-ASCII cases |
+
+## Whole seconds in listings
+
+The AWS CLI gives a download the listed time cut to seconds, and `--exact-timestamps` compares that with the listing, so milliseconds made every sync
+download everything. Rounding up would hide a change made to a local file just after its upload. Rounding down only repeats the upload
+of a file that was written in the second of its first upload, so listings round down, as HEAD always did. Listings of versions keep milliseconds, which `restore --before` needs.

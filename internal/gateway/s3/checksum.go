@@ -231,9 +231,10 @@ func getCompletedPartChecksum(version *metadatapb.Object, number int) *metadatap
 }
 
 // formatChecksum appends the part count to a composite checksum, which tells clients not to compare it with the bytes.
+// A partCount of zero omits it.
 func formatChecksum(value *metadatapb.ClientChecksum, partCount uint32) string {
 	text := base64.StdEncoding.EncodeToString(value.Digest)
-	if value.Composite {
+	if value.Composite && partCount > 0 {
 		text += "-" + strconv.Itoa(int(partCount))
 	}
 	return text

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,6 +12,28 @@ import (
 )
 
 var errNotModified = errors.New("object is not modified")
+
+// conditionError names the header whose condition was false.
+type conditionError struct {
+	header string
+	cause  error
+}
+
+func (e conditionError) Error() string { return e.header + ": " + e.cause.Error() }
+
+func (e conditionError) Unwrap() error { return e.cause }
+
+// findFailedCondition returns the Condition element of a 412, from which s3fs recognizes a failed exclusive create.
+func findFailedCondition(err error, header http.Header) string {
+	if failed, ok := errors.AsType[conditionError](err); ok {
+		return strings.Replace(failed.header, "X-Amz-Copy-Source", "x-amz-copy-source", 1)
+	}
+	// A write has only one condition.
+	if header["If-None-Match"] != nil {
+		return "If-None-Match"
+	}
+	return "If-Match"
+}
 
 // conditionHeaders names the four headers of a conditional read.
 type conditionHeaders struct{ match, noneMatch, modifiedSince, unmodifiedSince string }
@@ -29,17 +50,17 @@ func (names *conditionHeaders) evaluateConditions(header http.Header, version *m
 	modifiedSecond := version.ModifiedUnixMs / 1000
 	if lists := header[names.match]; lists != nil {
 		if !containsETag(lists, version.FormatETag()) {
-			return fmt.Errorf("%s: %w", names.match, metadata.ErrPreconditionFailed)
+			return conditionError{names.match, metadata.ErrPreconditionFailed}
 		}
 	} else if second, valid := parseHTTPSecond(auth.GetHeader(header, names.unmodifiedSince)); valid && modifiedSecond > second {
-		return fmt.Errorf("%s: %w", names.unmodifiedSince, metadata.ErrPreconditionFailed)
+		return conditionError{names.unmodifiedSince, metadata.ErrPreconditionFailed}
 	}
 	if lists := header[names.noneMatch]; lists != nil {
 		if containsETag(lists, version.FormatETag()) {
-			return errNotModified
+			return conditionError{names.noneMatch, errNotModified}
 		}
 	} else if second, valid := parseHTTPSecond(auth.GetHeader(header, names.modifiedSince)); valid && modifiedSecond <= second {
-		return errNotModified
+		return conditionError{names.modifiedSince, errNotModified}
 	}
 	return nil
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 )
 
+// maxRehashedCopyBytes is the largest object that S3 copies in one request.
+const maxRehashedCopyBytes = 5 << 30
+
 // errChecksumRequiresRead ends a copy on the storage nodes in favor of one through the gateway.
 var errChecksumRequiresRead = errors.New("the source has no checksum of the requested algorithm")
 
@@ -57,8 +60,8 @@ func (e *exchange) authorizeCopySource() (source *copySource, err error) {
 func (e *exchange) checkSourceConditions(source *copySource, version *metadatapb.Object) error {
 	source.version = version
 	err := sourceConditionHeaders.evaluateConditions(e.request.Header, version)
-	if errors.Is(err, errNotModified) {
-		return fmt.Errorf("the copy source is not modified: %w", metadata.ErrPreconditionFailed)
+	if failed, ok := errors.AsType[conditionError](err); ok {
+		return conditionError{failed.header, metadata.ErrPreconditionFailed} // A copy has no status 304.
 	}
 	return err
 }
@@ -102,6 +105,19 @@ func (e *exchange) parseDirective(name string) (replace bool, err error) {
 	}
 }
 
+// chooseAlgorithm returns the algorithm of the copy's checksum, or nil to keep that of source. As in S3, a copy has the checksum
+// of a whole object. A composite one is computed again, unless the source is so large that the stored CRC-64/NVME is the better choice.
+func (o *copyOptions) chooseAlgorithm(source *metadatapb.Object) *algorithm {
+	switch stored := getObjectChecksum(source); {
+	case o.algorithm != nil || !stored.Composite:
+		return o.algorithm
+	case source.Blob.GetSize() > maxRehashedCopyBytes:
+		return algorithmCRC64NVME
+	default:
+		return algorithmsByName[stored.Algorithm]
+	}
+}
+
 func (o *copyOptions) deriveAttributes(source *metadatapb.Object) *metadatapb.Attributes {
 	attributes := &metadatapb.Attributes{Headers: source.Attributes.GetHeaders(), Tags: source.Attributes.GetTags(), Checksum: source.Attributes.GetChecksum()}
 	if o.replaceHeaders {
@@ -110,7 +126,7 @@ func (o *copyOptions) deriveAttributes(source *metadatapb.Object) *metadatapb.At
 	if o.replaceTags {
 		attributes.Tags = o.replacement.Tags
 	}
-	if o.algorithm == algorithmCRC64NVME {
+	if o.chooseAlgorithm(source) == algorithmCRC64NVME {
 		attributes.Checksum = newBlobChecksum(source.Blob.GetChecksum())
 	}
 	return attributes
@@ -147,7 +163,7 @@ func (e *exchange) copyObject() error {
 func (e *exchange) answerCopy(version *metadatapb.Object) {
 	e.setNewVersionHeader(version)
 	result := newDocument("CopyObjectResult")
-	result.addTime("LastModified", version.ModifiedUnixMs)
+	result.addTime("LastModified", truncateToSecond(version.ModifiedUnixMs))
 	result.addETag(version.Md5, version.PartCount)
 	result.addObjectChecksum(version)
 	e.writeDocument(http.StatusOK, result)
@@ -161,7 +177,7 @@ func (e *exchange) copyOnStorageNodes(source *copySource, options copyOptions) (
 				return nil, err
 			}
 			attributes := options.deriveAttributes(version)
-			if options.algorithm != nil && (attributes.Checksum.GetAlgorithm() != options.algorithm.name || attributes.Checksum.Composite) {
+			if chosen := options.chooseAlgorithm(version); chosen != nil && (attributes.Checksum.GetAlgorithm() != chosen.name || attributes.Checksum.Composite) {
 				return nil, errChecksumRequiresRead
 			}
 			return attributes, e.reserveQuota(version.Blob.GetSize())
@@ -181,7 +197,7 @@ func (e *exchange) copyThroughGateway(source *copySource, options copyOptions) (
 	writer := e.objects.NewWriter(e.ctx, e.bucket, e.key, object.WriteOptions{SizeHint: length})
 	defer writer.Close()
 	attributes := options.deriveAttributes(version)
-	if attributes.Checksum, err = transferBytes(writer, reader, length, options.algorithm); err != nil {
+	if attributes.Checksum, err = transferBytes(writer, reader, length, options.chooseAlgorithm(version)); err != nil {
 		return nil, err
 	}
 	return writer.CommitObject(attributes, options.condition)

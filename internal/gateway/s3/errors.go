@@ -88,6 +88,9 @@ func (e *exchange) writeError(err error) {
 	document := newErrorDocument()
 	document.addText("Code", failure.Code)
 	document.addText("Message", replaceInvalidXML(failure.Message))
+	if failure.Status == http.StatusPreconditionFailed {
+		document.addText("Condition", findFailedCondition(err, e.request.Header))
+	}
 	document.addOptionalText("BucketName", replaceInvalidXML(e.bucketName))
 	document.addOptionalText("Key", replaceInvalidXML(e.key))
 	document.addText("RequestId", e.monitored.ID)

@@ -200,7 +200,9 @@ func (e *exchange) getObjectAttributes() error {
 	}
 	if requested["Checksum"] {
 		result.openElement("Checksum")
-		result.addObjectChecksum(version)
+		value := getObjectChecksum(version)
+		result.addChecksum(value, 0) // Only here does S3 omit the part count.
+		result.addText("ChecksumType", getChecksumType(value))
 		result.closeElement("Checksum")
 	}
 	if requested["ObjectParts"] && version.PartCount > 0 {

@@ -147,15 +147,15 @@ func (e *exchange) listObjectsV2() error {
 func (d *document) addListing(listing *metadata.Listing, owner *clusterpb.User) {
 	for _, version := range listing.Objects {
 		d.openElement("Contents")
-		d.addListedObject(version, owner)
+		d.addListedObject(version, owner, truncateToSecond(version.ModifiedUnixMs))
 		d.closeElement("Contents")
 	}
 	d.addCommonPrefixes(listing.CommonPrefixes)
 }
 
-func (d *document) addListedObject(version *metadatapb.Object, owner *clusterpb.User) {
+func (d *document) addListedObject(version *metadatapb.Object, owner *clusterpb.User, modifiedUnixMs int64) {
 	d.addKey("Key", version.Key)
-	d.addTime("LastModified", version.ModifiedUnixMs)
+	d.addTime("LastModified", modifiedUnixMs)
 	d.addETag(version.Md5, version.PartCount)
 	d.addInteger("Size", version.Blob.GetSize())
 	d.addUser("Owner", owner)
@@ -169,3 +169,6 @@ func (d *document) addCommonPrefixes(prefixes []string) {
 		d.closeElement("CommonPrefixes")
 	}
 }
+
+// truncateToSecond gives a time the precision of the Last-Modified header, with which clients compare it.
+func truncateToSecond(unixMilliseconds int64) int64 { return unixMilliseconds / 1000 * 1000 }

@@ -58,7 +58,7 @@ func testMultipartChecksums(t *testing.T, f *fixture) {
 	attributes, err := f.west.GetObjectAttributes(f.ctx, &awss3.GetObjectAttributesInput{Bucket: f.bucket, Key: aws.String("key"),
 		ObjectAttributes: types.ObjectAttributesEtag.Values(), PartNumberMarker: aws.String("2")})
 	require.NoError(t, err)
-	require.Equal(t, base64.StdEncoding.EncodeToString(sha256s.Sum(nil))+"-3", *attributes.Checksum.ChecksumSHA256)
+	require.Equal(t, base64.StdEncoding.EncodeToString(sha256s.Sum(nil)), *attributes.Checksum.ChecksumSHA256)
 	require.Equal(t, []any{int64(len(whole)), int32(3), int64(11)}, []any{*attributes.ObjectSize, *attributes.ObjectParts.TotalPartsCount, *attributes.ObjectParts.Parts[0].Size})
 }
 

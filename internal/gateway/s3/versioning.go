@@ -227,7 +227,7 @@ func (d *document) addListedVersion(version *metadatapb.Object, owner *clusterpb
 		d.addTime("LastModified", version.ModifiedUnixMs)
 		d.addUser("Owner", owner)
 	} else {
-		d.addListedObject(version, owner)
+		d.addListedObject(version, owner, version.ModifiedUnixMs)
 	}
 	d.addText("VersionId", version.FormatVersionID())
 	d.addBoolean("IsLatest", version.IsCurrent())
