@@ -23,6 +23,8 @@ type ClusterStatus struct {
 	Health string `json:"health"`
 	// Problems explains Health, with the most severe first.
 	Problems []string `json:"problems"`
+	// ToolWarnings name the nodes that lack gawk, or whose tasks see other programs than most. They do not affect Health.
+	ToolWarnings []string `json:"tool_warnings,omitempty"`
 	// TwoSiteDurability is false from the removal of a site until its restoration has ended.
 	TwoSiteDurability bool `json:"two_site_durability"`
 	// Warning is set if the gateway reaches no majority and reports its cached map.

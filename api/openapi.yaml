@@ -769,6 +769,7 @@ components:
         warning: {type: string, description: Set if the gateway reaches no majority and reports its cached map.}
         health: {type: string, enum: [healthy, degraded, read-only, unavailable]}
         problems: {type: array, items: {type: string}, description: The most severe first.}
+        tool_warnings: {type: array, items: {type: string}, description: "Nodes that lack gawk, or whose tasks see other programs than most."}
         two_site_durability: {type: boolean, description: False from the removal of a site until its restoration has ended.}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         map_version: {type: integer}

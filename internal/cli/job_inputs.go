@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -89,9 +88,7 @@ func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, e
 			} else if !info.Mode().IsRegular() {
 				return nil, fmt.Errorf("--asset %s is not a regular file; pack a directory with tar and unpack it with --init", asset)
 			}
-			if hasCRLFLines(asset) {
-				fmt.Fprintf(in.stderr, "warning: --asset %s has CRLF line endings, which tasks see unchanged; they break scripts and the patterns of grep -f\n", escapeText(asset))
-			}
+			warnAboutAssetText(in, asset)
 			if dryRun {
 				continue
 			}
@@ -104,21 +101,12 @@ func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, e
 				return nil, prefixError("--asset "+asset, err)
 			}
 			asset = stored.String()
+		} else {
+			warnAboutAssetText(in, asset)
 		}
 		resolved = append(resolved, api.Asset{URL: asset})
 	}
 	return resolved, nil
-}
-
-// hasCRLFLines reports whether the file at path starts with a line of text that ends in CRLF.
-func hasCRLFLines(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false // The upload reports it.
-	}
-	defer file.Close()
-	line, _ := bufio.NewReader(file).ReadSlice('\n')
-	return utf8.Valid(line) && bytes.HasSuffix(line, []byte("\r\n"))
 }
 
 // uploadAsset stores a file under the hash of its content, so it is uploaded once and no other job's asset is replaced.

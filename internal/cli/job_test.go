@@ -112,7 +112,7 @@ func TestJobCommands(t *testing.T) {
 		assert.Contains(t, stderr, "unless it ends in /")
 		assert.NotContains(t, stderr, "job retry")
 		assert.Contains(t, requireFailure(t, exitFailure, "run", "--map", "cat", "s3://runs/*.txt"), "does not match a slash")
-		assets := writeTree(t, map[string]string{"crlf": "A\r\n", "lf": "A\n", "binary": "\x89PNG\r\n"})
+		assets := writeTree(t, map[string]string{"crlf": "A\r\n", "lf": "A\n", "binary": "\x89PNG\r\n\x1a\n\x00\x00\x00\rIHDR"})
 		for name, expectsWarning := range map[string]bool{"crlf": true, "lf": false, "binary": false} {
 			_, stderr = runCommand(t, exitSuccess, "", "run", "--dry-run", "--asset", assets+"/"+name, inputs)
 			assert.Equal(t, expectsWarning, strings.Contains(stderr, "CRLF line endings"), name)

@@ -68,6 +68,7 @@ func (n *Node) startStorage() error {
 	if n.Sandboxes == nil && n.config.TaskSimulator == nil {
 		return nil
 	}
+	n.reportPrograms()
 	taskAgent, err := agent.New(agent.Config{
 		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Simulator: n.config.TaskSimulator, Logger: n.logger,
 		Resources: n.taskResources, NodesPerMachine: n.config.NodesPerMachine, Directory: n.getDataPath(agentDirectoryName),

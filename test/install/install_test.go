@@ -41,6 +41,7 @@ func TestDemoRunsFromThePackage(t *testing.T) {
 	runIn(t, directory, "env", "VERSION=v1.2.3", "ARCHITECTURES="+runtime.GOARCH, filepath.Join(root, "scripts", "release"), "dist")
 	runIn(t, filepath.Join(directory, "dist"), "sha256sum", "--check", "SHA256SUMS")
 	runIn(t, directory, "dpkg-deb", "-x", "dist/mobula_1.2.3_"+runtime.GOARCH+".deb", "root")
+	require.Contains(t, runIn(t, directory, "dpkg-deb", "--field", "dist/mobula_1.2.3_"+runtime.GOARCH+".deb", "Depends"), "gawk")
 	runIn(t, directory, "tar", "-xf", "dist/mobula-1.2.3-linux-"+runtime.GOARCH+".tar.gz", "--strip-components=1")
 	runIn(t, directory, "cmp", "mobula", "root/usr/bin/mobula")
 	require.FileExists(t, filepath.Join(directory, "root/lib/systemd/system/mobula@.service"))

@@ -305,9 +305,12 @@ type NodeStatus struct {
 	// Referenced copies that the node is known to lack.
 	PendingRepairCount uint64 `protobuf:"varint,21,opt,name=pending_repair_count,json=pendingRepairCount,proto3" json:"pending_repair_count,omitempty"`
 	// The node has not yet compared its disk with the shards since it started.
-	Reconciling   bool `protobuf:"varint,22,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reconciling bool `protobuf:"varint,22,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
+	// Identifies the ProgramList of the node's tasks. Zero if it runs none.
+	ProgramsDigest uint64 `protobuf:"fixed64,40,opt,name=programs_digest,json=programsDigest,proto3" json:"programs_digest,omitempty"`
+	LacksGawk      bool   `protobuf:"varint,41,opt,name=lacks_gawk,json=lacksGawk,proto3" json:"lacks_gawk,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -410,6 +413,65 @@ func (x *NodeStatus) GetReconciling() bool {
 	return false
 }
 
+func (x *NodeStatus) GetProgramsDigest() uint64 {
+	if x != nil {
+		return x.ProgramsDigest
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLacksGawk() bool {
+	if x != nil {
+		return x.LacksGawk
+	}
+	return false
+}
+
+// ProgramList holds the size of each program on the PATH of a node's tasks.
+type ProgramList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sizes         map[string]int64       `protobuf:"bytes,1,rep,name=sizes,proto3" json:"sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgramList) Reset() {
+	*x = ProgramList{}
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgramList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgramList) ProtoMessage() {}
+
+func (x *ProgramList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgramList.ProtoReflect.Descriptor instead.
+func (*ProgramList) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProgramList) GetSizes() map[string]int64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
 type User struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -421,7 +483,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +495,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +508,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *User) GetId() uint64 {
@@ -483,7 +545,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +557,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +570,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccessKey) GetId() string {
@@ -562,7 +624,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +636,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +649,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Bucket) GetId() uint64 {
@@ -672,7 +734,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +746,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +759,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -770,7 +832,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\x0e2\x19.mobula.cluster.NodeStateR\x05state\x12'\n" +
 	"\x0ftask_millicores\x18\a \x01(\x04R\x0etaskMillicores\x12*\n" +
 	"\x11task_memory_bytes\x18\b \x01(\x04R\x0ftaskMemoryBytes\x12&\n" +
-	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\"\xf8\x02\n" +
+	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\"\xc0\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -784,7 +846,16 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x11queued_task_count\x18\a \x01(\rR\x0fqueuedTaskCount\x12!\n" +
 	"\fstored_bytes\x18\x14 \x01(\x04R\vstoredBytes\x120\n" +
 	"\x14pending_repair_count\x18\x15 \x01(\x04R\x12pendingRepairCount\x12 \n" +
-	"\vreconciling\x18\x16 \x01(\bR\vreconciling\"P\n" +
+	"\vreconciling\x18\x16 \x01(\bR\vreconciling\x12'\n" +
+	"\x0fprograms_digest\x18( \x01(\x06R\x0eprogramsDigest\x12\x1d\n" +
+	"\n" +
+	"lacks_gawk\x18) \x01(\bR\tlacksGawk\"\x85\x01\n" +
+	"\vProgramList\x12<\n" +
+	"\x05sizes\x18\x01 \x03(\v2&.mobula.cluster.ProgramList.SizesEntryR\x05sizes\x1a8\n" +
+	"\n" +
+	"SizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x04User\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
@@ -846,28 +917,31 @@ func file_internal_cluster_clusterpb_map_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_clusterpb_map_proto_goTypes = []any{
 	(Role)(0),             // 0: mobula.cluster.Role
 	(NodeState)(0),        // 1: mobula.cluster.NodeState
 	(Versioning)(0),       // 2: mobula.cluster.Versioning
 	(*Node)(nil),          // 3: mobula.cluster.Node
 	(*NodeStatus)(nil),    // 4: mobula.cluster.NodeStatus
-	(*User)(nil),          // 5: mobula.cluster.User
-	(*AccessKey)(nil),     // 6: mobula.cluster.AccessKey
-	(*Bucket)(nil),        // 7: mobula.cluster.Bucket
-	(*LifecycleRule)(nil), // 8: mobula.cluster.LifecycleRule
+	(*ProgramList)(nil),   // 5: mobula.cluster.ProgramList
+	(*User)(nil),          // 6: mobula.cluster.User
+	(*AccessKey)(nil),     // 7: mobula.cluster.AccessKey
+	(*Bucket)(nil),        // 8: mobula.cluster.Bucket
+	(*LifecycleRule)(nil), // 9: mobula.cluster.LifecycleRule
+	nil,                   // 10: mobula.cluster.ProgramList.SizesEntry
 }
 var file_internal_cluster_clusterpb_map_proto_depIdxs = []int32{
-	0, // 0: mobula.cluster.Node.roles:type_name -> mobula.cluster.Role
-	1, // 1: mobula.cluster.Node.state:type_name -> mobula.cluster.NodeState
-	2, // 2: mobula.cluster.Bucket.versioning:type_name -> mobula.cluster.Versioning
-	8, // 3: mobula.cluster.Bucket.lifecycle_rules:type_name -> mobula.cluster.LifecycleRule
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: mobula.cluster.Node.roles:type_name -> mobula.cluster.Role
+	1,  // 1: mobula.cluster.Node.state:type_name -> mobula.cluster.NodeState
+	10, // 2: mobula.cluster.ProgramList.sizes:type_name -> mobula.cluster.ProgramList.SizesEntry
+	2,  // 3: mobula.cluster.Bucket.versioning:type_name -> mobula.cluster.Versioning
+	9,  // 4: mobula.cluster.Bucket.lifecycle_rules:type_name -> mobula.cluster.LifecycleRule
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_map_proto_init() }
@@ -881,7 +955,7 @@ func file_internal_cluster_clusterpb_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_map_proto_rawDesc), len(file_internal_cluster_clusterpb_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,6 +118,7 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 		return nil, err
 	}
 	j.assetFiles = files
+	j.hasAwkAsset.Store(!a.config.Sandboxes.HasGawk() && slices.ContainsFunc(files, isAwkAsset))
 	return files, nil
 }
 

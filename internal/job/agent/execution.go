@@ -80,7 +80,9 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		result.PartitionChecksums = partitions.computeChecksums()
 	}
 	if result.Failure == nil {
-		result.Stderr = job.FormatStderr(e.stderr.Bytes())
+		result.Stderr = e.addAwkWarning(job.FormatStderr(e.stderr.Bytes()))
+	} else {
+		result.Failure.Stderr = e.addAwkWarning(result.Failure.Stderr)
 	}
 	for _, cleanup := range e.cleanups {
 		cleanup()

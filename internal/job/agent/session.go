@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/job"
@@ -95,6 +96,8 @@ type jobState struct {
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
 	assetFiles []sandbox.File
+	// hasAwkAsset is only set on a node without gawk.
+	hasAwkAsset atomic.Bool
 }
 
 func (j *jobState) recordDuration(duration time.Duration) {

@@ -58,6 +58,7 @@ type Manager struct {
 	launcher     launcher
 	spareSlot    spareSlot
 	runnerNumber atomic.Uint64
+	hasGawk      atomic.Bool
 
 	mutex sync.Mutex
 	// sandboxes is nil after Close.

@@ -48,6 +48,7 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		}
 		status.Sites = append(status.Sites, summary)
 	}
+	status.ToolWarnings = a.describeTools(ctx, v)
 	for _, group := range v.ListGroups() {
 		status.Groups = append(status.Groups, v.describeGroup(group))
 	}

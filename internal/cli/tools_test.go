@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/node"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+func TestToolsAndAssets(t *testing.T) {
+	// Each node's awk is a stand-in that is not gawk. The western nodes have another build of it, and one more program.
+	eastTools := writeTree(t, map[string]string{"bin/awk": "#!/bin/sh\necho 3e+09\n"})
+	westTools := writeTree(t, map[string]string{"bin/awk": "#!/bin/sh\necho '3e+09'\n", "bin/aligner": "#!/bin/sh\n"})
+	for _, path := range []string{filepath.Dir(eastTools), eastTools + "/bin/awk", westTools + "/bin/awk", westTools + "/bin/aligner"} {
+		require.NoError(t, os.Chmod(path, 0o755))
+	}
+	startCluster(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
+		if config.ToolDirectories = []string{eastTools}; config.Site == "west" {
+			config.ToolDirectories = []string{westTools}
+		}
+	}})
+	putKeys(t, "tools", "input")
+
+	t.Run("status", func(t *testing.T) {
+		var status string
+		for deadline := time.Now().Add(time.Minute); !strings.Contains(status, "differ") && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			status = requireSuccess(t, "admin", "status")
+		}
+		assert.Contains(t, status, "awk is not gawk, and may print large integers wrongly, on east-storage-1, west-storage-1\n")
+		assert.Contains(t, status, "tools on west-storage-1 differ from those on east-storage-1 (another build: awk; additional: aligner)\n")
+	})
+
+	t.Run("awk", func(t *testing.T) {
+		script := writeTree(t, map[string]string{"sum": "awk\n"}) + "/sum"
+		for _, flags := range [][]string{{"--reduce", "awk 2>&1"}, {"--map", "bash sum 2>/dev/null", "--asset", script}} {
+			stdout, stderr := runCommand(t, exitSuccess, "", append([]string{"run", "s3://tools/input"}, flags...)...)
+			assert.Equal(t, "3e+09\n", stdout)
+			assert.Contains(t, stderr, "1 | mobula: awk on this task's node is not gawk")
+		}
+		assert.Contains(t, requireFailure(t, exitJobFailed, "run", "--map", "awk; exit 2", "s3://tools/input"), "is not gawk")
+		_, stderr := runCommand(t, exitSuccess, "", "run", "--map", "echo hawk awkward", "s3://tools/input")
+		assert.NotContains(t, stderr, "gawk")
+	})
+
+	t.Run("asset text", func(t *testing.T) {
+		for content, expected := range map[string]string{
+			"\ufeffA\n": "byte order mark", "A\n\ufeffC\n": "byte order mark", strings.Repeat("A\n", 100_000) + "C\r\n": "CRLF", "A\rC\r": "carriage returns",
+			"\xff\xfeA\x00\n\x00": "UTF-16", "\x00A\x00\n": "UTF-16", "caf\xe9\r\n": "CRLF", "A\nC": "", "\x1f\x8b\x08\x00\r\n": "", "": "",
+		} {
+			putObject(t, "s3://tools/patterns", content)
+			for _, asset := range []string{"s3://tools/patterns", writeTree(t, map[string]string{"patterns": content}) + "/patterns"} {
+				_, stderr := runCommand(t, exitSuccess, "", "run", "--dry-run", "--asset", asset, "s3://tools/input")
+				assert.Equal(t, expected != "", strings.Contains(stderr, asset), "%.20q", content)
+				assert.Contains(t, stderr, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package sandbox
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// ScanPrograms returns the size of each program on the tasks' PATH by name, and refreshes HasGawk.
+func (m *Manager) ScanPrograms() map[string]int64 {
+	var toolPath string
+	for _, directory := range m.config.ToolDirectories {
+		toolPath += directory + "/bin:"
+	}
+	m.hasGawk.Store(isAwkGawk(toolPath, systemPathValue))
+	sizes := map[string]int64{}
+	for directory := range strings.SplitSeq(toolPath+systemPathValue, ":") {
+		entries, _ := os.ReadDir(directory) // Tasks find nothing in an absent or unreadable directory either.
+		for _, entry := range entries {
+			if _, isShadowed := sizes[entry.Name()]; isShadowed {
+				continue
+			}
+			if info, err := os.Stat(directory + "/" + entry.Name()); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 {
+				sizes[entry.Name()] = info.Size()
+			}
+		}
+	}
+	return sizes
+}
+
+// isAwkGawk follows the tasks' PATH: the tool directories, and then the link to the system's gawk.
+func isAwkGawk(toolPath, systemPath string) bool {
+	if awk := findProgram(toolPath, "awk"); awk != "" {
+		resolved, _ := filepath.EvalSymlinks(awk)
+		return strings.HasPrefix(filepath.Base(resolved), "gawk")
+	}
+	return findProgram(systemPath, "gawk") != ""
+}
+
+// HasGawk reports whether the tasks' awk was gawk at the last ScanPrograms.
+func (m *Manager) HasGawk() bool { return m.hasGawk.Load() }
