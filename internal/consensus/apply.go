@@ -144,6 +144,7 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return 0, err
 	}
+	applyBatchCount.Add(1)
 	a.state = state
 	a.group.config.StateMachine.Publish(state.index)
 	a.group.store.appliedIndex.Store(state.index)

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/counter"
 )
 
 const (
@@ -84,49 +86,50 @@ func reportLatencies(b *testing.B, name string, latencies []time.Duration) {
 	}
 }
 
-// BenchmarkPropose sends AllSites proposals, open loop, to all data-site replicas of all groups.
-// The CPU time includes the five hosts, the link emulator and the load. Run it with -benchtime 1x.
+// BenchmarkPropose sends AllSites proposals, open loop, to the lease holders of all groups, as routers do.
+// The costs are those of the five hosts, and the CPU time includes the link emulator and the load. Run it with -benchtime 1x.
 func BenchmarkPropose(b *testing.B) {
-	for _, groupCount := range []int{1, 16} {
-		for _, rate := range []int{15_000, 60_000, 120_000} {
+	for _, groupCount := range []int{1, 8} {
+		for _, rate := range []int{500, 4_000, 30_000} {
 			b.Run(fmt.Sprintf("groups=%d/rate=%d", groupCount, rate), func(b *testing.B) {
-				c := startBenchmarkCluster(b, groupCount)
-				latencies := make([]time.Duration, rate*int(benchmarkDuration/time.Second))
-				startTime, startCPU := time.Now(), getCPUTime(b)
-				getGroup := func(i int) *Group { return c.groups[i/4%groupCount][i%4] }
-				var requests sync.WaitGroup
-				for i := range latencies {
-					scheduled := startTime.Add(time.Duration(i) * time.Second / time.Duration(rate))
-					time.Sleep(time.Until(scheduled))
-					requests.Go(func() {
-						if _, err := getGroup(i).Propose(b.Context(), buildRecordCommand(), AllSites); err != nil {
-							b.Error(err)
-						}
-						latencies[i] = time.Since(scheduled)
-					})
-				}
-				requests.Wait()
-				b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(len(latencies)), "cpu-µs/command")
-				var entryCount uint64
-				for _, replicas := range c.groups {
-					entryCount += replicas[0].GetStatus().AppliedIndex
-				}
-				b.ReportMetric(float64(len(latencies))/float64(entryCount), "commands/entry")
-				bySite := map[string][]time.Duration{}
-				for i, latency := range latencies {
-					host := getGroup(i).host
-					name := "other-site"
-					if leader, _ := host.config.Transport.GetPeer(getGroup(i).GetStatus().Leader); leader.Site == host.self.Site {
-						name = "leader-site"
-					}
-					bySite[name] = append(bySite[name], latency)
-				}
-				for name, siteLatencies := range bySite {
-					reportLatencies(b, name, siteLatencies)
-				}
+				measureProposals(b, startBenchmarkCluster(b, groupCount), rate, benchmarkDuration)
 			})
 		}
 	}
+}
+
+// listHolders waits until each group has a lease holder in each data site.
+func (c benchmarkCluster) listHolders() (holders []*Group) {
+	c.waitUntil("each site has a lease holder", func() bool {
+		holders = slices.DeleteFunc(slices.Concat(c.groups...), func(g *Group) bool {
+			_, hasLease := g.getLease()
+			return !hasLease
+		})
+		return len(holders) == 2*len(c.groups)
+	})
+	return holders
+}
+
+func measureProposals(b *testing.B, c benchmarkCluster, rate int, duration time.Duration) {
+	holders, latencies := c.listHolders(), make([]time.Duration, rate*int(duration/time.Second))
+	startTime, startCPU, startCounts := time.Now(), getCPUTime(b), counter.ReadAll()
+	var requests sync.WaitGroup
+	for i := range latencies {
+		scheduled := startTime.Add(time.Duration(i) * time.Second / time.Duration(rate))
+		time.Sleep(time.Until(scheduled))
+		requests.Go(func() {
+			if _, err := holders[rand.N(len(holders))].Propose(b.Context(), buildRecordCommand(), AllSites); err != nil {
+				b.Error(err)
+			}
+			latencies[i] = time.Since(scheduled)
+		})
+	}
+	requests.Wait()
+	b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(len(latencies)), "cpu-µs/command")
+	for _, name := range []string{"rpc_socket_writes", "raft_log_frames", "raft_apply_batches"} {
+		b.ReportMetric(float64(counter.Get(name).Load()-startCounts[name])/float64(len(latencies)), name+"/command")
+	}
+	reportLatencies(b, "latency", latencies)
 }
 
 // BenchmarkIdle reports the CPU use of a host with 17 idle groups, including its share of the link emulator.

@@ -176,6 +176,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.sealEnvelope()
 	}
 	// Raft, proposals, reads and surveys all recover from a lost packet.
+	packetCount.Add(1)
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)
 	clear(box.packet.Envelopes)
 	clear(box.peers)

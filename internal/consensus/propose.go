@@ -136,7 +136,7 @@ func (r *replica) sendBatch(batch *proposalBatch) {
 // queueEntry accepts a proposal on the leader. The clock command has no proposer, so nobody awaits its result.
 func (r *replica) queueEntry(data []byte) {
 	term := r.status.Term
-	if encode := r.group.config.EncodeClockCommand; encode != nil && (r.clockCommandTerm != term || r.loop.clock-r.clockCommandTime >= bootTime(clockInterval)) {
+	if encode := r.group.config.EncodeClockCommand; encode != nil && (r.clockCommandTerm != term || r.loop.clock-r.clockCommandTime >= clockInterval) {
 		r.clockCommandTime, r.clockCommandTerm = r.loop.clock, term
 		header := make([]byte, commandHeaderBytes)
 		encodeCommandHeader(header, 0, 0)

@@ -143,6 +143,7 @@ func (s *store) openDatabase(name string) (*database, error) {
 			}
 		},
 	}
+	addEventLogging(options.EventListener, s.group.logger)
 	var err error
 	if d.DB, err = pebble.Open(s.getPath(name), options); err != nil {
 		d.cancel()

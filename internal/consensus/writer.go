@@ -104,6 +104,7 @@ func (l *eventLoop) runLogWriter() {
 		var segment uint64
 		var err error
 		if len(frame.Records) > 0 {
+			logFrameCount.Add(1)
 			segment, err = l.wal.Append(&frame)
 		}
 		clear(frame.Records)
