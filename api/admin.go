@@ -25,6 +25,8 @@ type ClusterStatus struct {
 	Problems []string `json:"problems"`
 	// ToolWarnings name the nodes that lack gawk, or whose tasks see other programs than most. They do not affect Health.
 	ToolWarnings []string `json:"tool_warnings,omitempty"`
+	// DivergedNodes names the metadata nodes of the other half, after each site has removed the other.
+	DivergedNodes []string `json:"diverged_nodes,omitempty"`
 	// TwoSiteDurability is false from the removal of a site until its restoration has ended.
 	TwoSiteDurability bool `json:"two_site_durability"`
 	// Warning is set if the gateway reaches no majority and reports its cached map.

@@ -770,6 +770,7 @@ components:
         health: {type: string, enum: [healthy, degraded, read-only, unavailable]}
         problems: {type: array, items: {type: string}, description: The most severe first.}
         tool_warnings: {type: array, items: {type: string}, description: "Nodes that lack gawk, or whose tasks see other programs than most."}
+        diverged_nodes: {type: array, items: {type: string}, description: Metadata nodes of the other half after each site has removed the other.}
         two_site_durability: {type: boolean, description: False from the removal of a site until its restoration has ended.}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         map_version: {type: integer}
@@ -814,6 +815,7 @@ components:
       properties:
         apply: {type: boolean, description: Without it nothing changes.}
         force: {type: boolean}
+        accept_data_loss: {type: boolean, description: Permits a forced removal that can lose a confirmed write.}
     ChangePlan:
       type: object
       properties:

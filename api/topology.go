@@ -67,6 +67,8 @@ type ChangeRequest struct {
 	// Apply carries the plan out. Without it nothing changes.
 	Apply bool `json:"apply"`
 	Force bool `json:"force"`
+	// AcceptDataLoss permits a change that can lose a confirmed write. Force alone never does.
+	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 }
 
 // ChangePlan describes a change to a node or a site.

@@ -38,3 +38,34 @@ waits 4 s to tell an election from a lost quorum.
 in the new epoch and the promoted one following them. A survey that has only empty replies takes the group as new, and the promoted
 replica's reply can be late or, after its restart, not count yet (reasoned from the final state). A group whose term shows a forced
 recovery is now never taken as new.
+
+A second reading of that fix found it too narrow. An emptied replica copies the promoted log from its start, and until it reaches the promotion
+it holds a prefix that names the old voters. Three such replicas are not empty, and could elect one of their own if the promoted one then died
+(reasoned; a unit test of the survey shows the decision). A survey now needs a log that ends in the current epoch, which covers both cases.
+
+The same reading found two more faults. A second reset deleted the database that the first had kept, and a crash inside one reset is enough to cause
+a second; the directories now have distinct names. And if a promoted replica died unheard and the command was repeated, two lineages of one
+generation ignored each other for good, with the first as a sole voter that could answer reads. It now yields to a lineage that has a second voter.
+
+## Halves that have both confirmed writes
+
+**Problem.** The minority site forced the removal of the other, which removed the first without force. After the heal, "the later
+generation wins" discarded every write of the majority. That rule is sound only while the older half needed both sites to confirm.
+
+1. Refuse one of the two removals. Neither side can see the other's, and a forced removal exists for the case in which nobody answers.
+2. Let Raft replicas ignore the later generation. That keeps the logs, but reading the other paths showed that it is not enough: the map of the forced half has the
+   higher version and spreads by discovery, its controller assigns replicas to the witness of the other half, and each half's repair deletes
+   the copies on the site that it has removed.
+3. Refuse the connection. The greeting carries the site that confirms alone and the control group's recovery epoch. Different sites in different
+   epochs cannot be one history. This cuts every path at once, including future ones.
+
+We use 3, and 2 for the moment between a promotion and its change of the map. Comparing the sites alone would lock out a node that was down
+during a `site add` and the opposite removal, so the epoch is compared too. The topology file is now synced before a node acts on a removal.
+
+## Consent
+
+`--force` used to warn and proceed, in the same run if it had `--yes`. A risk to a confirmed write is now a refusal that only `--accept-data-loss` lifts.
+A restarted replica counts as a risk although its disk is nearly always intact: storage nodes' marks would expose most rollbacks, but they trail the log, and the last writes are the ones in question.
+
+A node's removal took any live partner for a copy. It now has the partners read their copies. Reading a full node's share takes hours, and
+trusting the partner's index would miss silent damage, so beyond 1 GiB the command points to `node drain`, which rebuilds and verifies each copy and is reversible.

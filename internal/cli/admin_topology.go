@@ -17,14 +17,14 @@ func newAdminNodeCommand() *cobra.Command {
 		newChangeCommand("drain NODE", "Move a node's copies and replicas to the other nodes of its site",
 			"drain even if they do not fit", (*client.Client).DrainNode),
 		newChangeCommand("undrain NODE", "Return a draining node to service", "", (*client.Client).UndrainNode),
-		newChangeCommand("remove NODE", "Remove a node permanently",
+		newRemovalCommand("remove NODE", "Remove a node permanently",
 			"remove a dead node that still holds copies or replicas", (*client.Client).RemoveNode),
 	)
 }
 
 func newAdminSiteCommand() *cobra.Command {
 	return newGroupCommand("site", "Continue without a lost data site, and restore it",
-		newChangeCommand("remove SITE", "Resume writes in the other data site alone",
+		newRemovalCommand("remove SITE", "Resume writes in the other data site alone",
 			"recover without a quorum; the site must be down, not merely cut off", (*client.Client).RemoveSite),
 		newChangeCommand("add SITE", "Restore a removed site's replicas and copies", "", (*client.Client).AddSite),
 	)
@@ -40,8 +40,21 @@ func newAdminRestoreCommand() *cobra.Command {
 	return command
 }
 
+type changeFunction func(*client.Client, context.Context, string, api.ChangeRequest) (*api.ChangePlan, error)
+
+// newRemovalCommand is newChangeCommand with --accept-data-loss.
+func newRemovalCommand(use, summary, forceUsage string, change changeFunction) *cobra.Command {
+	var acceptDataLoss bool
+	command := newChangeCommand(use, summary, forceUsage, func(c *client.Client, ctx context.Context, name string, request api.ChangeRequest) (*api.ChangePlan, error) {
+		request.AcceptDataLoss = acceptDataLoss
+		return change(c, ctx, name, request)
+	})
+	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "with --force, proceed although a confirmed write can be lost")
+	return command
+}
+
 // newChangeCommand returns a command that prints a plan, and applies it with --yes. It has --force if forceUsage is set.
-func newChangeCommand(use, summary, forceUsage string, change func(*client.Client, context.Context, string, api.ChangeRequest) (*api.ChangePlan, error)) *cobra.Command {
+func newChangeCommand(use, summary, forceUsage string, change changeFunction) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
 	var request api.ChangeRequest
 	command.Flags().BoolVar(&request.Apply, "yes", false, "apply the change; without it, only print what would happen")

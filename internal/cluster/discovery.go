@@ -9,13 +9,15 @@ package cluster
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -64,8 +66,26 @@ func (m *Member) adoptTopology(delta *clusterpb.MapDelta) {
 	for _, node := range hint.nodes {
 		m.setPeer(node)
 	}
+	m.updateHistory(hint)
 	m.topologyHint.Store(hint)
 	m.changed.broadcast()
+}
+
+// updateHistory tells the transport of a site removal, and saves it, before the node can act on it.
+// So a node that has confirmed a write in one site alone never joins a half that lacks it, even after a restart.
+func (m *Member) updateHistory(topology *Map) {
+	if topology.topologyVersion <= m.historyVersion {
+		return
+	}
+	m.historyVersion = topology.topologyVersion
+	history := rpc.History{Epoch: topology.settings.GetRecoveryVersion()}
+	if sites := topology.GetDataSites(); len(sites) == 1 {
+		history.SoleSite = sites[0]
+	}
+	if history != m.transport.GetHistory() {
+		m.saveTopology(topology)
+		m.transport.SetHistory(history)
+	}
 }
 
 func (m *Member) setPeer(node *clusterpb.Node) {
@@ -100,30 +120,29 @@ func (m *Member) prepareDiscovery(seeds []MetadataNode) error {
 	return nil
 }
 
-// saveTopology does not sync: a lost file costs a discovery.
-func (m *Member) saveTopology(topology *Map) error {
+// saveTopology skips a topology that is no newer than the saved one. runDiscovery repeats a failed save.
+func (m *Member) saveTopology(topology *Map) {
+	m.saveMutex.Lock()
+	defer m.saveMutex.Unlock()
+	if m.topologyPath == "" || topology.topologyVersion <= m.savedTopologyVersion {
+		return
+	}
 	payload, err := topology.buildTopologyDelta().MarshalVT()
+	if err == nil {
+		header := binary.BigEndian.AppendUint32([]byte{topologyFileFormat}, crc32.ChecksumIEEE(payload))
+		err = durable.ReplaceFile(vfs.Default, m.topologyPath, append(header, payload...))
+	}
 	if err != nil {
-		return err
+		m.logger.Debug("saving the topology failed", "error", err)
+		return
 	}
-	content := append(binary.BigEndian.AppendUint32([]byte{topologyFileFormat}, crc32.ChecksumIEEE(payload)), payload...)
-	if err := os.WriteFile(m.topologyPath+".new", content, 0o600); err != nil {
-		return errors.Join(err, os.Remove(m.topologyPath+".new"))
-	}
-	return os.Rename(m.topologyPath+".new", m.topologyPath)
+	m.savedTopologyVersion = topology.topologyVersion
 }
 
 func (m *Member) runDiscovery() {
-	var savedVersion uint64
 	for wait.Pause(m.ctx, m.computeAlignedDelay(discoveryInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(discoveryInterval)) {
 		topology := m.GetTopology()
-		if m.topologyPath != "" && topology.topologyVersion > savedVersion {
-			if err := m.saveTopology(topology); err != nil {
-				m.logger.Debug("saving the topology failed", "error", err)
-			} else {
-				savedVersion = topology.topologyVersion
-			}
-		}
+		m.saveTopology(topology)
 		if m.isControlGroupReachable() {
 			continue
 		}

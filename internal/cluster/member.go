@@ -56,7 +56,12 @@ type Member struct {
 	// topologyHint is a topology from a peer or from topologyPath. See discovery.go.
 	topologyHint atomic.Pointer[Map]
 	topologyPath string
-	seeds        []rpc.NodeID
+	// savedTopologyVersion belongs to saveMutex.
+	savedTopologyVersion uint64
+	saveMutex            sync.Mutex
+	// historyVersion is the topology version behind the transport's history. It belongs to updateMutex.
+	historyVersion uint64
+	seeds          []rpc.NodeID
 
 	heartbeats heartbeatSender
 	refreshes  refreshQueue
@@ -225,6 +230,7 @@ func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID
 		}
 	}
 	next.placement = buildPlacement(previous.placement, clusterMap, nodes, m.self)
+	m.updateHistory(clusterMap)
 	m.view.Store(next)
 	if m.isIdentityRegistered(clusterMap) && !m.isIdentityRegistered(previous.clusterMap) {
 		wait.Notify(m.heartbeats.wake)

@@ -11,11 +11,12 @@ package consensus
 //	term: generation (24 bits) | lineage (12 bits) | elections (28 bits)
 //
 // The epoch is the generation and the lineage. The lineage is random, so that two
-// promotions from the same generation ignore each other instead of mixing their logs.
+// promotions from the same generation ignore each other instead of mixing their logs, until one has gained a second voter.
+//
+// A replica whose site has confirmed writes alone is superseded only from within that site: a recovery elsewhere lacks them.
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -64,12 +65,24 @@ func (r *replica) admitEnvelope(from rpc.NodeID, envelope *consensuspb.Envelope)
 		return r.loop.now >= r.suspensionDeadline
 	case other>>lineageBits < own>>lineageBits:
 		r.getPeer(from).getEnvelope()
-	case other>>lineageBits > own>>lineageBits:
+	case other>>lineageBits == own>>lineageBits && !(envelope.LeadsOtherVoters && r.isUnestablished()):
+	case r.mayBeSupersededBy(from):
 		r.group.logger.Warn("a forced recovery has superseded this replica", "peer", from)
 		r.supersedingTerm = other << electionBits
 		r.stop(ErrResetRequired)
 	}
 	return false
+}
+
+// isUnestablished reports whether the replica's epoch has not gone beyond its promotion, as far as it knows.
+func (r *replica) isUnestablished() bool {
+	return len(r.membership.Voters) == 1 || r.log.getLastID().term>>electionBits < r.getEpoch()
+}
+
+// mayBeSupersededBy also accepts any promotion that follows this replica's suspension, since that has compared its log.
+func (r *replica) mayBeSupersededBy(sender rpc.NodeID) bool {
+	soleSite := r.group.host.config.Transport.GetHistory().SoleSite
+	return soleSite == "" || r.getSite(sender) == soleSite || r.loop.now < r.suspensionDeadline
 }
 
 // Inspection is the state of a replica, for reports and for a forced recovery.
@@ -179,7 +192,7 @@ func (r *replica) buildPromotionEntries(term uint64) ([]*raftpb.Entry, error) {
 }
 
 // ResetGroup stops a replica that has failed with ErrResetRequired, so that it can be started again.
-// A superseded one loses its log, and its database moves to group-N.superseded.
+// A superseded one loses its log, and its database moves to group-N.superseded-TIME.
 func (h *Host) ResetGroup(id GroupID) error {
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
@@ -193,7 +206,8 @@ func (h *Host) ResetGroup(id GroupID) error {
 	// After a crash between these steps, the old log is superseded again.
 	fs, directory := h.config.FS, h.getGroupDirectory(id)
 	if g.store.appliedIndex.Load() > initialEntry.index {
-		if err := errors.Join(fs.RemoveAll(directory+supersededSuffix), fs.Rename(directory, directory+supersededSuffix)); err != nil {
+		// The name differs from that of every database which an earlier reset has kept.
+		if err := fs.Rename(directory, fmt.Sprintf("%s%s-%d", directory, supersededSuffix, time.Now().UnixNano())); err != nil {
 			return err
 		}
 		if err := durable.SyncDirectory(fs, h.config.Directory); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/link"
@@ -74,6 +75,9 @@ func TestReplicasThatAPromotionEmptiedDoNotFormANewGroup(t *testing.T) {
 	}
 	replies := survey{3: empty, 4: empty, 5: empty}
 	require.Equal(t, surveyInsufficient, replies.evaluate(self, empty, voters))
+	prefix := proto.CloneOf(empty)
+	prefix.LastTerm, prefix.LastIndex = 2, 5
+	require.Equal(t, surveyInsufficient, survey{3: prefix, 4: prefix, 5: prefix}.evaluate(self, prefix, voters), "the logs end before the promotion")
 	replies[promoted] = &consensuspb.SurveyReply{
 		Term: term + 1, LastTerm: term + 1, LastIndex: 9, Membership: &consensuspb.Membership{Index: 9, Voters: []uint64{promoted}},
 	}

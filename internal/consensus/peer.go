@@ -95,6 +95,7 @@ func (p *peer) sealEnvelope() {
 	envelope.Group, envelope.Incarnation, envelope.KnownIncarnations = uint32(r.log.group), r.group.incarnation, r.knownIncarnations
 	envelope.Epoch, envelope.EchoedEpoch = p.epoch, p.echoedEpoch
 	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
+	envelope.LeadsOtherVoters = r.getEpoch() > 0 && r.isLeader() && len(r.membership.Voters) > 1
 	envelope.RecentlyLagged = r.hasRecentlyLagged()
 	if r.isLeader() {
 		envelope.SiteIndex, envelope.ReplicatedIndex, envelope.SilentSite = r.siteIndex, r.replicatedIndex, r.status.SilentSite

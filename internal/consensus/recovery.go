@@ -82,11 +82,12 @@ func (s survey) evaluate(self rpc.NodeID, own *consensuspb.SurveyReply, desiredV
 		}
 	}
 	term, best, membership := s.summarize(own)
+	// A forced recovery empties every replica but one. Until another has copied that log
+	// up to the promotion, it holds a prefix with an old membership, which must elect no leader.
+	if best.term>>electionBits < term>>electionBits {
+		return surveyInsufficient
+	}
 	if best == initialEntry {
-		// A forced recovery empties every replica but one. They must not elect one of their own.
-		if generation, _ := SplitTerm(term); generation > 0 {
-			return surveyInsufficient
-		}
 		// Any member that has not replied may hold the group. The initial voters may since have been replaced.
 		if min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true)) != surveyComplete {
 			return surveyInsufficient

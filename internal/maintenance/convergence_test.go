@@ -15,7 +15,7 @@ import (
 )
 
 func (f *fixture) countReferences(t require.TestingT, name string) int64 {
-	references, err := maintenance.CountReferences(f.ctx, f.objects, rpc.ComputeNodeID(name))
+	references, err := maintenance.CountReferences(f.ctx, f.objects, rpc.ComputeNodeID(name), 0)
 	require.NoError(t, err)
 	return references.CopyCount
 }

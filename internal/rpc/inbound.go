@@ -47,7 +47,8 @@ func (t *Transport) Serve(listener net.Listener) error {
 func (t *Transport) serveConnection(connection net.Conn) {
 	stream := newStream(connection)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
-	own := greeting{Version: protocolVersion, Peer: t.config.Self}
+	period := t.history.Load()
+	own := greeting{Version: protocolVersion, Peer: t.config.Self, History: period.History}
 	received, err := stream.performHandshake(ctx, tls.Server(stream.socket, t.config.GetTLS()), own)
 	cancel()
 	if err != nil {
@@ -55,6 +56,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 		_ = connection.Close()
 		return
 	}
+	defer t.closeWithPeriod(period, stream, received.Peer)()
 	// A peer that dials this node is running, so the next call or probe may dial it at once.
 	peer := t.addPeer(received.Peer)
 	if failure := peer.failure.Load(); failure != nil {
@@ -66,7 +68,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 // logHandshakeFailure warns of a refusal, which only an operator can end. Other failures are routine.
 func (t *Transport) logHandshakeFailure(connection net.Conn, err error) {
 	level := slog.LevelDebug
-	if errors.Is(err, errOtherVersion) {
+	if errors.Is(err, errOtherVersion) || errors.Is(err, errDiverged) {
 		t.refusalWarnings.Do(func() { level = slog.LevelWarn })
 	}
 	t.config.Logger.Log(t.ctx, level, "handshake failed", "remote_address", connection.RemoteAddr(), "error", err)

@@ -50,6 +50,7 @@ func (c *outboundConnection) run() {
 	c.peer.transport.wakeMonitor()
 
 	stream, err := c.dialPeer()
+	c.peer.isDiverged.Store(errors.Is(err, errDiverged))
 	if err == nil {
 		context.AfterFunc(c.ctx, func() { _ = stream.socket.Close() })
 		c.stream.Store(stream)
@@ -79,7 +80,8 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 		return nil, err
 	}
 	stream := newStream(connection)
-	own := greeting{Version: protocolVersion, Peer: transport.config.Self, Class: c.class}
+	period := transport.history.Load()
+	own := greeting{Version: protocolVersion, Peer: transport.config.Self, Class: c.class, History: period.History}
 	received, err := stream.performHandshake(ctx, tls.Client(stream.socket, transport.config.GetTLS()), own)
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -92,6 +94,8 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 		_ = connection.Close()
 		return nil, err
 	}
+	stop := transport.closeWithPeriod(period, stream, peer)
+	context.AfterFunc(c.ctx, func() { stop() })
 	return stream, nil
 }
 

@@ -24,6 +24,8 @@ type peerState struct {
 	// failure is set from the failure of a connection until the next handshake.
 	failure   atomic.Pointer[connectionFailure]
 	dialMutex sync.Mutex
+	// isDiverged describes the last dial.
+	isDiverged atomic.Bool
 }
 
 type connectionFailure struct {

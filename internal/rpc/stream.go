@@ -73,6 +73,7 @@ type greeting struct {
 	Version int
 	Peer    Peer
 	Class   Class
+	History History
 }
 
 func newStream(connection net.Conn) *stream {
@@ -106,7 +107,7 @@ func (s *stream) performHandshake(ctx context.Context, secure *tls.Conn, own gre
 	if own.Class == Bulk || received.Class == Bulk {
 		s.socket.reader = bufio.NewReaderSize(s.socket.reader, bulkReadBufferSize)
 	}
-	return received, nil
+	return received, own.History.checkCompatible(received)
 }
 
 // maxRecordSize is the plaintext limit of one TLS record.

@@ -84,6 +84,7 @@ type Transport struct {
 	outbound        sync.Map // *outboundConnection -> struct{}
 	monitorWakeups  chan struct{}
 	refusalWarnings rate.Sometimes
+	history         atomic.Pointer[historyPeriod]
 
 	work            chan func()
 	idleWorkerCount atomic.Int32
@@ -101,6 +102,9 @@ func NewTransport(config Config) *Transport {
 	}
 	t := &Transport{config: config, work: make(chan func()), monitorWakeups: make(chan struct{}, 1)}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	period := &historyPeriod{}
+	period.ctx, period.cancel = context.WithCancel(context.Background())
+	t.history.Store(period)
 	t.refusalWarnings.Interval = refusalWarningInterval
 	t.SetPeer(config.Self)
 	go t.monitorConnections()

@@ -89,6 +89,8 @@ func TestForcedRemovalLosesNoConfirmedWrite(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		cause, end         func(f *topologyFixture) error
 		expectedVoterSites []string
+		// expectedRisk is part of the refusal that only --accept-data-loss overrides.
+		expectedRisk string
 	}{
 		// The paused replicas return as a majority of the old membership, with a leader.
 		"site and witness lost": {
@@ -102,6 +104,7 @@ func TestForcedRemovalLosesNoConfirmedWrite(t *testing.T) {
 				return f.Start(f.t.Context(), east)
 			},
 			end:                func(f *topologyFixture) error { return f.Start(f.t.Context(), west) },
+			expectedRisk:       "cannot verify their logs",
 			expectedVoterSites: []string{east, east, witness},
 		},
 		"further failure in the survivor": {
@@ -113,6 +116,7 @@ func TestForcedRemovalLosesNoConfirmedWrite(t *testing.T) {
 				return f.Kill(f.t.Context(), "east-metadata-1")
 			},
 			end:                func(f *topologyFixture) error { return f.Start(f.t.Context(), west, east) },
+			expectedRisk:       "do not answer or are empty",
 			expectedVoterSites: []string{east, east, witness},
 		},
 	} {
@@ -126,7 +130,12 @@ func TestForcedRemovalLosesNoConfirmedWrite(t *testing.T) {
 			})
 			require.Contains(t, f.runAdmin("status"), "unavailable: no leader")
 			f.requireRefusal("have no quorum", "site", "remove", west, "--yes")
-			f.runAdmin("site", "remove", west, "--force", "--yes")
+			arguments := []string{"site", "remove", west, "--force", "--yes"}
+			if scenario.expectedRisk != "" {
+				f.requireRefusal(scenario.expectedRisk, arguments...)
+				arguments = append(arguments, "--accept-data-loss")
+			}
+			f.runAdmin(arguments...)
 			f.requireLoneSiteService(scenario.expectedVoterSites...)
 			require.NoError(t, scenario.end(f))
 			f.restoreWest()

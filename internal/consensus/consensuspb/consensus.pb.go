@@ -102,6 +102,8 @@ type Envelope struct {
 	HaltReason string `protobuf:"bytes,30,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The high bits of the sender's term. See forced.go.
 	RecoveryEpoch uint64 `protobuf:"varint,40,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// The sender leads, and is not the only voter. It is set after a forced recovery only.
+	LeadsOtherVoters bool `protobuf:"varint,41,opt,name=leads_other_voters,json=leadsOtherVoters,proto3" json:"leads_other_voters,omitempty"`
 	// The sender's term. It holds no lease of an earlier one.
 	Term       uint64      `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	Notice     *Notice     `protobuf:"bytes,21,opt,name=notice,proto3" json:"notice,omitempty"`
@@ -267,6 +269,13 @@ func (x *Envelope) GetRecoveryEpoch() uint64 {
 		return x.RecoveryEpoch
 	}
 	return 0
+}
+
+func (x *Envelope) GetLeadsOtherVoters() bool {
+	if x != nil {
+		return x.LeadsOtherVoters
+	}
+	return false
 }
 
 func (x *Envelope) GetTerm() uint64 {
@@ -1615,7 +1624,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"B\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xbf\a\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xed\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1639,7 +1648,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\x12\x1f\n" +
 	"\vhalt_reason\x18\x1e \x01(\tR\n" +
 	"haltReason\x12%\n" +
-	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\x12\x12\n" +
+	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\x12,\n" +
+	"\x12leads_other_voters\x18) \x01(\bR\x10leadsOtherVoters\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x120\n" +
 	"\x06notice\x18\x15 \x01(\v2\x18.mobula.consensus.NoticeR\x06notice\x12=\n" +
 	"\vlease_offer\x18\x16 \x01(\v2\x1c.mobula.consensus.LeaseOfferR\n" +

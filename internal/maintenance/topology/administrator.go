@@ -34,13 +34,29 @@ func appendFormatted(lines *[]string, format string, values ...any) {
 	*lines = append(*lines, fmt.Sprintf(format, values...))
 }
 
+// addDataLossRisk adds a way in which the change can lose a confirmed write. That is a problem unless request accepts it.
+func addDataLossRisk(plan *api.ChangePlan, request *api.ChangeRequest, format string, values ...any) {
+	if request.AcceptDataLoss {
+		appendFormatted(&plan.Warnings, format, values...)
+	} else {
+		appendFormatted(&plan.Problems, format+", or pass --accept-data-loss", values...)
+	}
+}
+
+func checkPlan(plan *api.ChangePlan) error {
+	if len(plan.Problems) > 0 {
+		return rpc.Errorf(rpc.Conflict, "%s", strings.Join(plan.Problems, "; "))
+	}
+	return nil
+}
+
 // finishPlan runs apply if request asks for it and the plan has no problem.
 func finishPlan(plan *api.ChangePlan, request *api.ChangeRequest, apply func() error) (*api.ChangePlan, error) {
 	if !request.Apply {
 		return plan, nil
 	}
-	if len(plan.Problems) > 0 {
-		return nil, rpc.Errorf(rpc.Conflict, "%s", strings.Join(plan.Problems, "; "))
+	if err := checkPlan(plan); err != nil {
+		return nil, err
 	}
 	if err := apply(); err != nil {
 		return nil, err

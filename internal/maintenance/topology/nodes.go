@@ -16,11 +16,15 @@ import (
 // maxInspectionCount bounds the inspections of one request. One slow reply or sync of a live node is no reason for a refusal.
 const maxInspectionCount = 3
 
+// verifyByteLimit bounds the bytes of a dead node whose other copies a forced removal reads within its request.
+const verifyByteLimit = 1 << 30
+
 // departure describes a node that is to be drained or removed.
 type departure struct {
 	view
 	node       *clusterpb.Node
 	id         rpc.NodeID
+	isLive     bool
 	references maintenance.References
 	// change moves the node's replicas, except for strandedCount, which no other node of its site can take.
 	change        *clusterpb.TopologyChange
@@ -39,14 +43,20 @@ func (a *Administrator) findNode(ctx context.Context, name string) (*clusterpb.N
 	return nil, rpc.Errorf(rpc.Absent, "node %q does not exist", name)
 }
 
-func (a *Administrator) inspectDeparture(ctx context.Context, name string) (*departure, error) {
+// inspectDeparture verifies the other copies of a dead node's blobs if isForcedRemoval is set.
+func (a *Administrator) inspectDeparture(ctx context.Context, name string, isForcedRemoval bool) (*departure, error) {
 	node, err := a.findNode(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	d := &departure{view: view{Map: a.member.GetMap()}, node: node, id: rpc.NodeID(node.Id), plan: newPlan()}
+	d.isLive = a.member.IsLive(d.id)
 	if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
-		if d.references, err = maintenance.CountReferences(ctx, a.objects, d.id); err != nil {
+		var byteLimit int64
+		if isForcedRemoval && !d.isLive {
+			byteLimit = verifyByteLimit
+		}
+		if d.references, err = maintenance.CountReferences(ctx, a.objects, d.id, byteLimit); err != nil {
 			return nil, err
 		}
 		d.plan.CopyCount, d.plan.ByteCount = d.references.CopyCount, d.references.ByteCount
@@ -114,7 +124,7 @@ func (a *Administrator) setNodeState(ctx context.Context, id rpc.NodeID, state c
 
 // DrainNode makes a node take no new copy or replica, and give away those that it has. Force accepts that they do not fit.
 func (a *Administrator) DrainNode(ctx context.Context, name string, request *api.ChangeRequest) (*api.ChangePlan, error) {
-	d, err := a.inspectDeparture(ctx, name)
+	d, err := a.inspectDeparture(ctx, name, false)
 	if err != nil {
 		return nil, err
 	}
@@ -147,9 +157,9 @@ func (a *Administrator) UndrainNode(ctx context.Context, name string, request *a
 	return finishPlan(plan, request, func() error { return a.setNodeState(ctx, rpc.NodeID(node.Id), clusterpb.NodeState_NODE_STATE_ACTIVE) })
 }
 
-// planNodeRemoval refuses a node that holds a referenced copy or a replica, unless it is dead and force is set.
-func (a *Administrator) planNodeRemoval(ctx context.Context, name string, force bool) (*departure, error) {
-	d, err := a.inspectDeparture(ctx, name)
+// planNodeRemoval refuses a node that holds a referenced copy or a replica, unless it is dead and the request has Force.
+func (a *Administrator) planNodeRemoval(ctx context.Context, name string, request *api.ChangeRequest) (*departure, error) {
+	d, err := a.inspectDeparture(ctx, name, request.Force)
 	if err != nil {
 		return nil, err
 	}
@@ -163,20 +173,22 @@ func (a *Administrator) planNodeRemoval(ctx context.Context, name string, force 
 		// The node deletes a replica once its group has removed it.
 		replicaCount = max(replicaCount, len(report.Replicas))
 	}
-	isLive := a.member.IsLive(d.id) || d.reports[d.id] != nil
 	switch {
 	case plan.CopyCount == 0 && replicaCount == 0:
-	case isLive:
+	case d.isLive || d.reports[d.id] != nil:
 		appendFormatted(&plan.Problems, "node %q is live and holds %d referenced copies and %d replicas; drain it and wait until it holds none", name, plan.CopyCount, replicaCount)
-	case !force:
+	case !request.Force:
 		appendFormatted(&plan.Problems, "node %q is down and holds %d referenced copies and %d replicas; wait until they are rebuilt, or force the removal", name, plan.CopyCount, replicaCount)
-	case d.references.SoleCopyCount > 0:
-		appendFormatted(&plan.Warnings, "%d of the node's copies have no other copy on a live node", d.references.SoleCopyCount)
-		fallthrough
 	default:
+		if count := d.references.SoleCopyCount; count > 0 {
+			addDataLossRisk(plan, request, "%d of the node's copies have no other intact copy on a live node, and are lost with it; start the node if its disk is intact", count)
+		}
+		if count := d.references.UnreadCopyCount; count > 0 {
+			addDataLossRisk(plan, request, "the other copies of %d of the node's copies are present, but too large to verify now; drain the node, which rebuilds them at once, and remove it when it holds none", count)
+		}
 		d.describeMoves()
 	}
-	if shortages := a.listShortages(d); force && d.strandedCount == 0 {
+	if shortages := a.listShortages(d); request.Force && d.strandedCount == 0 {
 		plan.Warnings = append(plan.Warnings, shortages...)
 	} else {
 		plan.Problems = append(plan.Problems, shortages...)
@@ -186,7 +198,7 @@ func (a *Administrator) planNodeRemoval(ctx context.Context, name string, force 
 
 // RemoveNode removes a node for good. The node stops when it learns of that.
 func (a *Administrator) RemoveNode(ctx context.Context, name string, request *api.ChangeRequest) (*api.ChangePlan, error) {
-	d, err := a.planNodeRemoval(ctx, name, request.Force)
+	d, err := a.planNodeRemoval(ctx, name, request)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +210,7 @@ func (a *Administrator) RemoveNode(ctx context.Context, name string, request *ap
 		if err := a.setNodeState(ctx, d.id, clusterpb.NodeState_NODE_STATE_DRAINING); err != nil {
 			return err
 		}
-		fenced, err := a.planNodeRemoval(ctx, name, request.Force)
+		fenced, err := a.planNodeRemoval(ctx, name, request)
 		if err != nil {
 			return err
 		}

@@ -64,10 +64,10 @@ func (v view) planPromotion(group consensus.GroupID, survivingSite string) (prom
 	return planPromotion(survivors)
 }
 
-// describePromotions adds the forced recovery of the groups without a leader to plan.
-func (v view) describePromotions(plan *api.ChangePlan, survivingSite string) {
+// describePromotions adds the forced recovery of groups to plan.
+func (v view) describePromotions(plan *api.ChangePlan, request *api.ChangeRequest, groups []consensus.GroupID, survivingSite string) {
 	var missing, restarted []string
-	for _, group := range v.listLeaderlessGroups() {
+	for _, group := range groups {
 		chosen, err := v.planPromotion(group, survivingSite)
 		if err != nil {
 			appendFormatted(&plan.Problems, "%s cannot be recovered: %v", formatGroup(group), err)
@@ -87,11 +87,11 @@ func (v view) describePromotions(plan *api.ChangePlan, survivingSite string) {
 		}
 	}
 	if slices.Sort(missing); len(missing) > 0 {
-		appendFormatted(&plan.Warnings, "the replicas on %s do not answer or are empty; a write that no other surviving replica has received is lost, so start them first if their disks are intact",
+		addDataLossRisk(plan, request, "the replicas on %s do not answer or are empty, and a confirmed write that no other surviving replica has received is lost; start them if their disks are intact",
 			strings.Join(slices.Compact(missing), ", "))
 	}
 	if slices.Sort(restarted); len(restarted) > 0 {
-		appendFormatted(&plan.Warnings, "the replicas on %s have restarted and cannot verify their logs; if their disks were rolled back or damaged, a write that no other surviving replica has received is lost",
+		addDataLossRisk(plan, request, "the replicas on %s have restarted and cannot verify their logs, so a confirmed write can be lost if their disks were rolled back or damaged; restore the quorum",
 			strings.Join(slices.Compact(restarted), ", "))
 	}
 }
@@ -143,7 +143,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	case v.GetJoiningSite() == survivingSite && !request.Force:
 		appendFormatted(&plan.Problems, "site %q is still being restored, and some objects exist in %q only; wait, or force the removal if %q is lost", survivingSite, site, site)
 	case v.GetJoiningSite() == survivingSite:
-		appendFormatted(&plan.Warnings, "site %q is still being restored; the objects that exist in %q only become unreadable", survivingSite, site)
+		addDataLossRisk(plan, request, "site %q is still being restored, and the objects that exist in %q only become unreadable; wait for that site", survivingSite, site)
 	}
 	if !slices.ContainsFunc(v.ListNodes(clusterpb.Role_ROLE_METADATA), func(node *clusterpb.Node) bool {
 		return node.Site == survivingSite && v.isHealthy(rpc.NodeID(node.Id))
@@ -151,7 +151,10 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 		appendFormatted(&plan.Problems, "no metadata node of site %q answers; use a gateway of that site", survivingSite)
 	}
 	if request.Force {
-		v.describePromotions(plan, survivingSite)
+		v.describePromotions(plan, request, leaderless, survivingSite)
+		if len(leaderless) > 0 && !a.member.IsSiteReachable(site) && !a.member.IsSiteReachable(v.GetWitnessSite()) {
+			appendFormatted(&plan.Warnings, "if site %q is only cut off, it serves stale reads, and if it removes %q too, the sites diverge and cannot be merged", site, survivingSite)
+		}
 	} else if len(leaderless) > 0 {
 		appendFormatted(&plan.Problems, "%d of %d Raft groups have no quorum; start the missing metadata nodes, or force the removal once site %q is certain to stay down", len(leaderless), len(v.ListGroups()), site)
 	}
@@ -168,7 +171,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	}
 	return finishPlan(plan, request, func() error {
 		if len(leaderless) > 0 {
-			if err := a.promoteSurvivors(ctx, v, leaderless, survivingSite); err != nil {
+			if err := a.promoteSurvivors(ctx, request, v, leaderless, survivingSite); err != nil {
 				return err
 			}
 		}
@@ -187,12 +190,18 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 }
 
 // promoteSurvivors suspends the groups, so that no write is confirmed after their logs are compared, and promotes a replica of each.
-func (a *Administrator) promoteSurvivors(ctx context.Context, previewed view, groups []consensus.GroupID, survivingSite string) error {
+func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.ChangeRequest, previewed view, groups []consensus.GroupID, survivingSite string) error {
 	v := readView(ctx, a.member, previewed.Map, groups)
 	for id := range previewed.reports {
 		if v.reports[id] == nil {
 			return rpc.Errorf(rpc.Unreachable, "node %s has stopped answering", v.getName(id))
 		}
+	}
+	// A replica may have restarted since the preview.
+	final := newPlan()
+	v.describePromotions(final, request, groups, survivingSite)
+	if err := checkPlan(final); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -43,8 +44,10 @@ func TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites(t *testing.T)
 					addReplica(secondID, &clusterpb.ReplicaReport{Group: uint32(group), LastTerm: state.LastTerm, LastIndex: state.LastIndex, Recovering: state.Recovering})
 				}
 			}
-			plan := newPlan()
-			view{clusterMap, reports}.describePromotions(plan, clustertest.East)
+			plan, refused := newPlan(), newPlan()
+			view{clusterMap, reports}.describePromotions(plan, &api.ChangeRequest{AcceptDataLoss: true}, clusterMap.ListGroups(), clustertest.East)
+			view{clusterMap, reports}.describePromotions(refused, &api.ChangeRequest{Force: true}, clusterMap.ListGroups(), clustertest.East)
+			require.Len(t, refused.Problems, len(plan.Warnings))
 			require.Empty(t, plan.Problems)
 			if test.expectedWarning == "" {
 				require.Empty(t, plan.Warnings)

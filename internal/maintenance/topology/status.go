@@ -42,6 +42,9 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 				if described.Live && node.HasRole(clusterpb.Role_ROLE_METADATA) && v.reports[id] == nil {
 					described.Problem = "the metadata role does not answer"
 				}
+				if node.HasRole(clusterpb.Role_ROLE_METADATA) && a.member.GetTransport().IsDiverged(id) {
+					status.DivergedNodes = append(status.DivergedNodes, node.Name)
+				}
 				status.Nodes = append(status.Nodes, described)
 				addNodeToSite(&summary, described)
 			}
@@ -169,6 +172,9 @@ func (f *findings) add(description, name string) {
 // evaluateHealth sets the verdict, and the problems from the most to the least severe.
 func evaluateHealth(status *api.ClusterStatus) {
 	var unavailable, readOnly, degraded findings
+	for _, name := range status.DivergedNodes {
+		degraded.add("the sites have diverged: each has removed the other and keeps its own writes; copy what is needed out of one half, and empty it; the other half has", name)
+	}
 	isSiteInUse := map[string]bool{}
 	for _, site := range status.Sites {
 		isSiteInUse[site.Name] = site.State != api.StateRemoved
