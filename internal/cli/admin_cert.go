@@ -17,12 +17,14 @@ func newCertificateCommand() *cobra.Command {
 	issue := newCertificateSubcommand("issue-gateway HOST...", "Issue the gateways' HTTPS certificate for DNS names and IP addresses", pki.IssueGateway)
 	issue.Args = cobra.MinimumNArgs(1)
 	issue.Example = "  mobula admin cert issue-gateway --dir /etc/mobula s3.example.org 10.0.0.9"
-	renew := newCertificateSubcommand("renew", "Renew the CA, node and gateway certificates", func(directory string, _ []string) error { return pki.Renew(directory) })
-	renew.Long = "Renew the CA, node and gateway certificates. The directory must hold ca.key. The keys stay the same.\n" +
+	issueControl := newCertificateSubcommand("issue-control", "Write control.crt, control.key and secrets.key, unless they exist",
+		func(directory string, _ []string) error { return pki.IssueControl(directory) })
+	renew := newCertificateSubcommand("renew", "Renew the CA, node, control and gateway certificates", func(directory string, _ []string) error { return pki.Renew(directory) })
+	renew.Long = "Renew the CA, node, control and gateway certificates. The directory must hold ca.key. The keys stay the same.\n" +
 		"Copy the .crt files to the nodes, in any order; running nodes use them without a restart."
 	renew.Example = "  mobula admin cert renew --dir /etc/mobula"
 	list := newCertificateSubcommand("ls", "List the certificates and their expiry", func(string, []string) error { return nil })
-	return newGroupCommand("cert", "Issue and renew certificates in a configuration directory", issue, renew, list)
+	return newGroupCommand("cert", "Issue and renew certificates in a configuration directory", issue, issueControl, renew, list)
 }
 
 // newCertificateSubcommand returns a command that calls change and then lists the certificates.

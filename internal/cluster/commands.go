@@ -60,6 +60,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return addAccessKey(m, operation.AddAccessKey)
 	case *clusterpb.Command_RevokeAccessKey:
 		return revokeAccessKey(m, operation.RevokeAccessKey)
+	case *clusterpb.Command_SealSecrets:
+		return replaceClearSecrets(m, operation.SealSecrets), nil
 	case *clusterpb.Command_ChangeAccess:
 		return changeAccess(m, newID, operation.ChangeAccess)
 	default:
@@ -264,7 +266,7 @@ func buildAccessKeyRow(m *Map, userID uint64, key *clusterpb.AccessKey) (*cluste
 	if m.accessKeys[key.GetId()] != nil {
 		return nil, rpc.Errorf(rpc.Conflict, "access key %q already exists", key.GetId())
 	}
-	return newAccessKeyRow(&clusterpb.AccessKey{Id: key.GetId(), Secret: key.GetSecret(), UserId: userID, CreatedUnixMs: key.GetCreatedUnixMs()}), nil
+	return newAccessKeyRow(&clusterpb.AccessKey{Id: key.GetId(), Secret: key.GetSecret(), SealedSecret: key.GetSealedSecret(), UserId: userID, CreatedUnixMs: key.GetCreatedUnixMs()}), nil
 }
 
 func addAccessKey(m *Map, key *clusterpb.AccessKey) ([]*clusterpb.Row, error) {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -23,7 +24,7 @@ var (
 	readMapMethod   = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadMap", rpc.Control)
 	watchMethod     = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control).WithoutPings()
 	heartbeatMethod = rpc.NewMethod[clusterpb.Heartbeat, clusterpb.HeartbeatResponse]("cluster.Heartbeat", rpc.Control)
-	reportMethod    = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control)
+	reportMethod    = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control).ForControlPlane()
 )
 
 const (
@@ -72,6 +73,7 @@ func NewControlServer(host *consensus.Host, member *Member) (*ControlServer, err
 	reportMethod.Handle(transport, s.handleReport)
 	heartbeatMethod.HandleInline(transport, s.handleHeartbeat)
 	member.serveHost(host)
+	s.goroutines.Go(func() { s.runSealing(ctx) })
 	s.goroutines.Go(func() { member.RunReconciler(ctx, reconcile) })
 	return s, nil
 }
@@ -119,6 +121,9 @@ func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request
 	if request.Command == nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the request has no command")
 	}
+	if err := cmp.Or(authorizeCommand(ctx, s.machine.getMap(), request.Command), authorizeCursor(ctx, request.Cursor)); err != nil {
+		return nil, err
+	}
 	outcome, err := s.propose(ctx, request.Command)
 	if err != nil {
 		return nil, err
@@ -128,6 +133,9 @@ func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request
 
 func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.Outcome, error) {
 	command.FormatVersion = format.Current
+	if err := s.member.sealSecrets(command); err != nil {
+		return nil, err
+	}
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -146,6 +154,9 @@ func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command)
 
 // handleReadMap is a linearizable read. The first read of a new cluster installs the initial rows.
 func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor *clusterpb.MapCursor) (*clusterpb.MapDelta, error) {
+	if err := authorizeCursor(ctx, cursor); err != nil {
+		return nil, err
+	}
 	group, err := s.getGroup()
 	if err != nil {
 		return nil, err
@@ -170,6 +181,9 @@ func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor 
 
 // handleWatch is a member's long poll. It answers from local state and needs no quorum.
 func (s *ControlServer) handleWatch(ctx context.Context, _ rpc.NodeID, request *clusterpb.WatchRequest) (*clusterpb.WatchResponse, error) {
+	if err := authorizeCursor(ctx, request.Map); err != nil {
+		return nil, err
+	}
 	timeout := time.Duration(request.WaitMilliseconds) * time.Millisecond
 	delta := s.waitForDelta(ctx, timeout, s.tracker.merged, request.Liveness, request.UrgentOnly, func() bool {
 		return s.machine.getVersion() > request.Map.GetVersion() && len(s.machine.buildDelta(request.Map).Rows) > 0

@@ -90,7 +90,7 @@ func (m *Member) updateHistory(topology *Map) {
 
 func (m *Member) setPeer(node *clusterpb.Node) {
 	if id := rpc.NodeID(node.Id); id != m.id {
-		m.transport.SetPeer(rpc.Peer{ID: id, Name: node.Name, Site: node.Site, Address: node.Address})
+		m.transport.SetPeer(rpc.Peer{ID: id, Name: node.Name, Site: node.Site, Address: node.Address, IsControlPlane: IsControlPlane(node.Roles)})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -27,6 +28,8 @@ type MemberConfig struct {
 	// The resources available to tasks. All are zero if the node runs none.
 	TaskMillicores, TaskMemoryBytes, TaskDiskBytes uint64
 	Logger                                         *slog.Logger
+	// Keyring seals secret keys on a metadata node, and opens them on a gateway.
+	Keyring *pki.Keyring
 	// TopologyPath, if set, is the file in which the node saves the location of the Raft groups.
 	TopologyPath string
 	// Seeds are further nodes that can tell that location.
@@ -44,6 +47,7 @@ type Member struct {
 	creationTime time.Time
 	// withCredentials is set on the nodes that authenticate users or act for them.
 	withCredentials bool
+	keyring         *pki.Keyring
 	transport       *rpc.Transport
 	router          *consensus.Router
 	logger          *slog.Logger
@@ -99,7 +103,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	m := &Member{
 		config: config.Cluster, id: peer.ID, self: self, incarnation: rand.Uint64(), creationTime: time.Now(),
 		withCredentials: self.HasRole(clusterpb.Role_ROLE_GATEWAY) || self.HasRole(clusterpb.Role_ROLE_SCHEDULER),
-		transport:       config.Transport, logger: config.Logger, topologyPath: config.TopologyPath,
+		transport:       config.Transport, logger: config.Logger, topologyPath: config.TopologyPath, keyring: config.Keyring,
 		registered: make(chan struct{}), refused: make(chan struct{}),
 	}
 	if m.logger == nil {

@@ -52,7 +52,10 @@ func TestChangesReachEveryMemberAndSecretsOnlyGateways(t *testing.T) {
 	gateway := c.GetNode("east-gateway-1").Member
 	user, key, err := gateway.CreateUser(ctx, "alice", false)
 	require.NoError(t, err)
-	require.Equal(t, key.Secret, gateway.GetMap().GetAccessKey(key.Id).GetSecret())
+	require.Empty(t, gateway.GetMap().GetAccessKey(key.Id).GetSecret())
+	secret, err := gateway.OpenSecret(gateway.GetMap().GetAccessKey(key.Id))
+	require.NoError(t, err)
+	require.Equal(t, key.Secret, secret)
 	bucket, err := gateway.CreateBucket(ctx, "runs", user.Id)
 	require.NoError(t, err)
 	require.NoError(t, gateway.SetCopiesPerSite(ctx, bucket.Id, 2))

@@ -51,7 +51,7 @@ func (m *Member) runRegistration() {
 			_, err = m.propose(m.ctx, &clusterpb.Command{Operation: &clusterpb.Command_RegisterNode{RegisterNode: m.self}})
 		}
 		switch code := rpc.GetCode(err); {
-		case code == rpc.Conflict || code == rpc.Invalid:
+		case code == rpc.Conflict || code == rpc.Invalid || code == rpc.Denied:
 			m.refusal = err
 			close(m.refused)
 			return

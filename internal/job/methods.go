@@ -9,23 +9,23 @@ import (
 var (
 	// NotifyMethod passes a running job's record to a scheduler, which claims the job if it has no live
 	// scheduler. The call returns once a claim has been committed.
-	NotifyMethod = rpc.NewMethod[jobpb.Record, rpc.Empty]("job.Notify", rpc.Control)
+	NotifyMethod = rpc.NewMethod[jobpb.Record, rpc.Empty]("job.Notify", rpc.Control).ForControlPlane()
 	// StatusMethod returns the record with current progress when the job ends, or after the request's wait.
-	StatusMethod = rpc.NewMethod[jobpb.StatusRequest, jobpb.Record]("job.Status", rpc.Control)
+	StatusMethod = rpc.NewMethod[jobpb.StatusRequest, jobpb.Record]("job.Status", rpc.Control).ForControlPlane()
 )
 
 // The methods of an agent.
 var (
 	// ExchangeMethod assigns and revokes attempts. The agent holds one request of a session until it has
 	// outcomes to report or a heartbeat is due. The error is Stale if the request's epoch is superseded.
-	ExchangeMethod = rpc.NewMethod[jobpb.ExchangeRequest, jobpb.ExchangeResponse]("job.Exchange", rpc.Control)
+	ExchangeMethod = rpc.NewMethod[jobpb.ExchangeRequest, jobpb.ExchangeResponse]("job.Exchange", rpc.Control).ForControlPlane()
 	// EndMethod ends all attempts of a job.
-	EndMethod = rpc.NewMethod[jobpb.EndRequest, rpc.Empty]("job.End", rpc.Control)
+	EndMethod = rpc.NewMethod[jobpb.EndRequest, rpc.Empty]("job.End", rpc.Control).ForControlPlane()
 
 	// OpenShellMethod returns when the shell has been admitted and has its files.
-	OpenShellMethod = rpc.NewMethod[jobpb.OpenShellRequest, rpc.Empty]("job.OpenShell", rpc.Control)
+	OpenShellMethod = rpc.NewMethod[jobpb.OpenShellRequest, rpc.Empty]("job.OpenShell", rpc.Control).ForControlPlane()
 	// ReadShellMethod waits briefly for output. It and the next two fail with Absent for another user's shell.
-	ReadShellMethod  = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.ReadShell", rpc.Data)
-	WriteShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.WriteShell", rpc.Data)
-	CloseShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.CloseShell", rpc.Data)
+	ReadShellMethod  = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.ReadShell", rpc.Data).ForControlPlane()
+	WriteShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.WriteShell", rpc.Data).ForControlPlane()
+	CloseShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.CloseShell", rpc.Data).ForControlPlane()
 )

@@ -41,7 +41,9 @@ func newFixture(t testing.TB, shardCount uint32, roundTrip time.Duration) *fixtu
 	f := &fixture{t: t}
 	f.Cluster = clustertest.New(t, clustertest.Options{ShardCount: shardCount, GatewaysPerSite: 1, RoundTrip: roundTrip, Setup: func(node *clustertest.Node) {
 		if node.Host != nil {
-			server, err := NewServer(node.Host, node.Member, node.Logger)
+			records := NewClient(node.Member, node.Logger)
+			node.AddCleanup(records.Close)
+			server, err := NewServer(node.Host, records, node.Logger)
 			require.NoError(t, err)
 			node.AddCleanup(server.Close)
 			f.servers.Store(node.Name, server)

@@ -60,13 +60,13 @@ type replica struct {
 	cancel   context.CancelFunc
 }
 
-// NewServer starts the assigned replicas and follows the map. It does not wait for peers.
-func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger) (*Server, error) {
+// NewServer starts the assigned replicas and follows the map. It does not wait for peers. records is the node's one client.
+func NewServer(host *consensus.Host, records *Client, logger *slog.Logger) (*Server, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	transport := member.GetTransport()
+	member, transport := records.member, records.transport
 	s := &Server{
 		host: host, member: member, logger: logger, self: transport.Self().ID, cancel: cancel,
-		records: NewClient(member, logger), blobs: blob.NewClient(transport),
+		records: records, blobs: blob.NewClient(transport),
 		replicas: make([]atomic.Pointer[replica], member.GetMap().GetShardCount()),
 	}
 	if err := s.reconcileReplicas(ctx); err != nil {
@@ -85,7 +85,6 @@ func NewServer(host *consensus.Host, member *cluster.Member, logger *slog.Logger
 func (s *Server) Close() {
 	s.cancel()
 	s.goroutines.Wait()
-	s.records.Close()
 }
 
 // GetStatus returns the status of each local replica, by shard.

@@ -49,6 +49,8 @@ type Node struct {
 	clusterConfig *cluster.Config
 	certificates  []*pki.Source
 	transport     *rpc.Transport
+	// records is the one client of all roles: the shards expire every writer but the one that the node reports.
+	records       *metadata.Client
 	taskResources agent.Resources
 	registry      *prometheus.Registry
 	metadataRole  atomic.Pointer[metadataRole]
@@ -142,7 +144,7 @@ func (n *Node) openDataDirectory() (err error) {
 }
 
 func (n *Node) createMember() error {
-	certificates, err := pki.OpenNodeSource(n.config.ConfigDirectory, n.logger)
+	certificates, keyring, err := n.openCredentials()
 	if err != nil {
 		return err
 	}
@@ -159,20 +161,20 @@ func (n *Node) createMember() error {
 	n.addCloser(n.transport.Close)
 	n.Member, err = cluster.NewMember(cluster.MemberConfig{
 		Cluster: n.clusterConfig, Transport: n.transport, Address: self.Address, Roles: n.config.Roles, Logger: n.logger,
-		TopologyPath: n.getDataPath(topologyFileName), Seeds: n.config.Seeds,
+		TopologyPath: n.getDataPath(topologyFileName), Seeds: n.config.Seeds, Keyring: keyring,
 		TaskMillicores: n.taskResources.Millicores, TaskMemoryBytes: n.taskResources.MemoryBytes, TaskDiskBytes: n.taskResources.DiskBytes,
 	})
 	if err != nil {
 		return err
 	}
 	n.addCloser(n.Member.Close)
+	n.records = metadata.NewClient(n.Member, n.logger)
+	n.addCloser(n.records.Close)
 	return nil
 }
 
 func (n *Node) createObjectService() error {
-	records := metadata.NewClient(n.Member, n.logger)
-	n.addCloser(records.Close)
-	n.Objects = object.NewService(n.Member, records, blob.NewClient(n.transport), n.logger)
+	n.Objects = object.NewService(n.Member, n.records, blob.NewClient(n.transport), n.logger)
 	n.Objects.DisableParallelCommit = n.config.DisableParallelCommit
 	n.addCloser(n.Objects.StartUsagePolling())
 	return nil

@@ -1,6 +1,6 @@
 // Package pki issues, renews and loads a cluster's certificates.
 //
-// A configuration directory holds NAME.crt and NAME.key for the CA, for the nodes and, optionally,
+// A configuration directory holds NAME.crt and NAME.key for the CA, for storage nodes, for the control plane and, optionally,
 // for the gateways' HTTPS endpoint. Renewal keeps every key and subject, so it replaces one file
 // for each certificate, and old and new certificates verify against both the old and the new CA.
 //
@@ -34,6 +34,7 @@ type Name string
 const (
 	Authority Name = "ca"
 	Node      Name = "node"
+	Control   Name = "control"
 	Gateway   Name = "gateway"
 )
 
@@ -71,7 +72,7 @@ func (n Name) loadPair(directory string) (*tls.Certificate, error) {
 	return &pair, nil
 }
 
-// WriteCertificates creates a cluster's CA and node certificate in directory.
+// WriteCertificates creates a cluster's CA, its nodes' certificates and its secrets key in directory.
 func WriteCertificates(directory string) error {
 	err := issueCertificate(directory, Authority, nil, &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Mobula CA " + rand.Text()},
@@ -80,10 +81,17 @@ func WriteCertificates(directory string) error {
 	if err != nil {
 		return err
 	}
-	return issueFromAuthority(directory, Node, &x509.Certificate{
+	if err := issueFromAuthority(directory, Node, newNodeTemplate()); err != nil {
+		return err
+	}
+	return IssueControl(directory)
+}
+
+func newNodeTemplate() *x509.Certificate {
+	return &x509.Certificate{
 		Subject: pkix.Name{CommonName: nodeServerName}, DNSNames: []string{nodeServerName}, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	})
+	}
 }
 
 // ValidateHosts checks the argument of IssueGateway.
@@ -143,14 +151,14 @@ func Renew(directory string) error {
 	return nil
 }
 
-// ReadCertificates returns the certificates that directory holds. Only the gateways' may be absent.
+// ReadCertificates returns the certificates that directory holds. Only the CA's must be present.
 func ReadCertificates(directory string) (map[Name]*x509.Certificate, error) {
 	certificates := map[Name]*x509.Certificate{}
-	for _, name := range []Name{Authority, Node, Gateway} {
+	for _, name := range []Name{Authority, Node, Control, Gateway} {
 		certificate, err := readCertificate(name.GetCertificatePath(directory))
 		if err == nil {
 			certificates[name] = certificate
-		} else if name != Gateway || !errors.Is(err, fs.ErrNotExist) {
+		} else if name == Authority || !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}

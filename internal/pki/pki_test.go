@@ -18,7 +18,7 @@ func createCluster(t *testing.T) (string, *Source) {
 	directory := t.TempDir()
 	require.NoError(t, WriteCertificates(directory))
 	require.NoError(t, IssueGateway(directory, []string{"S3.example.org", "127.0.0.1"}))
-	source, err := OpenNodeSource(directory, discardLogger)
+	source, err := OpenNodeSource(directory, Node, discardLogger)
 	require.NoError(t, err)
 	return directory, source
 }
@@ -51,7 +51,9 @@ func TestRenewedAndOldCertificatesInteroperate(t *testing.T) {
 	require.NoError(t, Renew(directory))
 	after, err := ReadCertificates(directory)
 	require.NoError(t, err)
-	require.Len(t, after, 3)
+	require.Len(t, after, 4)
+	require.True(t, IsControlPlane(after[Control]))
+	require.False(t, IsControlPlane(after[Node]))
 	for name, certificate := range after {
 		require.NotEqual(t, before[name].SerialNumber, certificate.SerialNumber, name)
 		require.Equal(t, before[name].DNSNames, certificate.DNSNames, name)
@@ -86,4 +88,41 @@ func TestGatewayCertificateServesItsHostsAndIsNoNode(t *testing.T) {
 	for _, host := range []string{nodeServerName, "Mobula.internal", "https://s3.example.org", "s3.example.org:9000", "*.example.org", ""} {
 		require.Error(t, IssueGateway(directory, []string{host}), host)
 	}
+}
+
+func TestSecretsOpenOnlyWithTheirKeyAndID(t *testing.T) {
+	directory, _ := createCluster(t)
+	sealer, err := LoadKeyring(directory, false)
+	require.NoError(t, err)
+	sealed, err := sealer.SealSecret("id", "secret")
+	require.NoError(t, err)
+	require.NotContains(t, string(sealed), "secret")
+	_, err = sealer.OpenSecret("id", sealed)
+	require.Error(t, err)
+	requireOpens := func(directory string) {
+		keyring, err := LoadKeyring(directory, true)
+		require.NoError(t, err)
+		secret, err := keyring.OpenSecret("id", sealed)
+		require.NoError(t, err)
+		require.Equal(t, "secret", secret)
+		_, err = keyring.OpenSecret("other", sealed)
+		require.Error(t, err)
+	}
+
+	// A lost key is derived again.
+	require.NoError(t, os.Remove(Secrets.GetKeyPath(directory)))
+	require.NoError(t, IssueControl(directory))
+	requireOpens(directory)
+
+	// After a change of the CA, the old key follows the new one in the file.
+	replaced, _ := createCluster(t)
+	oldKey, err := os.ReadFile(Secrets.GetKeyPath(directory))
+	require.NoError(t, err)
+	newKey, err := os.ReadFile(Secrets.GetKeyPath(replaced))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(Secrets.GetKeyPath(replaced), oldKey, 0o600))
+	_, err = LoadKeyring(replaced, true)
+	require.ErrorContains(t, err, "no key that belongs to control.crt")
+	require.NoError(t, os.WriteFile(Secrets.GetKeyPath(replaced), append(newKey, oldKey...), 0o600))
+	requireOpens(replaced)
 }

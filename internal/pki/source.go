@@ -39,10 +39,10 @@ func openSource(logger *slog.Logger, load func() (*credentials, error)) (*Source
 	return source, nil
 }
 
-// OpenNodeSource returns the configuration for mutual TLS between nodes. It does not need the CA's key.
-func OpenNodeSource(directory string, logger *slog.Logger) (*Source, error) {
+// OpenNodeSource returns the configuration for mutual TLS between nodes, with the certificate Node or Control. It does not need the CA's key.
+func OpenNodeSource(directory string, name Name, logger *slog.Logger) (*Source, error) {
 	return openSource(logger, func() (*credentials, error) {
-		pair, err := Node.loadPair(directory)
+		pair, err := name.loadPair(directory)
 		if err != nil {
 			return nil, err
 		}
@@ -54,10 +54,10 @@ func OpenNodeSource(directory string, logger *slog.Logger) (*Source, error) {
 		authorities.AddCert(authority)
 		// The validity period is left to the peers, so that a node with a wrong clock reports that cause.
 		if err := pair.Leaf.CheckSignatureFrom(authority); err != nil {
-			return nil, fmt.Errorf("node.crt in %s was not issued by ca.crt: %w", directory, err)
+			return nil, fmt.Errorf("%s.crt in %s was not issued by ca.crt: %w", name, directory, err)
 		}
 		return &credentials{
-			expiry: map[Name]time.Time{Authority: authority.NotAfter, Node: pair.Leaf.NotAfter},
+			expiry: map[Name]time.Time{Authority: authority.NotAfter, name: pair.Leaf.NotAfter},
 			config: &tls.Config{
 				Certificates: []tls.Certificate{*pair}, RootCAs: authorities, ClientCAs: authorities,
 				ClientAuth: tls.RequireAndVerifyClientCert, ServerName: nodeServerName, MinVersion: tls.VersionTLS13,

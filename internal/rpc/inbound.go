@@ -68,14 +68,14 @@ func (t *Transport) serveConnection(connection net.Conn) {
 // logHandshakeFailure warns of a refusal, which only an operator can end. Other failures are routine.
 func (t *Transport) logHandshakeFailure(connection net.Conn, err error) {
 	level := slog.LevelDebug
-	if errors.Is(err, errOtherVersion) || errors.Is(err, errDiverged) {
+	if errors.Is(err, errOtherVersion) || errors.Is(err, errDiverged) || errors.Is(err, errNotControlPlane) {
 		t.refusalWarnings.Do(func() { level = slog.LevelWarn })
 	}
 	t.config.Logger.Log(t.ctx, level, "handshake failed", "remote_address", connection.RemoteAddr(), "error", err)
 }
 
 func (t *Transport) serveStream(stream *stream, from NodeID) {
-	ctx, cancel := context.WithCancel(t.ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(t.ctx, controlPlaneKey{}, stream.isControlPlane()))
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
 	peer, _ := t.GetPeer(from)

@@ -10,8 +10,8 @@ import (
 	"github.com/mobula-store/mobula/internal/counter"
 )
 
-// message is a pointer to a vtprotobuf message.
-type message[T any] interface {
+// Message is a pointer to a vtprotobuf message.
+type Message[T any] interface {
 	*T
 	encodable
 	decodable
@@ -31,10 +31,12 @@ type Method[Request, Response any] struct {
 	class Class
 	// isUnmonitored is set by WithoutPings.
 	isUnmonitored bool
+	// isControlPlaneOnly is set by ForControlPlane.
+	isControlPlaneOnly bool
 }
 
 // NewMethod declares a method. Its name identifies it on the wire.
-func NewMethod[Request, Response any, _ message[Request], _ message[Response]](name string, class Class) *Method[Request, Response] {
+func NewMethod[Request, Response any, _ Message[Request], _ Message[Response]](name string, class Class) *Method[Request, Response] {
 	id := crc32.ChecksumIEEE([]byte(name))
 	if other, taken := methodNames.LoadOrStore(id, name); taken && other != name {
 		panic(fmt.Sprintf("rpc methods %s and %s have the same ID", name, other))
@@ -45,7 +47,9 @@ func NewMethod[Request, Response any, _ message[Request], _ message[Response]](n
 // WithoutPings returns the method for a long poll whose caller detects a dead peer by other means.
 // A pending call does not make the transport ping the peer, so a silent one fails it only after the keep-alive interval.
 func (m *Method[Request, Response]) WithoutPings() *Method[Request, Response] {
-	return &Method[Request, Response]{id: m.id, name: m.name, class: m.class, isUnmonitored: true}
+	unmonitored := *m
+	unmonitored.isUnmonitored = true
+	return &unmonitored
 }
 
 func decodeMessage[T any](payload []byte, methodName string) (*T, error) {
@@ -150,6 +154,10 @@ func (m *Method[Request, Response]) registerHandler(t *Transport, serve func(*in
 	servedCount := counter.Get("served." + m.name)
 	t.handlers.Store(m.id, handler(func(connection *inboundConnection, header frameHeader, payload []byte) {
 		servedCount.Add(1)
+		if m.isControlPlaneOnly && !IsControlPlaneCaller(connection.ctx) {
+			connection.sendResponse(header, nil, Errorf(Denied, "a storage node's certificate does not permit %s", m.name))
+			return
+		}
 		request, err := decodeMessage[Request](payload, m.name)
 		if err != nil {
 			connection.sendResponse(header, nil, err)

@@ -88,6 +88,8 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 		err = fmt.Errorf("no handshake within %s", handshakeTimeout)
 	case err == nil && received.Peer.ID != peer.ID:
 		err = fmt.Errorf("the address belongs to node %s", received.Peer.Name)
+	case err == nil && peer.IsControlPlane && !stream.isControlPlane():
+		err = errNotControlPlane
 	}
 	if err != nil {
 		transport.logHandshakeFailure(connection, err)

@@ -49,6 +49,8 @@ type Peer struct {
 	Name    string
 	Site    string
 	Address string
+	// IsControlPlane makes calls to the peer require the control plane's certificate. A greeting never sets it.
+	IsControlPlane bool `json:"-"`
 }
 
 // Class selects a connection, so that large transfers never delay small messages.
@@ -119,7 +121,10 @@ func (t *Transport) Self() Peer { return t.config.Self }
 
 // SetPeer records a peer's address for future connections.
 func (t *Transport) SetPeer(peer Peer) {
-	t.addPeer(peer).identity.Store(&peer)
+	state := t.addPeer(peer)
+	if previous := state.identity.Swap(&peer); peer.IsControlPlane && !previous.IsControlPlane {
+		state.closeStorageConnections()
+	}
 }
 
 // addPeer records a peer unless it is known, and returns its state.

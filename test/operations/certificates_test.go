@@ -28,7 +28,8 @@ func TestRunningNodesUseRenewedCertificates(t *testing.T) {
 		require.NoError(t, err)
 		for _, node := range c.Status.Nodes {
 			for name, certificate := range certificates {
-				if name != pki.Gateway || node.HasRole("gateway") {
+				if name == pki.Authority || name == pki.Gateway && node.HasRole("gateway") ||
+					name == pki.Node && node.HasRole("storage") || name == pki.Control && !node.HasRole("storage") {
 					sum += float64(certificate.NotAfter.Unix())
 				}
 			}

@@ -98,7 +98,14 @@ func TestReleaseClusterOpensWhole(t *testing.T) {
 			_, err = c.East.CheckCopies(ctx, true, func(problem *api.FsckProblem) error { return fmt.Errorf("fsck: %+v", problem) })
 			require.NoError(t, err)
 			requireNoRebuild(t, c.Cluster)
+			added, err := c.East.AddAccessKey(ctx, "reader")
+			require.NoError(t, err)
 			requireEqualReplicas(t, c.Cluster)
+			for _, row := range readRows(t, filepath.Join(c.GetDataDirectory(witnessNode), "consensus", "group-0", "state")) {
+				for _, secret := range []string{c.Status.SecretKey, c.reader.SecretKey, added.SecretKey} {
+					require.NotContains(t, row, fmt.Sprintf("%x", secret), "a secret key is stored in clear")
+				}
+			}
 		})
 	}
 }

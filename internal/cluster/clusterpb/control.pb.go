@@ -567,6 +567,50 @@ func (x *CreateUser) GetAccessKey() *AccessKey {
 	return nil
 }
 
+type AccessKeyList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*AccessKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessKeyList) Reset() {
+	*x = AccessKeyList{}
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessKeyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessKeyList) ProtoMessage() {}
+
+func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
+func (*AccessKeyList) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AccessKeyList) GetKeys() []*AccessKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // TopologyChange changes the sites and the replica assignments atomically.
 type TopologyChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -584,7 +628,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +640,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +653,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TopologyChange) GetBaseTopologyVersion() uint64 {
@@ -677,6 +721,7 @@ type Command struct {
 	//	*Command_DeleteUser
 	//	*Command_AddAccessKey
 	//	*Command_RevokeAccessKey
+	//	*Command_SealSecrets
 	//	*Command_ChangeAccess
 	//	*Command_ChangeTopology
 	//	*Command_SetVersioning
@@ -688,7 +733,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +745,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +758,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetId() []byte {
@@ -882,6 +927,15 @@ func (x *Command) GetRevokeAccessKey() string {
 	return ""
 }
 
+func (x *Command) GetSealSecrets() *AccessKeyList {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SealSecrets); ok {
+			return x.SealSecrets
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChangeAccess() *AccessChange {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ChangeAccess); ok {
@@ -979,6 +1033,11 @@ type Command_RevokeAccessKey struct {
 	RevokeAccessKey string `protobuf:"bytes,16,opt,name=revoke_access_key,json=revokeAccessKey,proto3,oneof"`
 }
 
+type Command_SealSecrets struct {
+	// id and sealed_secret.
+	SealSecrets *AccessKeyList `protobuf:"bytes,18,opt,name=seal_secrets,json=sealSecrets,proto3,oneof"`
+}
+
 type Command_ChangeAccess struct {
 	ChangeAccess *AccessChange `protobuf:"bytes,30,opt,name=change_access,json=changeAccess,proto3,oneof"`
 }
@@ -1023,6 +1082,8 @@ func (*Command_AddAccessKey) isCommand_Operation() {}
 
 func (*Command_RevokeAccessKey) isCommand_Operation() {}
 
+func (*Command_SealSecrets) isCommand_Operation() {}
+
 func (*Command_ChangeAccess) isCommand_Operation() {}
 
 func (*Command_ChangeTopology) isCommand_Operation() {}
@@ -1045,7 +1106,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1118,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1131,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetCode() uint32 {
@@ -1106,7 +1167,7 @@ type MapCursor struct {
 
 func (x *MapCursor) Reset() {
 	*x = MapCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1179,7 @@ func (x *MapCursor) String() string {
 func (*MapCursor) ProtoMessage() {}
 
 func (x *MapCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1192,7 @@ func (x *MapCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapCursor.ProtoReflect.Descriptor instead.
 func (*MapCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MapCursor) GetVersion() uint64 {
@@ -1158,7 +1219,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1231,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1244,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProposeRequest) GetCommand() *Command {
@@ -1210,7 +1271,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1283,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1296,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProposeResponse) GetOutcome() *Outcome {
@@ -1266,7 +1327,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1339,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1352,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Heartbeat) GetStatus() *NodeStatus {
@@ -1324,7 +1385,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1397,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1410,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatResponse) GetMapVersion() uint64 {
@@ -1370,7 +1431,7 @@ type LivenessCursor struct {
 
 func (x *LivenessCursor) Reset() {
 	*x = LivenessCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1443,7 @@ func (x *LivenessCursor) String() string {
 func (*LivenessCursor) ProtoMessage() {}
 
 func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1456,7 @@ func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessCursor.ProtoReflect.Descriptor instead.
 func (*LivenessCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LivenessCursor) GetTable() uint64 {
@@ -1426,7 +1487,7 @@ type LivenessEntry struct {
 
 func (x *LivenessEntry) Reset() {
 	*x = LivenessEntry{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1499,7 @@ func (x *LivenessEntry) String() string {
 func (*LivenessEntry) ProtoMessage() {}
 
 func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1512,7 @@ func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessEntry.ProtoReflect.Descriptor instead.
 func (*LivenessEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LivenessEntry) GetNode() uint32 {
@@ -1493,7 +1554,7 @@ type LivenessDelta struct {
 
 func (x *LivenessDelta) Reset() {
 	*x = LivenessDelta{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1566,7 @@ func (x *LivenessDelta) String() string {
 func (*LivenessDelta) ProtoMessage() {}
 
 func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1579,7 @@ func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessDelta.ProtoReflect.Descriptor instead.
 func (*LivenessDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LivenessDelta) GetCursor() *LivenessCursor {
@@ -1549,7 +1610,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1622,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1635,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetMap() *MapCursor {
@@ -1615,7 +1676,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1688,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1701,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetMap() *MapDelta {
@@ -1707,15 +1768,16 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"CreateUser\x12(\n" +
 	"\x04user\x18\x01 \x01(\v2\x14.mobula.cluster.UserR\x04user\x128\n" +
 	"\n" +
-	"access_key\x18\x02 \x01(\v2\x19.mobula.cluster.AccessKeyR\taccessKey\"\xcd\x01\n" +
+	"access_key\x18\x02 \x01(\v2\x19.mobula.cluster.AccessKeyR\taccessKey\">\n" +
+	"\rAccessKeyList\x12-\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\xcd\x01\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\x15base_topology_version\x18\x01 \x01(\x04R\x13baseTopologyVersion\x12\x1d\n" +
 	"\n" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xc2\n" +
-	"\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\x86\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -1738,7 +1800,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\vdelete_user\x18\x0e \x01(\x04H\x00R\n" +
 	"deleteUser\x12A\n" +
 	"\x0eadd_access_key\x18\x0f \x01(\v2\x19.mobula.cluster.AccessKeyH\x00R\faddAccessKey\x12,\n" +
-	"\x11revoke_access_key\x18\x10 \x01(\tH\x00R\x0frevokeAccessKey\x12C\n" +
+	"\x11revoke_access_key\x18\x10 \x01(\tH\x00R\x0frevokeAccessKey\x12B\n" +
+	"\fseal_secrets\x18\x12 \x01(\v2\x1d.mobula.cluster.AccessKeyListH\x00R\vsealSecrets\x12C\n" +
 	"\rchange_access\x18\x1e \x01(\v2\x1c.mobula.cluster.AccessChangeH\x00R\fchangeAccess\x12I\n" +
 	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopology\x12?\n" +
 	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
@@ -1797,7 +1860,7 @@ func file_internal_cluster_clusterpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*Settings)(nil),          // 0: mobula.cluster.Settings
 	(*Group)(nil),             // 1: mobula.cluster.Group
@@ -1805,76 +1868,79 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*MapDelta)(nil),          // 3: mobula.cluster.MapDelta
 	(*BucketGeneration)(nil),  // 4: mobula.cluster.BucketGeneration
 	(*CreateUser)(nil),        // 5: mobula.cluster.CreateUser
-	(*TopologyChange)(nil),    // 6: mobula.cluster.TopologyChange
-	(*Command)(nil),           // 7: mobula.cluster.Command
-	(*Outcome)(nil),           // 8: mobula.cluster.Outcome
-	(*MapCursor)(nil),         // 9: mobula.cluster.MapCursor
-	(*ProposeRequest)(nil),    // 10: mobula.cluster.ProposeRequest
-	(*ProposeResponse)(nil),   // 11: mobula.cluster.ProposeResponse
-	(*Heartbeat)(nil),         // 12: mobula.cluster.Heartbeat
-	(*HeartbeatResponse)(nil), // 13: mobula.cluster.HeartbeatResponse
-	(*LivenessCursor)(nil),    // 14: mobula.cluster.LivenessCursor
-	(*LivenessEntry)(nil),     // 15: mobula.cluster.LivenessEntry
-	(*LivenessDelta)(nil),     // 16: mobula.cluster.LivenessDelta
-	(*WatchRequest)(nil),      // 17: mobula.cluster.WatchRequest
-	(*WatchResponse)(nil),     // 18: mobula.cluster.WatchResponse
-	(*Node)(nil),              // 19: mobula.cluster.Node
-	(*User)(nil),              // 20: mobula.cluster.User
-	(*AccessKey)(nil),         // 21: mobula.cluster.AccessKey
-	(*Bucket)(nil),            // 22: mobula.cluster.Bucket
-	(*UserGroup)(nil),         // 23: mobula.cluster.UserGroup
-	(*Grant)(nil),             // 24: mobula.cluster.Grant
-	(*Quota)(nil),             // 25: mobula.cluster.Quota
-	(*AccessChange)(nil),      // 26: mobula.cluster.AccessChange
-	(*NodeStatus)(nil),        // 27: mobula.cluster.NodeStatus
+	(*AccessKeyList)(nil),     // 6: mobula.cluster.AccessKeyList
+	(*TopologyChange)(nil),    // 7: mobula.cluster.TopologyChange
+	(*Command)(nil),           // 8: mobula.cluster.Command
+	(*Outcome)(nil),           // 9: mobula.cluster.Outcome
+	(*MapCursor)(nil),         // 10: mobula.cluster.MapCursor
+	(*ProposeRequest)(nil),    // 11: mobula.cluster.ProposeRequest
+	(*ProposeResponse)(nil),   // 12: mobula.cluster.ProposeResponse
+	(*Heartbeat)(nil),         // 13: mobula.cluster.Heartbeat
+	(*HeartbeatResponse)(nil), // 14: mobula.cluster.HeartbeatResponse
+	(*LivenessCursor)(nil),    // 15: mobula.cluster.LivenessCursor
+	(*LivenessEntry)(nil),     // 16: mobula.cluster.LivenessEntry
+	(*LivenessDelta)(nil),     // 17: mobula.cluster.LivenessDelta
+	(*WatchRequest)(nil),      // 18: mobula.cluster.WatchRequest
+	(*WatchResponse)(nil),     // 19: mobula.cluster.WatchResponse
+	(*Node)(nil),              // 20: mobula.cluster.Node
+	(*User)(nil),              // 21: mobula.cluster.User
+	(*AccessKey)(nil),         // 22: mobula.cluster.AccessKey
+	(*Bucket)(nil),            // 23: mobula.cluster.Bucket
+	(*UserGroup)(nil),         // 24: mobula.cluster.UserGroup
+	(*Grant)(nil),             // 25: mobula.cluster.Grant
+	(*Quota)(nil),             // 26: mobula.cluster.Quota
+	(*AccessChange)(nil),      // 27: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 28: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
 	1,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
-	19, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
-	20, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
-	21, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
-	22, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
-	23, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
-	24, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
-	25, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
+	20, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
+	21, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
+	22, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
+	23, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
+	24, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
+	25, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
+	26, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
 	2,  // 9: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	20, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	21, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	1,  // 12: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
-	2,  // 13: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	19, // 14: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	19, // 15: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
-	1,  // 16: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
-	0,  // 17: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	22, // 18: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
-	4,  // 19: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	4,  // 20: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	22, // 21: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
-	5,  // 22: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	21, // 23: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
-	26, // 24: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
-	6,  // 25: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	22, // 26: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
-	22, // 27: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	2,  // 28: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	7,  // 29: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	9,  // 30: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	8,  // 31: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 32: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	27, // 33: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	27, // 34: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	14, // 35: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	15, // 36: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	9,  // 37: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	14, // 38: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 39: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	16, // 40: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	21, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	22, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	22, // 12: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
+	1,  // 13: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
+	2,  // 14: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
+	20, // 15: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	20, // 16: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	1,  // 17: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
+	0,  // 18: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
+	23, // 19: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	4,  // 20: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	4,  // 21: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	23, // 22: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	5,  // 23: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
+	22, // 24: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	6,  // 25: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
+	27, // 26: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	7,  // 27: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
+	23, // 28: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	23, // 29: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	2,  // 30: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	8,  // 31: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	10, // 32: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	9,  // 33: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 34: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	28, // 35: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	28, // 36: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	15, // 37: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	16, // 38: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	10, // 39: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	15, // 40: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 41: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	17, // 42: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -1895,7 +1961,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Row_Grant)(nil),
 		(*Row_Quota)(nil),
 	}
-	file_internal_cluster_clusterpb_control_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_cluster_clusterpb_control_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_RegisterNode)(nil),
 		(*Command_SetNodeState)(nil),
 		(*Command_SetReplicas)(nil),
@@ -1909,6 +1975,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_DeleteUser)(nil),
 		(*Command_AddAccessKey)(nil),
 		(*Command_RevokeAccessKey)(nil),
+		(*Command_SealSecrets)(nil),
 		(*Command_ChangeAccess)(nil),
 		(*Command_ChangeTopology)(nil),
 		(*Command_SetVersioning)(nil),
@@ -1920,7 +1987,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_control_proto_rawDesc), len(file_internal_cluster_clusterpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

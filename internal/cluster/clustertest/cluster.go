@@ -144,13 +144,17 @@ func (c *Cluster) AddNode(name, site string, roles ...clusterpb.Role) *Node {
 }
 
 func (c *Cluster) startNode(name, site string, roles []clusterpb.Role, disk *vfs.MemFS) *Node {
+	addTransport := c.Network.AddStorageNode
+	if cluster.IsControlPlane(roles) {
+		addTransport = c.Network.AddNode
+	}
 	node := &Node{
 		ID: rpc.ComputeNodeID(name), Name: name, Site: site, Roles: roles,
-		FS: disk, Logger: NewLogger(name), Transport: c.Network.AddNode(name, site),
+		FS: disk, Logger: NewLogger(name), Transport: addTransport(name, site),
 	}
 	var err error
 	node.Member, err = cluster.NewMember(cluster.MemberConfig{
-		Cluster: c.Config, Transport: node.Transport, Address: formatAddress(name), Roles: roles, Logger: node.Logger,
+		Cluster: c.Config, Transport: node.Transport, Address: formatAddress(name), Roles: roles, Logger: node.Logger, Keyring: c.Network.Keyring,
 	})
 	require.NoError(c.t, err)
 	node.AddCleanup(node.Member.Close)

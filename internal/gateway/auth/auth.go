@@ -52,15 +52,19 @@ func NewAuthenticator(objects *object.Service) *Authenticator {
 	return &Authenticator{
 		getTime: time.Now,
 		findAccount: func(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
-			if user, secret := getAccount(objects.Member.GetMap(), accessKeyID); user != nil {
-				return user, secret, nil
+			current := objects.Member.GetMap()
+			if current.GetAccessKey(accessKeyID) == nil {
+				var err error
+				if current, err = objects.RefreshMap(ctx); err != nil {
+					return nil, "", fmt.Errorf("look up access key %q: %w", accessKeyID, err)
+				}
 			}
-			current, err := objects.RefreshMap(ctx)
-			if err != nil {
-				return nil, "", fmt.Errorf("look up access key %q: %w", accessKeyID, err)
+			key := current.GetAccessKey(accessKeyID)
+			if key == nil {
+				return nil, "", nil
 			}
-			user, secret := getAccount(current, accessKeyID)
-			return user, secret, nil
+			secret, err := objects.Member.OpenSecret(key)
+			return current.GetUser(key.UserId), secret, err
 		},
 	}
 }
@@ -76,14 +80,6 @@ func NewInitialAuthenticator(credentials *cluster.Credentials) *Authenticator {
 			return cluster.NewInitialAdministrator(), credentials.SecretKey, nil
 		},
 	}
-}
-
-func getAccount(clusterMap *cluster.Map, accessKeyID string) (*clusterpb.User, string) {
-	key := clusterMap.GetAccessKey(accessKeyID)
-	if key == nil {
-		return nil, ""
-	}
-	return clusterMap.GetUser(key.UserId), key.Secret
 }
 
 func (a *Authenticator) requireAccount(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {

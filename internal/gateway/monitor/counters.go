@@ -27,7 +27,7 @@ const (
 	microsecondsPerTick = 10_000
 )
 
-var countersMethod = rpc.NewMethod[rpc.Empty, monitorpb.Counters]("monitor.Counters", rpc.Data)
+var countersMethod = rpc.NewMethod[rpc.Empty, monitorpb.Counters]("monitor.Counters", rpc.Data).ForControlPlane()
 
 // ServeCounters reports this process's and this machine's counters to FetchCounters. One that /proc lacks is omitted.
 func ServeCounters(transport *rpc.Transport, getAppliedIndexes func() map[uint32]uint64) {

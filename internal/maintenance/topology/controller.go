@@ -51,10 +51,10 @@ type healthPeriod struct {
 }
 
 // StartController starts the controller of a metadata node. A rebuildDelay of 0 is DefaultRebuildDelay.
-func StartController(member *cluster.Member, isLeader func() bool, rebuildDelay time.Duration, logger *slog.Logger) *Controller {
+func StartController(member *cluster.Member, records *metadata.Client, isLeader func() bool, rebuildDelay time.Duration, logger *slog.Logger) *Controller {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Controller{
-		member: member, records: metadata.NewClient(member, logger), isLeader: isLeader, logger: logger, cancel: cancel,
+		member: member, records: records, isLeader: isLeader, logger: logger, cancel: cancel,
 		rebuildDelay: cmp.Or(rebuildDelay, DefaultRebuildDelay), lastOutage: time.Now(), health: map[rpc.NodeID]healthPeriod{},
 	}
 	for _, step := range []func(context.Context) error{c.reconcileReplicas, c.reconcilePlacement} {
@@ -73,7 +73,6 @@ func StartController(member *cluster.Member, isLeader func() bool, rebuildDelay 
 func (c *Controller) Close() {
 	c.cancel()
 	c.goroutines.Wait()
-	c.records.Close()
 }
 
 func (c *Controller) reconcileReplicas(ctx context.Context) error {

@@ -21,34 +21,48 @@ import (
 // round trip between sites and cuts directions between sites or nodes.
 type Network struct {
 	link.Emulator
-	GetTLS func() *tls.Config
+	// GetTLS has the control plane's certificate.
+	GetTLS  func() *tls.Config
+	Keyring *pki.Keyring
 
-	t          testing.TB
-	ctx        context.Context
-	mutex      sync.Mutex
-	transports map[string]*rpc.Transport
+	getStorageTLS func() *tls.Config
+	t             testing.TB
+	ctx           context.Context
+	mutex         sync.Mutex
+	transports    map[string]*rpc.Transport
 }
 
 // NewNetwork returns a network without delay. It is closed when the test ends.
 func NewNetwork(t testing.TB) *Network {
 	directory := t.TempDir()
 	require.NoError(t, pki.WriteCertificates(directory))
-	certificates, err := pki.OpenNodeSource(directory, slog.Default())
+	control, err := pki.OpenNodeSource(directory, pki.Control, slog.Default())
+	require.NoError(t, err)
+	storage, err := pki.OpenNodeSource(directory, pki.Node, slog.Default())
+	require.NoError(t, err)
+	keyring, err := pki.LoadKeyring(directory, true)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
-	return &Network{GetTLS: certificates.GetConfig, t: t, ctx: ctx, transports: map[string]*rpc.Transport{}}
+	return &Network{GetTLS: control.GetConfig, Keyring: keyring, getStorageTLS: storage.GetConfig, t: t, ctx: ctx, transports: map[string]*rpc.Transport{}}
 }
 
 // AddNode returns a serving transport. Adding a name again closes its previous
 // transport, as a restart does. The node keeps its ID and gets a new port.
-func (n *Network) AddNode(name, site string) *rpc.Transport {
+func (n *Network) AddNode(name, site string) *rpc.Transport { return n.addNode(name, site, n.GetTLS) }
+
+// AddStorageNode is AddNode with a storage node's certificate.
+func (n *Network) AddStorageNode(name, site string) *rpc.Transport {
+	return n.addNode(name, site, n.getStorageTLS)
+}
+
+func (n *Network) addNode(name, site string, getTLS func() *tls.Config) *rpc.Transport {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(n.t, err)
 	self := rpc.Peer{ID: rpc.ComputeNodeID(name), Name: name, Site: site, Address: listener.Addr().String()}
 	transport := rpc.NewTransport(rpc.Config{
 		Self:   self,
-		GetTLS: n.GetTLS,
+		GetTLS: getTLS,
 		Logger: slog.New(slog.DiscardHandler),
 		Dial:   func(ctx context.Context, peer rpc.Peer) (net.Conn, error) { return n.dialPeer(ctx, self, peer) },
 	})

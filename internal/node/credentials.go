@@ -1,0 +1,35 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/pki"
+)
+
+// openCredentials loads only the keys that the node's roles need. The keyring is nil on a storage node.
+func (n *Node) openCredentials() (certificates *pki.Source, keyring *pki.Keyring, err error) {
+	directory := n.config.ConfigDirectory
+	if !cluster.IsControlPlane(n.config.Roles) {
+		certificates, err = pki.OpenNodeSource(directory, pki.Node, n.logger)
+		return certificates, nil, err
+	}
+	// A directory of version 1 that holds the CA's key, such as a local cluster's, needs no operator.
+	if _, err := os.Stat(pki.Authority.GetKeyPath(directory)); err == nil {
+		if err := pki.IssueControl(directory); err != nil {
+			return nil, nil, fmt.Errorf("issue the control certificate in %s: %w", directory, err)
+		}
+	}
+	if certificates, err = pki.OpenNodeSource(directory, pki.Control, n.logger); err == nil {
+		keyring, err = pki.LoadKeyring(directory, n.config.hasRole(clusterpb.Role_ROLE_GATEWAY))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; every role but storage needs control.crt and control.key, and a gateway also secrets.key: "+
+			"run 'mobula admin cert issue-control' where ca.key is, and copy them here", err)
+	}
+	return certificates, keyring, err
+}
