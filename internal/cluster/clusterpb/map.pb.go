@@ -533,10 +533,12 @@ func (x *User) GetAdministrator() bool {
 }
 
 type AccessKey struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Secret string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	UserId uint64                 `protobuf:"varint,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Set in a request, and in a row of version 1 until it has been sealed.
+	Secret       string `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	SealedSecret []byte `protobuf:"bytes,5,opt,name=sealed_secret,json=sealedSecret,proto3" json:"sealed_secret,omitempty"`
+	UserId       uint64 `protobuf:"varint,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	// Zero for the key that `mobula init` generated.
 	CreatedUnixMs int64 `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -585,6 +587,13 @@ func (x *AccessKey) GetSecret() string {
 		return x.Secret
 	}
 	return ""
+}
+
+func (x *AccessKey) GetSealedSecret() []byte {
+	if x != nil {
+		return x.SealedSecret
+	}
+	return nil
 }
 
 func (x *AccessKey) GetUserId() uint64 {
@@ -859,10 +868,11 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x04User\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
-	"\radministrator\x18\x03 \x01(\bR\radministrator\"t\n" +
+	"\radministrator\x18\x03 \x01(\bR\radministrator\"\x99\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x17\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\x12#\n" +
+	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\x04R\x06userId\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\xd7\x02\n" +
 	"\x06Bucket\x12\x0e\n" +

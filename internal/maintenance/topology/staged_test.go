@@ -41,7 +41,10 @@ func TestDeadNodeOfAnUndecidableStagedWriteCanBeRemoved(t *testing.T) {
 	ticket.Close()
 	require.True(t, objects.Member.WaitUntil(ctx, func() bool { return !objects.Member.IsLive(rpc.ComputeNodeID(dead)) }))
 
-	plan, err := topology.NewAdministrator(objects).RemoveNode(ctx, dead, &api.ChangeRequest{Apply: true, Force: true})
+	administrator := topology.NewAdministrator(objects)
+	_, err = administrator.RemoveNode(ctx, dead, &api.ChangeRequest{Apply: true, Force: true})
+	require.ErrorContains(t, err, "no other intact copy")
+	plan, err := administrator.RemoveNode(ctx, dead, &api.ChangeRequest{Apply: true, Force: true, AcceptDataLoss: true})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, plan.CopyCount, "the staged copy may be that of a confirmed write")
 	_, err = objects.GetObject(ctx, bucket, "key")
