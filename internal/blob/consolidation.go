@@ -100,7 +100,7 @@ func (c *largeCopy) extendOutput(ctx context.Context) error {
 		return err
 	}
 	defer writer.close()
-	if err := c.forEachChunk(ctx, start, end, writer.writeChunk); err != nil {
+	if err := c.scanChunks(ctx, start, end, writer.writeChunk); err != nil {
 		return err
 	}
 	if end == c.entry.getSize() {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -145,14 +147,14 @@ func (c *largeCopy) getExtentPath(e extent) string {
 }
 
 // readAt fills destination, of at most chunkSize, with verified bytes. The range must be inside the copy.
-func (c *largeCopy) readAt(destination []byte, offset int64) error {
+func (c *largeCopy) readAt(fileSystem vfs.FS, destination []byte, offset int64) error {
 	c.layoutMutex.RLock()
 	defer c.layoutMutex.RUnlock()
 	for i := c.extents.findExtent(offset); len(destination) > 0; i++ {
 		e := c.extents[i]
 		remaining := e.end - offset
 		length := min(int64(len(destination)), remaining)
-		if err := readBlocks(c.store.fs, c.getExtentPath(e), e.partSize, destination[:length], e.offset+e.length-remaining); err != nil {
+		if err := readBlocks(fileSystem, c.getExtentPath(e), e.partSize, destination[:length], e.offset+e.length-remaining); err != nil {
 			return c.store.recordCorruption(c.entry, err)
 		}
 		destination, offset = destination[length:], offset+length
@@ -172,7 +174,7 @@ func (c *largeCopy) forEachChunk(ctx context.Context, start, end int64, consume 
 			return errClosed
 		}
 		chunk := buffer[:min(chunkSize, end-offset)]
-		if err := c.readAt(chunk, offset); err != nil {
+		if err := c.readAt(c.store.fs, chunk, offset); err != nil {
 			return err
 		}
 		if err := consume(chunk, offset); err != nil {

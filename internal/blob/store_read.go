@@ -74,7 +74,7 @@ func (o openCopy) readRange(offset, length int64) ([]byte, error) {
 		return o.data[offset : offset+length], nil
 	}
 	data := make([]byte, length)
-	if err := o.large.readAt(data, offset); err != nil {
+	if err := o.large.readAt(o.large.store.fs, data, offset); err != nil {
 		return nil, err
 	}
 	return data, nil

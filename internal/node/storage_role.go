@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -26,6 +27,9 @@ func (n *Node) openStore() (err error) {
 	return nil
 }
 
+// maxSpareSandboxCount bounds the sandboxes that wait for a job. A job with short tasks uses two for each core.
+const maxSpareSandboxCount = 4
+
 func (n *Node) openSandboxes() error {
 	if n.Store == nil || n.config.DisableTasks {
 		return nil
@@ -40,7 +44,8 @@ func (n *Node) openSandboxes() error {
 	}
 	manager, err := sandbox.NewManager(sandbox.Config{
 		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
-		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), KeepsSpare: true, Logger: n.logger,
+		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), Logger: n.logger,
+		SpareCount: min(2*runtime.NumCPU(), maxSpareSandboxCount),
 	})
 	if err != nil {
 		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)

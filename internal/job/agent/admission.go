@@ -34,6 +34,8 @@ func (j *jobState) getCharge(capacity Resources) Resources {
 	return charge
 }
 
+func (j *jobState) isInTurn() bool { return time.Until(j.turnEnd) > 0 }
+
 // ledger accounts for a node's running tasks and decides which job starts the next one.
 type ledger struct {
 	capacity, used Resources
@@ -61,7 +63,8 @@ func (l *ledger) release(j *jobState, charge Resources) {
 	j.runningCount--
 }
 
-// precedes orders jobs by their users' dominant shares, then by their own running tasks, then by their last start.
+// precedes orders jobs by their users' dominant shares, then by their own running tasks,
+// then by whether they are in their turn, then by their last start.
 func (l *ledger) precedes(first, second *jobState) bool {
 	if second == nil {
 		return true
@@ -73,6 +76,8 @@ func (l *ledger) precedes(first, second *jobState) bool {
 		return firstShare < secondShare
 	case first.runningCount != second.runningCount:
 		return first.runningCount < second.runningCount
+	case first.isInTurn() != second.isInTurn():
+		return first.isInTurn()
 	default:
 		return first.lastStart < second.lastStart
 	}

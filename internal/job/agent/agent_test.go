@@ -51,6 +51,20 @@ func TestOnlyGivenLimitsAreReserved(t *testing.T) {
 	}
 }
 
+func TestJobKeepsItsSlotDuringItsTurn(t *testing.T) {
+	f := newLedgerFixture(1)
+	limits := &jobpb.Limits{Millicores: 1000}
+	first := f.addJob(1, limits)
+	f.admitAll()
+	second := f.addJob(2, limits)
+	first.turnEnd = time.Now().Add(time.Hour)
+	f.finishTask(first)
+	require.Equal(t, []int{1, 0}, []int{first.runningCount, second.runningCount})
+	first.turnEnd = time.Time{}
+	f.finishTask(first)
+	require.Equal(t, []int{0, 1}, []int{first.runningCount, second.runningCount})
+}
+
 func TestSharesAreEqualByUserNotByJob(t *testing.T) {
 	f := newLedgerFixture(12)
 	first, second, third, other := f.addJob(1, nil), f.addJob(1, nil), f.addJob(1, nil), f.addJob(2, nil)

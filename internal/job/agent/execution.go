@@ -104,14 +104,17 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 		extent.Length = min(extent.Length, 1)
 		return nil, job.CopyExtent(e.ctx, e.agent.config.Objects, extent, io.Discard)
 	}
-	input, err := e.openPinned(task.Input)
-	if err != nil {
-		return nil, err
+	first := sandbox.Task{InputURL: job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key)}
+	hasCommands := len(e.plan.Stages[0].Commands) > 0
+	if !hasCommands || !e.streamInput(&first) {
+		input, err := e.openPinned(task.Input)
+		if err != nil {
+			return nil, err
+		}
+		if first.Input = &input; !hasCommands {
+			return nil, copyFile(input, output)
+		}
 	}
-	if len(e.plan.Stages[0].Commands) == 0 {
-		return nil, copyFile(input, output)
-	}
-	first := sandbox.Task{Input: &input, InputURL: job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key)}
 	for _, pinned := range task.Sidecars {
 		sidecar, err := e.openPinned(pinned)
 		if err != nil {
@@ -139,7 +142,16 @@ func copyFile(file sandbox.File, output io.Writer) error {
 // startReduceInput streams the task's partition of the previous stage's committed outputs.
 func (e *execution) startReduceInput() io.Reader {
 	task := &e.attempt.task
+	selection := job.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
 	reader, writer := io.Pipe()
+	e.startPipedInput(reader, writer, func(ctx context.Context) error {
+		return job.CopyStageOutputs(ctx, e.agent.config.Objects, selection, writer)
+	})
+	return reader
+}
+
+// startPipedInput runs produce, which writes to a pipe, and closes both ends. An error aborts the attempt, unless the command has ended.
+func (e *execution) startPipedInput(reader, writer io.Closer, produce func(context.Context) error) {
 	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -148,8 +160,7 @@ func (e *execution) startReduceInput() io.Reader {
 			cancel()
 			reader.Close()
 		}()
-		selection := job.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
-		err := job.CopyStageOutputs(ctx, e.agent.config.Objects, selection, writer)
+		err := produce(ctx)
 		select {
 		case <-commandEnded:
 			err = nil // The command ended without reading to the end, as `head` does.
@@ -159,10 +170,9 @@ func (e *execution) startReduceInput() io.Reader {
 			// The attempt is aborted before the command can see the end of a short input.
 			e.abort(err)
 		}
-		writer.CloseWithError(err)
+		writer.Close()
 		return err
 	})
-	return reader
 }
 
 // runCommands runs the stage's commands back to back in one sandbox. Each one's output is the input of the next.

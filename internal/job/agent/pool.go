@@ -14,6 +14,10 @@ import (
 const (
 	sandboxIdleTimeout  = 30 * time.Second
 	minIdleSandboxCount = 16
+	// Jobs with equal claims take turns task by task, so more of them than the pool holds would build a sandbox for each task. Instead
+	// a job that has built one keeps its precedence for turnFactor times as long as that took. See journal/sandbox-pool.md.
+	turnFactor      = 10
+	maxTurnDuration = 10 * time.Second
 )
 
 type idleSandbox struct {
@@ -80,6 +84,7 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 	if err != nil {
 		return nil, err
 	}
+	defer a.startTurn(j, time.Now())
 	limits := j.plan.Limits
 	return a.config.Sandboxes.NewSandbox(ctx, sandbox.Spec{
 		JobID: j.plan.Id, Assets: assets, Init: j.plan.Init, HasTerminal: j.shell != nil,
@@ -90,4 +95,10 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 			Timeout:     cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, job.DefaultTimeout),
 		},
 	})
+}
+
+func (a *Agent) startTurn(j *jobState, setupStart time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	j.turnEnd = time.Now().Add(min(turnFactor*time.Since(setupStart), maxTurnDuration))
 }

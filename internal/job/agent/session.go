@@ -92,6 +92,10 @@ type jobState struct {
 	waitingSince     time.Time
 
 	outputQuota outputQuota
+	// turnEnd is when the job has had the use of its newest sandbox for long enough. See acquireSandbox.
+	turnEnd time.Time
+	// opensInputFile is set once a task has opened the placeholder of a streamed input.
+	opensInputFile atomic.Bool
 
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex

@@ -27,6 +27,9 @@ var benchmarkWorkloads = []benchmarkWorkload{
 	{name: "zcat_grep", command: "zcat | grep -c GATTACA", isCompressed: true},
 	{name: "grep_wc", command: "grep GATTACA | wc -l"},
 	{name: "awk", command: "awk '/GATTACA/ {n++} END {print n+0}' | cat"},
+	{name: "gzip_awk", command: "gzip -cd | awk '/GATTACA/ {n++} END {print n+0}'", isCompressed: true},
+	{name: "zcat_grep_wc", command: "zcat | grep GATTACA | wc -l", isCompressed: true},
+	{name: "cut_sort", command: "cut -c1-60 | sort | grep -c GATTACA"},
 	{name: "bash", command: "grep GATTACA | wc -l; :"},
 }
 
@@ -89,6 +92,7 @@ func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]
 		group.Go(func() {
 			s := f.newSandbox(Spec{})
 			addTicks := func(sign int64) {
+				s.runTask(Task{Command: "kill -KILL -1; sleep 0.01"}) // A process counts once the runner has reaped it.
 				stat, _ := s.runTask(Task{Command: "cut -d ' ' -f 14-17 /proc/1/stat"})
 				var ticks [4]int64
 				_, err := fmt.Sscan(stat, &ticks[0], &ticks[1], &ticks[2], &ticks[3])
@@ -122,11 +126,15 @@ func reportCPU(b *testing.B, unit string, total time.Duration) {
 }
 
 func BenchmarkNewSandbox(b *testing.B) {
-	f := newFixture(b, Config{})
-	for b.Loop() {
-		s := f.newSandbox(Spec{})
-		b.StopTimer()
-		s.Close()
-		b.StartTimer()
+	for spareCount := range 2 {
+		b.Run(fmt.Sprint("spares=", spareCount), func(b *testing.B) {
+			f := newFixture(b, Config{SpareCount: spareCount})
+			for b.Loop() {
+				s := f.newSandbox(Spec{})
+				b.StopTimer()
+				s.Close()
+				b.StartTimer()
+			}
+		})
 	}
 }

@@ -23,8 +23,8 @@ const (
 	minCPUQuotaMicroseconds = 1_000
 	maxCPUQuotaMicroseconds = 1 << 40
 
-	// runnerMemoryBytes is added to the memory limit, for the runner's heap and the inline input.
-	runnerMemoryBytes = 8 << 20
+	// runnerMemoryBytes is added to the memory limit, for the runner's heap, the inline input and idle persistent processes.
+	runnerMemoryBytes = 8<<20 + maxPersistentBytes
 )
 
 var cgroupControllers = []string{"memory", "cpu", "pids"}
@@ -200,6 +200,7 @@ func writeCgroupFile(directory, name string, value any) error {
 
 // cgroup limits one runner and its tasks.
 type cgroup struct {
+	name        string
 	directories []string
 	// descriptors are those of sandboxpb.Setup.
 	descriptors []int
@@ -208,30 +209,22 @@ type cgroup struct {
 	oomCount  int64
 }
 
-func (t *cgroupTree) createCgroup(name string, limits Limits) (*cgroup, error) {
-	group := &cgroup{}
-	if err := group.create(t, name, limits); err != nil {
+func (t *cgroupTree) createCgroup(name string) (*cgroup, error) {
+	group := &cgroup{name: name}
+	if err := group.create(t, name); err != nil {
 		group.remove()
 		return nil, fmt.Errorf("create cgroup: %w", err)
 	}
 	return group, nil
 }
 
-func (c *cgroup) create(tree *cgroupTree, name string, limits Limits) error {
+func (c *cgroup) create(tree *cgroupTree, name string) error {
 	for _, controller := range cgroupControllers {
 		if directory := filepath.Join(tree.directories[controller], name); !slices.Contains(c.directories, directory) {
 			c.directories = append(c.directories, directory)
 			if err := os.Mkdir(directory, 0o755); err != nil {
 				return err
 			}
-		}
-	}
-	for _, setting := range getCgroupSettings(tree.isUnified, limits) {
-		err := writeCgroupFile(filepath.Join(tree.directories[setting.controller], name), setting.file, setting.value)
-		// cgroup v1 refuses a quota above an ancestor's, which is then the effective limit anyway.
-		isAboveAncestor := setting.file == "cpu.cfs_quota_us" && errors.Is(err, unix.EINVAL)
-		if err != nil && !setting.isOptional && !isAboveAncestor {
-			return err
 		}
 	}
 	// A thread that writes 0 to cgroup v1's tasks file moves without waiting for an RCU grace period.
@@ -247,6 +240,18 @@ func (c *cgroup) create(tree *cgroupTree, name string, limits Limits) error {
 		err = errors.Join(err, c.openFile(filepath.Join(directory, joinFile), unix.O_WRONLY))
 	}
 	return err
+}
+
+func (c *cgroup) setLimits(tree *cgroupTree, limits Limits) error {
+	for _, setting := range getCgroupSettings(tree.isUnified, limits) {
+		err := writeCgroupFile(filepath.Join(tree.directories[setting.controller], c.name), setting.file, setting.value)
+		// cgroup v1 refuses a quota above an ancestor's, which is then the effective limit anyway.
+		isAboveAncestor := setting.file == "cpu.cfs_quota_us" && errors.Is(err, unix.EINVAL)
+		if err != nil && !setting.isOptional && !isAboveAncestor {
+			return fmt.Errorf("set the cgroup's limits: %w", err)
+		}
+	}
+	return nil
 }
 
 func (c *cgroup) openFile(path string, flags int) error {

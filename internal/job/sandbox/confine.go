@@ -28,15 +28,19 @@ const (
 // getBackstop returns a kernel limit far enough above limit that the watchdog, which can name the cause, acts first.
 func getBackstop(limit int64) int64 { return 2*min(limit, math.MaxInt64/4) + 256<<20 }
 
-// confineThread applies to the runner's main thread everything that
-// tasks inherit, so that starting a task needs none of these calls.
-func confineThread(setup *sandboxpb.Setup, cgroupJoinFiles []int) error {
-	for _, file := range cgroupJoinFiles {
+func joinCgroups(joinFiles []int) error {
+	for _, file := range joinFiles {
 		if _, err := unix.Write(file, []byte("0")); err != nil {
 			return fmt.Errorf("join cgroup: %w", err)
 		}
 	}
-	if len(cgroupJoinFiles) == 0 && !setup.KeepsPriority {
+	return nil
+}
+
+// confineThread applies to the runner's main thread everything that
+// tasks inherit, so that starting a task needs none of these calls.
+func confineThread(setup *sandboxpb.Setup, hasCgroups bool) error {
+	if !hasCgroups && !setup.KeepsPriority {
 		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil {
 			return fmt.Errorf("set SCHED_IDLE: %w", err)
 		}

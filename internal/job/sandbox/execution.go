@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -17,13 +16,11 @@ const (
 	// or has waited for maxOutputDelay. Then the node takes over the pipe.
 	maxInlineOutputBytes = 64 << 10
 	maxOutputDelay       = 200 * time.Millisecond
+	// A task that may have to run again holds its stdout back, and is rerun if that reaches maxProvisionalOutputBytes.
+	maxProvisionalOutputBytes = 1 << 20
 
 	stderrTailBytes   = 4 << 10
 	stderrBufferBytes = 64<<10 + stderrTailBytes
-
-	// The runner has no descriptor for a task's orphans, so it looks for their end at growing intervals.
-	minOrphanInterval = 250 * time.Microsecond
-	maxOrphanInterval = 100 * time.Millisecond
 )
 
 // execution is one task in the runner. An error ends the runner, so error paths release nothing.
@@ -41,14 +38,24 @@ type execution struct {
 	processes []process
 	// pidfd is that of one stage that has not been reaped, or -1.
 	pidfd    int
+	feeder   pipeFeeder
 	watchdog watchdog
+	// hasSmallInput means that stdin is a file in memory.
+	hasSmallInput bool
+	// hasNewProcesses and isProvisional say whether any stage runs in a new process, and in a persistent one.
+	hasNewProcesses, isProvisional bool
+	// needsRerun voids a provisional execution. The rerun uses no persistent process.
+	needsRerun, isRerun bool
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
 }
 
+func newExecution(r *runner, request *sandboxpb.Request) *execution {
+	return &execution{runner: r, request: request, stdin: -1, stdoutPipe: [2]int{-1, -1}, pidfd: -1, feeder: pipeFeeder{pipe: -1}}
+}
+
 func (e *execution) run() (*sandboxpb.Reply, error) {
 	e.stdout, e.stderr = e.stdout[:0], e.stderr[:0]
-	e.watchdog = newWatchdog(e.runner)
 	if err := e.startStages(); err != nil {
 		return nil, err
 	}
@@ -60,12 +67,15 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	}
 
 	failure := e.classifyStages()
-	usedBytes, err := e.workspace.reset(e.request.IsInit)
-	if err != nil {
-		return nil, fmt.Errorf("reset the task's directories: %w", err)
-	}
-	if e.limitFailure == nil && usedBytes > e.setup.DiskLimitBytes {
-		e.limitFailure = newDiskFailure(e.setup.DiskLimitBytes)
+	// A persistent process can create nothing, but it can write to a file of Init.
+	if e.hasNewProcesses || e.workspace.isOverlay {
+		usedBytes, err := e.workspace.reset(e.request.IsInit)
+		if err != nil {
+			return nil, fmt.Errorf("reset the task's directories: %w", err)
+		}
+		if e.limitFailure == nil && usedBytes > e.setup.DiskLimitBytes {
+			e.limitFailure = newDiskFailure(e.setup.DiskLimitBytes)
+		}
 	}
 	if isOutOfMemory, err := e.hasNewOOMKills(); err != nil {
 		return nil, err
@@ -74,6 +84,10 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	}
 	if e.limitFailure != nil {
 		failure = e.limitFailure
+	} else if e.needsRerun {
+		rerun := newExecution(e.runner, e.request)
+		rerun.isRerun = true
+		return rerun.run()
 	}
 	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.stderr[max(0, len(e.stderr)-stderrTailBytes):]}
 	if failure != nil {
@@ -82,136 +96,12 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	return reply, nil
 }
 
-func (e *execution) startStages() (err error) {
-	variables := shell.Variables{Input: string(e.request.InputUrl)}
-	stdinPath := os.DevNull
-	if len(e.request.InputName) > 0 {
-		variables.InputFile = inputPath + "/" + string(e.request.InputName)
-		stdinPath = variables.InputFile
-	}
-	if e.stdin < 0 {
-		if e.stdin, err = openForReading(stdinPath); err != nil {
-			return err
-		}
-	}
-	if e.stdoutPipe, err = newPipe(); err != nil {
-		return err
-	}
-	if e.stderrPipe, err = newPipe(); err != nil {
-		return err
-	}
-	if e.request.Shell != nil {
-		return e.startShell(variables)
-	}
-	e.stages = e.planner.planStages(variables, e.request.IsInit)
-	for index, stage := range e.stages {
-		isLast := index == len(e.stages)-1
-		// The defaults are indexed by shell.Stream.
-		sources := [...]int{e.stdin, e.stdoutPipe[1], e.stderrPipe[1], e.nullDevice, -1}
-		link := [2]int{-1, -1}
-		if !isLast {
-			if link, err = newPipe(); err != nil {
-				return err
-			}
-			sources[shell.StageStdout] = link[1]
-		}
-		if stage.streams[0] == shell.InputFile {
-			if sources[shell.InputFile], err = openForReading(variables.InputFile); err != nil {
-				return err
-			}
-		}
-		child, err := spawnProcess(stage.program, [3]int{sources[stage.streams[0]], sources[stage.streams[1]], sources[stage.streams[2]]}, isLast)
-		if err != nil {
-			return err
-		}
-		closeAll(e.stdin, link[1], sources[shell.InputFile])
-		e.processes, e.stdin, e.pidfd = append(e.processes, child), link[0], int(child.request.pidfd)
-	}
-	return nil
-}
-
 func openForReading(path string) (int, error) {
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return -1, &os.PathError{Op: "open", Path: path, Err: err}
 	}
 	return descriptor, nil
-}
-
-// waitForProcesses returns when the runner has no child. As PID 1 it inherits every orphan, so the namespace is then empty.
-func (e *execution) waitForProcesses() error {
-	orphanInterval := minOrphanInterval
-	for {
-		timeout := time.Until(e.watchdog.nextCheck)
-		if e.pidfd < 0 {
-			timeout = min(timeout, orphanInterval)
-			orphanInterval = min(orphanInterval+orphanInterval/4, maxOrphanInterval)
-		}
-		descriptors := [...]unix.PollFd{
-			{Fd: int32(e.pidfd), Events: unix.POLLIN},
-			{Fd: int32(e.stdoutPipe[0]), Events: unix.POLLIN},
-			{Fd: int32(e.stderrPipe[0]), Events: unix.POLLIN},
-		}
-		remaining := unix.NsecToTimespec(int64(max(timeout, 0)))
-		if _, err := unix.Ppoll(descriptors[:], &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {
-			return err
-		}
-		if descriptors[1].Revents != 0 {
-			if err := e.readStdout(); err != nil {
-				return err
-			}
-		}
-		if descriptors[2].Revents != 0 {
-			e.readStderr()
-		}
-		isCheckDue := !time.Now().Before(e.watchdog.nextCheck)
-		if descriptors[0].Revents != 0 || e.pidfd < 0 || isCheckDue {
-			if isEmpty, err := e.reapChildren(); isEmpty || err != nil {
-				return err
-			}
-		}
-		if isCheckDue {
-			if err := e.enforceLimits(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// reapChildren reports whether no child is left, and otherwise chooses the stage to wait for.
-func (e *execution) reapChildren() (isEmpty bool, err error) {
-	for {
-		var status unix.WaitStatus
-		pid, err := unix.Wait4(-1, &status, unix.WNOHANG|unix.WALL, nil)
-		if errors.Is(err, unix.ECHILD) {
-			closeAll(e.pidfd)
-			return true, nil
-		}
-		if err != nil {
-			return false, err
-		}
-		if pid == 0 {
-			break
-		}
-		for index := range e.processes {
-			if child := &e.processes[index]; child.pid == pid && child.status < 0 {
-				child.status = getShellStatus(status, unix.Errno(child.request.errno))
-			}
-		}
-	}
-	if len(e.request.Shell.GetTerminalType()) > 0 && e.processes[0].status >= 0 {
-		signalAll(unix.SIGKILL) // Background jobs end with an interactive shell.
-	}
-	closeAll(e.pidfd)
-	e.pidfd = -1
-	for index := len(e.processes) - 1; index >= 0 && e.pidfd < 0; index-- {
-		if child := e.processes[index]; child.status < 0 {
-			if e.pidfd, err = unix.PidfdOpen(child.pid, 0); err != nil {
-				return false, err
-			}
-		}
-	}
-	return false, nil
 }
 
 func getShellStatus(status unix.WaitStatus, executeError unix.Errno) int {
@@ -234,7 +124,7 @@ func (e *execution) enforceLimits() (err error) {
 	if e.limitFailure != nil || e.runsBash() && e.planner.current.command.Judge(readStageReport(), 0) != nil {
 		signalAll(unix.SIGKILL)
 	}
-	if err == nil && len(e.stdout) > 0 && time.Since(e.watchdog.start) > maxOutputDelay {
+	if err == nil && len(e.stdout) > 0 && !e.isProvisional && time.Since(e.watchdog.start) > maxOutputDelay {
 		return e.transferStdout()
 	}
 	return err

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// streamBufferBytes is the pipe capacity and the copy buffer of a streamed stdin or stdout.
+	// streamBufferBytes is the copy buffer of a streamed stdin or stdout, and the capacity of the latter's pipe.
 	streamBufferBytes   = 256 << 10
+	stdinPipeBytes      = 512 << 10
 	maxDiagnosticsBytes = 4 << 10
 )
 
@@ -44,18 +45,40 @@ type runnerHandle struct {
 	isInitialized bool
 }
 
-func (s *Sandbox) startRunner(ctx context.Context) error {
+func (s *Sandbox) startRunner(ctx context.Context) (err error) {
 	if err := removeContents(filepath.Join(s.directory, scratchDirectory)); err != nil {
 		return err
 	}
-	s.runner = &runnerHandle{requests: frameWriter{socket: -1}}
-	if err := s.runner.launch(&s.manager.launcher, s.directory); err != nil {
-		return s.abandonRunner(err)
+	if s.runner, err = s.manager.prepareRunner(s.directory, s.spec.HasTerminal); err != nil {
+		return err
 	}
 	return s.configureRunner(ctx)
 }
 
-// configureRunner makes a launched runner the sandbox's. After an error there is no runner.
+// prepareRunner returns a runner that has entered its root and its cgroup, and waits for its job.
+func (m *Manager) prepareRunner(directory string, hasTerminal bool) (*runnerHandle, error) {
+	h := &runnerHandle{requests: frameWriter{socket: -1}}
+	err := h.launch(&m.launcher, directory)
+	var descriptors []int
+	if err == nil && m.cgroups != nil {
+		if h.cgroup, err = m.cgroups.createCgroup(m.allocateName()); err == nil {
+			descriptors = h.cgroup.descriptors
+		}
+	}
+	if err == nil {
+		err = h.sendSetup(&sandboxpb.Root{
+			HasTerminal:     hasTerminal,
+			ToolDirectories: toAbsolutePaths(m.config.ToolDirectories),
+			PrivatePaths:    toAbsolutePaths(append([]string{m.config.Directory}, m.config.PrivatePaths...)),
+		}, descriptors...)
+	}
+	if err != nil {
+		return nil, h.abandon(err)
+	}
+	return h, nil
+}
+
+// configureRunner makes a prepared runner the sandbox's. After an error there is no runner.
 func (s *Sandbox) configureRunner(ctx context.Context) error {
 	s.runner.stopKill = context.AfterFunc(s.closing, s.runner.kill)
 	stopKill := context.AfterFunc(ctx, s.runner.kill)
@@ -64,44 +87,40 @@ func (s *Sandbox) configureRunner(ctx context.Context) error {
 		err = ctx.Err()
 	}
 	if err != nil {
-		return s.abandonRunner(err)
+		s.runner, err = nil, s.runner.abandon(err)
 	}
-	return nil
+	return err
 }
 
-func (s *Sandbox) abandonRunner(cause error) error {
-	diagnostics := s.runner.stop()
-	s.runner = nil
-	return fmt.Errorf("start sandbox: %w%s", cause, strings.TrimSuffix(": "+diagnostics, ": "))
+func (h *runnerHandle) abandon(cause error) error {
+	return fmt.Errorf("start sandbox: %w%s", cause, strings.TrimSuffix(": "+h.stop(), ": "))
 }
 
-func (s *Sandbox) setUpRunner() (err error) {
-	config, limits := &s.manager.config, s.spec.Limits
-	var descriptors []int
-	if tree := s.manager.cgroups; tree != nil {
-		if s.runner.cgroup, err = tree.createCgroup(s.manager.allocateName(), limits); err != nil {
+func (s *Sandbox) setUpRunner() error {
+	limits := s.spec.Limits
+	if s.runner.cgroup != nil {
+		if err := s.runner.cgroup.setLimits(s.manager.cgroups, limits); err != nil {
 			return err
 		}
-		descriptors = s.runner.cgroup.descriptors
 	}
-	setup := &sandboxpb.Setup{
+	return s.runner.sendSetup(&sandboxpb.Setup{
 		JobId:              s.spec.JobID,
 		CpuLimit:           limits.CPU,
 		MemoryLimitBytes:   limits.MemoryBytes,
 		DiskLimitBytes:     limits.DiskBytes,
 		TimeoutNanoseconds: int64(limits.Timeout),
-		ReserveBytes:       config.ReserveBytes,
+		ReserveBytes:       s.manager.config.ReserveBytes,
 		Assets:             s.assetNames,
 		HasInit:            s.spec.Init != "",
 		KeepsPriority:      s.spec.keepsPriority,
-		HasTerminal:        s.spec.HasTerminal,
-		ToolDirectories:    toAbsolutePaths(config.ToolDirectories),
-		PrivatePaths:       toAbsolutePaths(append([]string{config.Directory}, config.PrivatePaths...)),
-	}
-	if err := s.runner.requests.send(setup, descriptors...); err != nil {
+	})
+}
+
+func (h *runnerHandle) sendSetup(setup message, descriptors ...int) error {
+	if err := h.requests.send(setup, descriptors...); err != nil {
 		return fmt.Errorf("%w: %w", errRunnerLost, err)
 	}
-	_, err = s.runner.receiveResult(io.Discard)
+	_, err := h.receiveResult(io.Discard)
 	return err
 }
 
@@ -183,14 +202,14 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 	if stdin == nil {
 		return h.exchange(request, stdout)
 	}
-	pipe, err := newPipe()
+	if reader, isPipe := stdin.(*os.File); isPipe {
+		return h.exchangeWithStdin(request, stdout, reader)
+	}
+	reader, writer, err := NewStdinPipe()
 	if err != nil {
 		return nil, err
 	}
-	// Opening /dev/stdin checks the pipe's mode, and tasks may have another user ID than the node.
-	_ = unix.Fchmod(pipe[0], 0o444)
-	_, _ = unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, streamBufferBytes)
-	writer := newPolledFile(pipe[1])
+	defer reader.Close()
 	readErrors := make(chan error, 1)
 	go func() {
 		readErr, _ := copyStream(writer, stdin)
@@ -200,7 +219,7 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 		writer.Close()
 		readErrors <- readErr
 	}()
-	failure, err := h.exchange(request, stdout, pipe[0])
+	failure, err := h.exchangeWithStdin(request, stdout, reader)
 	writer.Close()
 	select {
 	case <-ctx.Done():
@@ -211,6 +230,26 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 		}
 	}
 	return failure, err
+}
+
+// NewStdinPipe returns a pipe whose reader, as Task.Stdin, goes to the task itself, which saves a copy. The caller closes both ends.
+func NewStdinPipe() (reader, writer *os.File, err error) {
+	pipe, err := newPipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	// Opening /dev/stdin checks the pipe's mode, and tasks may have another user ID than the node.
+	_ = unix.Fchmod(pipe[0], 0o444)
+	_, _ = unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, stdinPipeBytes)
+	return os.NewFile(uintptr(pipe[0]), "stdin"), newPolledFile(pipe[1]), nil
+}
+
+func (h *runnerHandle) exchangeWithStdin(request *sandboxpb.Request, stdout io.Writer, stdin *os.File) (*sandboxpb.Failure, error) {
+	descriptor, err := unix.FcntlInt(stdin.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return h.exchange(request, stdout, descriptor)
 }
 
 // exchange sends a request, closes its descriptors and waits for the result.

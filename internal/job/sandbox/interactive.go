@@ -124,6 +124,6 @@ func (e *execution) startShell(variables shell.Variables) error {
 		arguments = append(arguments, "-c", string(request.Command))
 	}
 	pid, err := syscall.ForkExec(e.planner.bashPath, arguments, attributes)
-	e.stages, e.processes, e.pidfd = []stage{{name: "bash"}}, []process{{request: &spawnRequest{}, pid: pid, status: -1}}, -1
+	e.stages, e.processes, e.hasNewProcesses = []stage{{name: "bash"}}, []process{{pid: pid, status: -1}}, true
 	return err
 }

@@ -149,9 +149,11 @@ func TestLauncherIsRestarted(t *testing.T) {
 
 func TestSpareRunnerIsUsedOrReplaced(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Config{KeepsSpare: true})
+	f := newFixture(t, Config{SpareCount: 1})
 	for _, isKilled := range []bool{false, true} {
-		spare := f.manager.spareSlot.spare.runner
+		waiting := <-f.manager.spares.runners
+		f.manager.spares.runners <- waiting
+		spare := waiting.runner
 		if isKilled {
 			spare.kill()
 		}

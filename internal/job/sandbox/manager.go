@@ -42,8 +42,8 @@ type Config struct {
 	PrivatePaths []string
 	// ReserveBytes is the free space below which tasks that use scratch space are killed.
 	ReserveBytes int64
-	// KeepsSpare keeps one runner started, which shortens the next NewSandbox.
-	KeepsSpare bool
+	// SpareCount runners are kept prepared, which shortens the next calls of NewSandbox.
+	SpareCount int
 	Logger     *slog.Logger
 }
 
@@ -56,7 +56,7 @@ type Manager struct {
 	cgroups      *cgroupTree
 	machineKills machineKills
 	launcher     launcher
-	spareSlot    spareSlot
+	spares       spareStock
 	runnerNumber atomic.Uint64
 	hasGawk      atomic.Bool
 
@@ -72,6 +72,7 @@ func NewManager(config Config) (*Manager, error) {
 		config.Logger = slog.Default()
 	}
 	m := &Manager{config: config, machineKills: machineKills{path: "/proc/vmstat"}, sandboxes: map[*Sandbox]struct{}{}}
+	m.spares.runners = make(chan spareRunner, config.SpareCount)
 	if err := m.prepareDirectory(); err != nil {
 		m.Close()
 		return nil, fmt.Errorf("prepare sandbox directory %s: %w", config.Directory, err)
@@ -87,6 +88,10 @@ func NewManager(config Config) (*Manager, error) {
 		return nil, fmt.Errorf("cannot build a task sandbox: %w; it needs Linux 5.14 or later with overlayfs, bash, and user namespaces "+
 			"(sysctl user.max_user_namespaces above 0, kernel.unprivileged_userns_clone=1, "+
 			"kernel.apparmor_restrict_unprivileged_userns=0; in a container, no seccomp profile and an unmasked /proc)", err)
+	}
+	// Closing the trial sandbox has prepared the first spare.
+	for range config.SpareCount - 1 {
+		go m.prepareSpare()
 	}
 	return m, nil
 }
@@ -140,7 +145,7 @@ func (m *Manager) runTrialTask() (err error) {
 // UsesCgroups reports whether cgroups enforce the CPU and memory limits.
 func (m *Manager) UsesCgroups() bool { return m.cgroups != nil }
 
-// NewSandbox creates the namespaces for one job's tasks. A File.Path among
+// NewSandbox creates the namespaces for one job's tasks, and runs Init. A File.Path among
 // the assets is linked at once, and may be removed after the call.
 func (m *Manager) NewSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
 	if limits := spec.Limits; !(limits.CPU > 0) || limits.MemoryBytes <= 0 || limits.DiskBytes <= 0 || limits.Timeout <= 0 {
@@ -177,7 +182,7 @@ func (m *Manager) Close() {
 	if sandboxes == nil {
 		return
 	}
-	m.closeSpareSlot()
+	m.closeSpares()
 	var group sync.WaitGroup
 	for sandbox := range sandboxes {
 		group.Go(sandbox.Close)

@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"slices"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
@@ -20,10 +22,20 @@ func newIovec(buffer []byte) unix.Iovec {
 }
 
 func (e *execution) readStdout() error {
-	if e.stdout = readPipe(e.stdoutPipe[0], e.stdout); len(e.stdout) < cap(e.stdout) {
-		return nil
+	for {
+		if e.stdout = readPipe(e.stdoutPipe[0], e.stdout); len(e.stdout) < cap(e.stdout) {
+			return nil
+		}
+		switch {
+		case !e.isProvisional:
+			return e.transferStdout()
+		case len(e.stdout) < maxProvisionalOutputBytes:
+			e.stdout = slices.Grow(e.stdout, maxProvisionalOutputBytes-len(e.stdout))
+		default:
+			e.stdout, e.needsRerun = e.stdout[:0], true
+			signalAll(unix.SIGKILL)
+		}
 	}
-	return e.transferStdout()
 }
 
 // transferStdout gives the pipe to the node, which reads it until the runner closes the last write end.

@@ -38,6 +38,8 @@ type plan struct {
 	command *shell.Command
 	// executables is filled by program name as tasks need them. A nil one needs bash.
 	executables map[string]*executable
+	// histories is indexed by direct stage.
+	histories []persistentStage
 }
 
 type executable struct {
@@ -45,6 +47,8 @@ type executable struct {
 	// If wrapper is set, path is a script that executes target.
 	wrapper *shell.Wrapper
 	target  string
+	// builtin identifies target, or else path.
+	builtin builtinKind
 }
 
 // stage is one process to start.
@@ -53,10 +57,13 @@ type stage struct {
 	name    string
 	program program
 	streams [3]shell.Stream
+	builtin builtinKind
+	// history is nil for bash.
+	history *persistentStage
 }
 
-func (p *planner) configure(setup *sandboxpb.Setup) error {
-	for _, directory := range setup.ToolDirectories {
+func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error {
+	for _, directory := range root.ToolDirectories {
 		p.searchPath += string(directory) + "/bin:"
 	}
 	p.searchPath += overridePath + ":" + systemPathValue
@@ -129,7 +136,11 @@ func (p *planner) planStages(variables shell.Variables, isInit bool) []stage {
 }
 
 func (p *planner) planDirectStages(variables shell.Variables, environment []*byte) (stages []stage) {
-	for _, expanded := range p.current.command.ExpandPipeline(variables) {
+	pipeline := p.current.command.ExpandPipeline(variables)
+	if p.current.histories == nil && pipeline != nil {
+		p.current.histories = make([]persistentStage, len(pipeline))
+	}
+	for index, expanded := range pipeline {
 		name := expanded.Arguments[0]
 		found, isCached := p.current.executables[name]
 		if !isCached {
@@ -139,16 +150,18 @@ func (p *planner) planDirectStages(variables shell.Variables, environment []*byt
 		if found == nil {
 			return nil
 		}
-		call := program{path: found.path, arguments: expanded.Arguments}
+		call, builtin := program{path: found.path, arguments: expanded.Arguments}, found.builtin
 		if found.wrapper != nil {
 			if arguments := found.wrapper.Unwrap(expanded.Arguments); arguments != nil {
 				call = program{path: found.target, arguments: arguments}
+			} else {
+				builtin = noBuiltin
 			}
 		}
 		// These two are what bash adds.
 		call.environment = appendStrings(applyAssignments(environment, expanded.Assignments), "SHLVL=1", "_="+found.path)
 		call.environment = append(call.environment, nil)
-		stages = append(stages, stage{name: name, program: call, streams: expanded.Streams})
+		stages = append(stages, stage{name: name, program: call, streams: expanded.Streams, builtin: builtin, history: &p.current.histories[index]})
 	}
 	return stages
 }
@@ -173,7 +186,7 @@ func (p *planner) findExecutable(name string) *executable {
 	}
 	header := readHeader(path)
 	if strings.HasPrefix(header, elfMagic) {
-		return &executable{path: path}
+		return &executable{path: path, builtin: identifyBuiltin(path)}
 	}
 	interpreter, isScript := strings.CutPrefix(header, "#!")
 	interpreter, _, _ = strings.Cut(strings.TrimLeft(interpreter, " "), "\n")
@@ -184,7 +197,7 @@ func (p *planner) findExecutable(name string) *executable {
 	found := &executable{path: path}
 	if wrapper := shell.ParseWrapper(header); wrapper != nil && len(header) < maxWrapperBytes && !strings.Contains(wrapper.Prefix[0], "/") {
 		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(target), elfMagic) {
-			found.wrapper, found.target = wrapper, target
+			found.wrapper, found.target, found.builtin = wrapper, target, identifyBuiltin(target)
 		}
 	}
 	return found

@@ -41,18 +41,21 @@ type processUsage struct {
 	hasUnlinkedMapping bool
 }
 
+// listProcesses returns the IDs of the sandbox's processes but the runner, zombies included.
+func listProcesses() ([]string, error) {
+	names, err := listPath("/proc")
+	return slices.DeleteFunc(names, func(name string) bool { return name[0] < '0' || name[0] > '9' || name == "1" }), err
+}
+
 // measureProcesses reads /proc. A process that ends meanwhile counts as zero.
 func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
-	names, err := listPath("/proc")
+	names, err := listProcesses()
 	if err != nil {
 		return usage, err
 	}
 	type fileID struct{ device, inode uint64 }
 	unlinked, openInodes := map[fileID]bool{}, map[uint64]bool{}
 	for _, name := range names {
-		if name[0] < '0' || name[0] > '9' || name == "1" {
-			continue
-		}
 		directory := "/proc/" + name
 		usage.addStat(name)
 		descriptors, _ := listPath(directory + "/fd")

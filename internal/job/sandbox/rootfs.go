@@ -28,13 +28,14 @@ const (
 	// overridePath holds the programs that take precedence over the system's.
 	overridePath = "/mobula/bin"
 	// runnerPath has mode 0 on a read-only mount, so only the runner's capabilities can traverse it.
-	runnerPath      = "/mobula/runner"
-	scratchPath     = runnerPath + "/scratch"
-	assetsPath      = runnerPath + "/assets"
-	linkedInputPath = runnerPath + "/linked"
-	emptyPath       = runnerPath + "/empty"
-	writableInput   = runnerPath + "/input"
-	systemPathValue = "/usr/local/bin:/usr/bin:/bin:/usr/local/sbin:/usr/sbin:/sbin"
+	runnerPath       = "/mobula/runner"
+	scratchPath      = runnerPath + "/scratch"
+	assetsPath       = runnerPath + "/assets"
+	linkedInputPath  = runnerPath + "/linked"
+	linkedAssetsPath = runnerPath + "/linked-assets"
+	emptyPath        = runnerPath + "/empty"
+	writableInput    = runnerPath + "/input"
+	systemPathValue  = "/usr/local/bin:/usr/bin:/bin:/usr/local/sbin:/usr/sbin:/sbin"
 
 	hostname = "mobula"
 
@@ -125,23 +126,23 @@ func mountPrivateView(source, emptyDirectory, target string) error {
 }
 
 // enterRoot replaces the mount namespace's root. The working directory is Sandbox.directory.
-func enterRoot(setup *sandboxpb.Setup) error {
+func enterRoot(root *sandboxpb.Root) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
 	b := &rootBuilder{prefix: rootDirectory}
 	b.addMount("tmpfs", "/", "mode=755")
 	b.addSystem()
-	b.addDevices(setup.MemoryLimitBytes)
-	if setup.HasTerminal {
+	b.addDevices()
+	if root.HasTerminal {
 		b.addBind("/dev/tty", "/dev/tty", unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
 	}
 	b.addMount("proc", "/proc", "")
-	b.addTaskDirectories(len(setup.Assets) > 0)
-	for _, directory := range setup.ToolDirectories {
+	b.addTaskDirectories()
+	for _, directory := range root.ToolDirectories {
 		b.addBind(string(directory), string(directory), readOnlyAttributes)
 	}
-	for _, path := range setup.PrivatePaths {
+	for _, path := range root.PrivatePaths {
 		b.hidePath(string(path))
 	}
 	b.apply(runnerPath, func(path string) error { return os.Chmod(path, 0) })
@@ -182,7 +183,7 @@ func (b *rootBuilder) addSystem() {
 	}
 }
 
-func (b *rootBuilder) addDevices(memoryLimitBytes int64) {
+func (b *rootBuilder) addDevices() {
 	for _, device := range []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"} {
 		b.addBind(device, device, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
 	}
@@ -190,17 +191,14 @@ func (b *rootBuilder) addDevices(memoryLimitBytes int64) {
 	for descriptor, name := range []string{"stdin", "stdout", "stderr"} {
 		b.addLink(fmt.Sprint("/proc/self/fd/", descriptor), "/dev/"+name)
 	}
-	// The size is a backstop above the memory limit, which counts these files.
-	b.addMount("tmpfs", sharedMemoryPath, fmt.Sprint("mode=755,size=", getBackstop(memoryLimitBytes)))
+	b.addMount("tmpfs", sharedMemoryPath, "mode=755")
 }
 
-func (b *rootBuilder) addTaskDirectories(hasAssets bool) {
+func (b *rootBuilder) addTaskDirectories() {
 	b.addBind(scratchDirectory, scratchPath, writableAttributes)
 	b.addDirectory(emptyPath)
-	if hasAssets {
-		b.addDirectory(assetsPath)
-		b.apply(assetsPath, func(path string) error { return mountPrivateView(assetsDirectory, b.prefix+emptyPath, path) })
-	}
+	b.addDirectory(assetsPath)
+	b.addBind(assetsDirectory, linkedAssetsPath, readOnlyAttributes)
 	b.addDirectory(workPath)
 	b.addDirectory(scratchPath + temporaryPath)
 	b.addBind(b.prefix+scratchPath+temporaryPath, temporaryPath, writableAttributes)

@@ -35,6 +35,10 @@ type runner struct {
 	planner   planner
 	inputs    inputStore
 	workspace workspace
+	pool      persistentPool
+	builtins  builtinRunner
+	// lastCheck is when a watchdog last looked at the sandbox's processes.
+	lastCheck time.Time
 	// stdout and stderr are reused by each task.
 	stdout, stderr []byte
 }
@@ -45,7 +49,10 @@ func serveTasks() {
 	r.requests.receive = func(data, control []byte) (int, int, error) {
 		return receiveMessage(requestSocket, data, control)
 	}
-	err := r.setUp()
+	root, err := r.setUpRoot()
+	if err == nil {
+		err = r.setUpJob(root)
+	}
 	for err == nil {
 		err = r.serveRequest()
 	}
@@ -54,31 +61,44 @@ func serveTasks() {
 	}
 }
 
-func (r *runner) setUp() error {
-	r.setup = &sandboxpb.Setup{}
-	descriptors, err := r.requests.read(r.setup)
+// setUpRoot does all that a spare runner can do before it has a job.
+func (r *runner) setUpRoot() (*sandboxpb.Root, error) {
+	root := &sandboxpb.Root{}
+	descriptors, err := r.requests.read(root)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// The setup keeps referring to its buffer.
+	// The message keeps referring to its buffer.
 	r.requests.buffer = nil
 	if len(descriptors) > 0 {
 		r.oomFile, descriptors = descriptors[0], descriptors[1:]
 	}
 	defer closeAll(descriptors...)
 	unix.Umask(0o022)
-	if err := enterRoot(r.setup); err != nil {
-		return err
+	if err := enterRoot(root); err != nil {
+		return nil, err
 	}
 	slowMonitorThread()
 	if r.nullDevice, err = unix.Open(os.DevNull, unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
-		return err
+		return nil, err
 	}
 	r.stdout, r.stderr = make([]byte, 0, maxInlineOutputBytes), make([]byte, 0, stderrBufferBytes)
-	if err := errors.Join(r.inputs.open(), r.workspace.open(r.setup), r.planner.configure(r.setup)); err != nil {
+	if err := errors.Join(r.inputs.open(), joinCgroups(descriptors)); err != nil {
+		return nil, err
+	}
+	return root, r.replies.send(&sandboxpb.Reply{})
+}
+
+func (r *runner) setUpJob(root *sandboxpb.Root) error {
+	r.setup = &sandboxpb.Setup{}
+	if _, err := r.requests.read(r.setup); err != nil {
 		return err
 	}
-	if err := confineThread(r.setup, descriptors); err != nil {
+	r.requests.buffer = nil
+	if err := errors.Join(r.workspace.open(r.setup), r.planner.configure(root, r.setup)); err != nil {
+		return err
+	}
+	if err := confineThread(r.setup, r.oomFile >= 0); err != nil {
 		return err
 	}
 	return r.replies.send(&sandboxpb.Reply{})
@@ -86,11 +106,15 @@ func (r *runner) setUp() error {
 
 func (r *runner) serveRequest() error {
 	request := &sandboxpb.Request{}
+	r.pool.waitForRequest()
 	descriptors, err := r.requests.read(request)
 	if err != nil {
 		return err
 	}
 	if len(request.Command) > 0 {
+		if len(r.planner.plans) == maxCachedCommands {
+			r.pool.killProcesses()
+		}
 		if err := r.planner.setCommand(string(request.Command)); err != nil {
 			return err
 		}
@@ -98,7 +122,7 @@ func (r *runner) serveRequest() error {
 	if err := r.inputs.present(request); err != nil {
 		return fmt.Errorf("present input: %w", err)
 	}
-	task := &execution{runner: r, request: request, stdin: -1, stdoutPipe: [2]int{-1, -1}}
+	task := newExecution(r, request)
 	if request.Shell != nil {
 		task.shellDescriptors = descriptors
 	} else if len(descriptors) > 0 {

@@ -53,9 +53,9 @@ type Spec struct {
 // Task is one run of a command.
 type Task struct {
 	Command string
-	// Input is standard input and $MOBULA_INPUT_FILE. If it is nil, Stdin is piped to the task.
+	// Input is $MOBULA_INPUT_FILE, and standard input unless Stdin is set.
 	Input *File
-	// Stdin is not read after RunTask returns, unless RunTask's context has ended.
+	// Stdin is piped to the task. It is not read after RunTask returns, unless RunTask's context has ended.
 	Stdin    io.Reader
 	Sidecars []File
 	// InputURL is $MOBULA_INPUT.
@@ -95,7 +95,7 @@ const (
 )
 
 func (s *Sandbox) create(ctx context.Context) (err error) {
-	spare := s.manager.takeSpare()
+	spare := s.manager.takeSpare(s.spec)
 	if s.directory, s.runner = spare.directory, spare.runner; s.runner == nil {
 		if s.directory, err = s.manager.createDirectory(); err != nil {
 			return err
@@ -110,10 +110,10 @@ func (s *Sandbox) create(ctx context.Context) (err error) {
 		s.assetNames = append(s.assetNames, []byte(asset.Name))
 	}
 	// A spare runner may have been killed while it waited.
-	if s.runner != nil && s.configureRunner(ctx) == nil {
-		return nil
+	if s.runner != nil {
+		_ = s.configureRunner(ctx)
 	}
-	return s.startRunner(ctx)
+	return s.initialize(ctx)
 }
 
 func (m *Manager) allocateName() string {
@@ -153,7 +153,6 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 				return nil, err
 			}
 		}
-		task.Stdin = nil
 	}
 	return s.execute(ctx, request, task)
 }

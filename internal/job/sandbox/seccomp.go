@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"unsafe"
@@ -17,7 +18,14 @@ const (
 	seccompArgumentsOffset    = 16
 
 	x32SyscallBit = 0x40000000
+
+	// ptraceKeyArgument is the index of an argument that ptrace itself ignores.
+	ptraceKeyArgument = 4
 )
+
+// ptraceKey admits the runner's own ptrace calls. Tasks can read neither the runner's memory nor the filter.
+// The runtime seeds the generator, which is ChaCha8, from the kernel.
+var ptraceKey = rand.Uint64() | 1 //nolint:gosec // See above.
 
 // The preallocating ioctls: FS_IOC_RESVSP, FS_IOC_RESVSP64 and FS_IOC_ZERO_RANGE.
 var preallocationIoctls = []uint32{0x40305828, 0x4030582a, 0x40305839}
@@ -34,7 +42,41 @@ var unavailableSyscalls = []uint32{
 	unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL, unix.SYS_MQ_OPEN,
 	unix.SYS_BPF, unix.SYS_PERF_EVENT_OPEN, unix.SYS_USERFAULTFD, unix.SYS_IO_URING_SETUP, unix.SYS_FANOTIFY_INIT,
 	unix.SYS_OPEN_BY_HANDLE_AT, unix.SYS_SETNS, unix.SYS_CLONE3, unix.SYS_SYSLOG, unix.SYS_QUOTACTL, unix.SYS_QUOTACTL_FD,
-	unix.SYS_PTRACE, unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PIDFD_GETFD, unix.SYS_MEMFD_SECRET,
+	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PIDFD_GETFD, unix.SYS_MEMFD_SECRET,
+}
+
+var allowSyscall = bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
+
+func failSyscall(errno unix.Errno) bpf.Instruction {
+	return bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}
+}
+
+// returnIf returns result if the loaded word passes test with any of values.
+func returnIf(test bpf.JumpTest, result bpf.Instruction, values ...uint32) (block []bpf.Instruction) {
+	for _, value := range values {
+		block = append(block, bpf.JumpIf{Cond: test, Val: value, SkipFalse: 1}, result)
+	}
+	return block
+}
+
+// loadArgument loads the low half of an argument, or with half 1 the high half.
+func loadArgument(argumentIndex, half uint32) bpf.Instruction {
+	return bpf.LoadAbsolute{Off: seccompArgumentsOffset + 8*argumentIndex + 4*half, Size: 4}
+}
+
+// checkArgument decides one system call by tests on the low half of an argument.
+func checkArgument(number, argumentIndex uint32, tests []bpf.Instruction, otherwise bpf.Instruction) []bpf.Instruction {
+	return slices.Concat([]bpf.Instruction{
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(tests) + 2)},
+		loadArgument(argumentIndex, 0),
+	}, tests, []bpf.Instruction{otherwise})
+}
+
+// allowIfEqual are tests that allow the call if all 64 bits of an argument, whose low half is loaded, equal value.
+func allowIfEqual(argumentIndex uint32, value uint64) []bpf.Instruction {
+	return slices.Concat(
+		[]bpf.Instruction{bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(value), SkipFalse: 3}, loadArgument(argumentIndex, 1)},
+		returnIf(bpf.JumpEqual, allowSyscall, uint32(value>>32)))
 }
 
 // buildSeccompFilter returns a filter that the runner and its tasks share. Mounting
@@ -47,28 +89,14 @@ func buildSeccompFilter() []bpf.Instruction {
 		bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS},
 		bpf.LoadAbsolute{Off: seccompNumberOffset, Size: 4},
 	}
-	allow := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
-	fail := func(errno unix.Errno) bpf.Instruction {
-		return bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}
-	}
-	returnIf := func(test bpf.JumpTest, result bpf.Instruction, values ...uint32) (block []bpf.Instruction) {
-		for _, value := range values {
-			block = append(block, bpf.JumpIf{Cond: test, Val: value, SkipFalse: 1}, result)
-		}
-		return block
-	}
-	checkArgument := func(number, argumentIndex uint32, tests []bpf.Instruction, otherwise bpf.Instruction) []bpf.Instruction {
-		return slices.Concat([]bpf.Instruction{
-			bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(tests) + 2)},
-			bpf.LoadAbsolute{Off: seccompArgumentsOffset + 8*argumentIndex, Size: 4},
-		}, tests, []bpf.Instruction{otherwise})
-	}
+	allow, fail := allowSyscall, failSyscall
 	denyUserNamespace := returnIf(bpf.JumpBitsSet, fail(unix.EPERM), unix.CLONE_NEWUSER)
 
 	return slices.Concat(program,
 		returnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
 		checkArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
 		checkArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
+		checkArgument(unix.SYS_PTRACE, ptraceKeyArgument, allowIfEqual(ptraceKeyArgument, ptraceKey), fail(unix.ENOSYS)),
 		// A process may change the resource limits of any other of its user, the runner included.
 		checkArgument(unix.SYS_PRLIMIT64, 0, returnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
 		checkArgument(unix.SYS_IOPRIO_SET, 2, returnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),

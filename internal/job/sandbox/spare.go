@@ -7,60 +7,58 @@ import (
 	"sync"
 )
 
-// spareRunner is the part of a sandbox that does not depend on the job: empty directories, namespaces and a process that
-// waits for its setup. It has run no task. A node prepares one whenever it closes a sandbox, which is when a job has ended.
+// spareRunner is the part of a sandbox that does not depend on the job: empty directories, namespaces, a root file system, a cgroup and
+// a process that waits for its setup. It has run no task. A node prepares spares at its start and whenever it closes a sandbox.
 type spareRunner struct {
 	directory string
 	runner    *runnerHandle
 }
 
-type spareSlot struct {
-	// mutex is held while a spare is prepared. takeSpare does not wait for that.
+type spareStock struct {
+	runners chan spareRunner
+	// mutex is held while spares are prepared. takeSpare does not wait for that.
 	mutex    sync.Mutex
-	spare    spareRunner
 	isClosed bool
 }
 
-// takeSpare returns the zero value if there is no spare.
-func (m *Manager) takeSpare() (spare spareRunner) {
-	if m.spareSlot.mutex.TryLock() {
-		spare, m.spareSlot.spare = m.spareSlot.spare, spareRunner{}
-		m.spareSlot.mutex.Unlock()
+// takeSpare returns the zero value if there is no spare that suits spec.
+func (m *Manager) takeSpare(spec Spec) (spare spareRunner) {
+	if !spec.HasTerminal {
+		select {
+		case spare = <-m.spares.runners:
+		default:
+		}
 	}
 	return spare
 }
 
-// prepareSpare ignores errors, since the next sandbox meets and reports them.
+// prepareSpare adds one spare if there is room. It ignores errors, since the next sandbox meets and reports them.
 func (m *Manager) prepareSpare() {
-	slot := &m.spareSlot
-	if !m.config.KeepsSpare || !slot.mutex.TryLock() {
+	m.spares.mutex.Lock()
+	defer m.spares.mutex.Unlock()
+	if m.spares.isClosed || len(m.spares.runners) == cap(m.spares.runners) {
 		return
 	}
-	defer slot.mutex.Unlock()
-	if slot.isClosed || slot.spare.runner != nil {
-		return
-	}
-	spare := spareRunner{runner: &runnerHandle{requests: frameWriter{socket: -1}}}
+	var spare spareRunner
 	var err error
-	if spare.directory, err = m.createDirectory(); err == nil && spare.runner.launch(&m.launcher, spare.directory) == nil {
-		slot.spare = spare
-	} else {
-		m.removeSpare(spare)
+	if spare.directory, err = m.createDirectory(); err == nil {
+		spare.runner, err = m.prepareRunner(spare.directory, false)
 	}
+	if err != nil {
+		m.removeDirectory(spare.directory)
+		return
+	}
+	m.spares.runners <- spare
 }
 
-func (m *Manager) closeSpareSlot() {
-	m.spareSlot.mutex.Lock()
-	defer m.spareSlot.mutex.Unlock()
-	if m.spareSlot.spare.runner != nil {
-		m.removeSpare(m.spareSlot.spare)
+func (m *Manager) closeSpares() {
+	m.spares.mutex.Lock()
+	defer m.spares.mutex.Unlock()
+	m.spares.isClosed = true
+	for spare := m.takeSpare(Spec{}); spare.runner != nil; spare = m.takeSpare(Spec{}) {
+		spare.runner.stop()
+		m.removeDirectory(spare.directory)
 	}
-	m.spareSlot.spare, m.spareSlot.isClosed = spareRunner{}, true
-}
-
-func (m *Manager) removeSpare(spare spareRunner) {
-	spare.runner.stop()
-	m.removeDirectory(spare.directory)
 }
 
 // createDirectory returns the path of a sandbox's directory, also with an error.

@@ -16,6 +16,8 @@ type spawnRequest struct {
 	environment **byte
 	// descriptors become 0, 1 and 2. All are above 2.
 	descriptors [3]int
+	// ptraceKey, unless it is 0, makes the child call PTRACE_TRACEME. Only amd64 implements it.
+	ptraceKey uint64
 	// errno is set by a child that could not execute the program.
 	errno uintptr
 	// pidfd is set with CLONE_PIDFD.
@@ -43,9 +45,24 @@ type process struct {
 	pid     int
 	// status is as bash reports it, and negative until the process is reaped.
 	status int
+	// persistent is set instead of request if the stage runs in a persistent process.
+	persistent *persistentStage
 }
 
-func spawnProcess(program program, descriptors [3]int, needsPidfd bool) (process, error) {
+func (p *process) getExecuteError() unix.Errno {
+	if p.request == nil {
+		return 0
+	}
+	return unix.Errno(p.request.errno)
+}
+
+type spawnOptions struct {
+	needsPidfd bool
+	// isTraced stops the child after its execve, as the runner's tracee.
+	isTraced bool
+}
+
+func spawnProcess(program program, descriptors [3]int, options spawnOptions) (process, error) {
 	path, err := syscall.BytePtrFromString(program.path)
 	if err != nil {
 		return process{}, err
@@ -59,8 +76,11 @@ func spawnProcess(program program, descriptors [3]int, needsPidfd bool) (process
 		descriptors: descriptors, pidfd: -1,
 	}
 	flags := uintptr(unix.CLONE_VM | unix.SIGCHLD)
-	if needsPidfd {
+	if options.needsPidfd {
 		flags |= unix.CLONE_PIDFD
+	}
+	if options.isTraced {
+		request.ptraceKey = ptraceKey
 	}
 	pid := cloneAndExecute(flags, request)
 	if pid < 0 {

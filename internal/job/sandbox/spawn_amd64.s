@@ -4,6 +4,7 @@
 #define SYS_clone 56
 #define SYS_execve 59
 #define SYS_exit 60
+#define SYS_ptrace 101
 #define SYS_dup3 292
 
 // func cloneAndExecute(flags uintptr, request *spawnRequest) int
@@ -35,6 +36,17 @@ duplicate:
 	CMPQ  SI, $3
 	JNE   duplicate
 
+	MOVQ  spawnRequest_ptraceKey(BX), R8
+	TESTQ R8, R8
+	JZ    execute
+	XORL  DI, DI // PTRACE_TRACEME
+	MOVL  $SYS_ptrace, AX
+	SYSCALL
+	XORL  R8, R8
+	TESTQ AX, AX
+	JS    failed
+
+execute:
 	MOVQ spawnRequest_path(BX), DI
 	MOVQ spawnRequest_arguments(BX), SI
 	MOVQ spawnRequest_environment(BX), DX

@@ -43,7 +43,7 @@ func (e *execution) newStageFailure(failed shell.StageFailure, child process) *s
 		return newDiskFailure(e.setup.DiskLimitBytes)
 	}
 	message := failed.String()
-	if errno := unix.Errno(child.request.errno); errno != 0 {
+	if errno := child.getExecuteError(); errno != 0 {
 		message += ": cannot execute: " + errno.Error()
 	}
 	return &sandboxpb.Failure{Code: string(api.NonZeroExit), ExitCode: int32(failed.Status), Message: []byte(message)}

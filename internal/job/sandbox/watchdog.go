@@ -43,9 +43,15 @@ func newWatchdog(r *runner) watchdog {
 	now := time.Now()
 	w := watchdog{runner: r, start: now, lastCheck: now, minInterval: maxCheckInterval}
 	if r.oomFile < 0 {
-		w.cpuTime, w.minInterval = getCPUTime(unix.RUSAGE_CHILDREN), minCheckInterval
+		w.cpuTime, w.minInterval = getCPUTime(unix.RUSAGE_CHILDREN)+r.pool.getCPUTime(), minCheckInterval
 	}
 	w.nextCheck = now.Add(min(w.minInterval, time.Duration(r.setup.TimeoutNanoseconds)))
+	// Persistent processes outlive short tasks, so the interval runs on from one task to the next.
+	if len(r.pool.stages) == 0 {
+		r.lastCheck = now
+	} else if due := r.lastCheck.Add(maxCheckInterval); due.Before(w.nextCheck) {
+		w.nextCheck = due
+	}
 	return w
 }
 
@@ -67,7 +73,8 @@ func (w *watchdog) check() (failure *sandboxpb.Failure, err error) {
 	if remaining := time.Duration(w.runner.setup.TimeoutNanoseconds) - age; remaining > 0 {
 		interval = min(interval, remaining)
 	}
-	w.nextCheck = time.Now().Add(interval)
+	w.runner.lastCheck = time.Now()
+	w.nextCheck = w.runner.lastCheck.Add(interval)
 	return failure, err
 }
 
@@ -89,7 +96,7 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 		return failure, nil
 	}
 	if w.runner.oomFile < 0 {
-		if usage.exceedsMemory(setup.MemoryLimitBytes, workspace.measureSharedMemory()) {
+		if usage.exceedsMemory(setup.MemoryLimitBytes+w.runner.pool.getMemoryBytes(), workspace.measureSharedMemory()) {
 			return newMemoryFailure(setup.MemoryLimitBytes), nil
 		}
 		w.throttleCPU(usage.cpuTime + getCPUTime(unix.RUSAGE_CHILDREN))
@@ -118,7 +125,13 @@ func (w *watchdog) throttleCPU(cpuTime time.Duration) {
 	if w.cpuDebt > cpuBurst {
 		signalAll(unix.SIGSTOP)
 		w.isStopped = true
-	} else if w.isStopped {
+	} else {
+		w.resumeProcesses()
+	}
+}
+
+func (w *watchdog) resumeProcesses() {
+	if w.isStopped {
 		signalAll(unix.SIGCONT)
 		w.isStopped = false
 	}

@@ -47,6 +47,16 @@ type writableDirectory struct {
 }
 
 func (w *workspace) open(setup *sandboxpb.Setup) (err error) {
+	// The size is a backstop above the memory limit, which counts these files.
+	size := fmt.Sprint("size=", getBackstop(setup.MemoryLimitBytes))
+	if err := unix.Mount("", sharedMemoryPath, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, size); err != nil {
+		return fmt.Errorf("limit the size of %s: %w", sharedMemoryPath, err)
+	}
+	if len(setup.Assets) > 0 {
+		if err := mountPrivateView(linkedAssetsPath, emptyPath, assetsPath); err != nil {
+			return err
+		}
+	}
 	for _, asset := range setup.Assets {
 		w.assets = append(w.assets, string(asset))
 	}

@@ -23,8 +23,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Setup is a runner's first request. With cgroups it carries descriptors:
-// the file that counts OOM kills, then one file to join for each hierarchy.
+// Root is a runner's first request, and does not depend on the job. With cgroups it carries
+// descriptors: the file that counts OOM kills, then one file to join for each hierarchy.
+type Root struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ToolDirectories [][]byte               `protobuf:"bytes,1,rep,name=tool_directories,json=toolDirectories,proto3" json:"tool_directories,omitempty"`
+	PrivatePaths    [][]byte               `protobuf:"bytes,2,rep,name=private_paths,json=privatePaths,proto3" json:"private_paths,omitempty"`
+	HasTerminal     bool                   `protobuf:"varint,3,opt,name=has_terminal,json=hasTerminal,proto3" json:"has_terminal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Root) Reset() {
+	*x = Root{}
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Root) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Root) ProtoMessage() {}
+
+func (x *Root) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Root.ProtoReflect.Descriptor instead.
+func (*Root) Descriptor() ([]byte, []int) {
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Root) GetToolDirectories() [][]byte {
+	if x != nil {
+		return x.ToolDirectories
+	}
+	return nil
+}
+
+func (x *Root) GetPrivatePaths() [][]byte {
+	if x != nil {
+		return x.PrivatePaths
+	}
+	return nil
+}
+
+func (x *Root) GetHasTerminal() bool {
+	if x != nil {
+		return x.HasTerminal
+	}
+	return false
+}
+
+// Setup is a runner's second request.
 type Setup struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	JobId              string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -35,9 +96,6 @@ type Setup struct {
 	ReserveBytes       int64                  `protobuf:"varint,6,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	Assets             [][]byte               `protobuf:"bytes,7,rep,name=assets,proto3" json:"assets,omitempty"`
 	HasInit            bool                   `protobuf:"varint,8,opt,name=has_init,json=hasInit,proto3" json:"has_init,omitempty"`
-	ToolDirectories    [][]byte               `protobuf:"bytes,9,rep,name=tool_directories,json=toolDirectories,proto3" json:"tool_directories,omitempty"`
-	PrivatePaths       [][]byte               `protobuf:"bytes,10,rep,name=private_paths,json=privatePaths,proto3" json:"private_paths,omitempty"`
-	HasTerminal        bool                   `protobuf:"varint,11,opt,name=has_terminal,json=hasTerminal,proto3" json:"has_terminal,omitempty"`
 	// keeps_priority is set for the trial task only.
 	KeepsPriority bool `protobuf:"varint,12,opt,name=keeps_priority,json=keepsPriority,proto3" json:"keeps_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -46,7 +104,7 @@ type Setup struct {
 
 func (x *Setup) Reset() {
 	*x = Setup{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[0]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -58,7 +116,7 @@ func (x *Setup) String() string {
 func (*Setup) ProtoMessage() {}
 
 func (x *Setup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[0]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -71,7 +129,7 @@ func (x *Setup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setup.ProtoReflect.Descriptor instead.
 func (*Setup) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{0}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Setup) GetJobId() string {
@@ -130,27 +188,6 @@ func (x *Setup) GetHasInit() bool {
 	return false
 }
 
-func (x *Setup) GetToolDirectories() [][]byte {
-	if x != nil {
-		return x.ToolDirectories
-	}
-	return nil
-}
-
-func (x *Setup) GetPrivatePaths() [][]byte {
-	if x != nil {
-		return x.PrivatePaths
-	}
-	return nil
-}
-
-func (x *Setup) GetHasTerminal() bool {
-	if x != nil {
-		return x.HasTerminal
-	}
-	return false
-}
-
 func (x *Setup) GetKeepsPriority() bool {
 	if x != nil {
 		return x.KeepsPriority
@@ -177,7 +214,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[1]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +226,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[1]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +239,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{1}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetCommand() []byte {
@@ -258,7 +295,7 @@ type Shell struct {
 
 func (x *Shell) Reset() {
 	*x = Shell{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +307,7 @@ func (x *Shell) String() string {
 func (*Shell) ProtoMessage() {}
 
 func (x *Shell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[2]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +320,7 @@ func (x *Shell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shell.ProtoReflect.Descriptor instead.
 func (*Shell) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{2}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Shell) GetCommand() []byte {
@@ -310,7 +347,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +359,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +372,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{3}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *File) GetName() []byte {
@@ -368,7 +405,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +417,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +430,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{4}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetStdout() []byte {
@@ -436,7 +473,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +485,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +498,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{5}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Failure) GetCode() string {
@@ -496,7 +533,11 @@ var File_internal_job_sandbox_sandboxpb_sandbox_proto protoreflect.FileDescripto
 
 const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\n" +
-	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\xb6\x03\n" +
+	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"y\n" +
+	"\x04Root\x12)\n" +
+	"\x10tool_directories\x18\x01 \x03(\fR\x0ftoolDirectories\x12#\n" +
+	"\rprivate_paths\x18\x02 \x03(\fR\fprivatePaths\x12!\n" +
+	"\fhas_terminal\x18\x03 \x01(\bR\vhasTerminal\"\xc3\x02\n" +
 	"\x05Setup\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tcpu_limit\x18\x02 \x01(\x01R\bcpuLimit\x12,\n" +
@@ -505,11 +546,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x13timeout_nanoseconds\x18\x05 \x01(\x03R\x12timeoutNanoseconds\x12#\n" +
 	"\rreserve_bytes\x18\x06 \x01(\x03R\freserveBytes\x12\x16\n" +
 	"\x06assets\x18\a \x03(\fR\x06assets\x12\x19\n" +
-	"\bhas_init\x18\b \x01(\bR\ahasInit\x12)\n" +
-	"\x10tool_directories\x18\t \x03(\fR\x0ftoolDirectories\x12#\n" +
-	"\rprivate_paths\x18\n" +
-	" \x03(\fR\fprivatePaths\x12!\n" +
-	"\fhas_terminal\x18\v \x01(\bR\vhasTerminal\x12%\n" +
+	"\bhas_init\x18\b \x01(\bR\ahasInit\x12%\n" +
 	"\x0ekeeps_priority\x18\f \x01(\bR\rkeepsPriority\"\xd1\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
@@ -548,19 +585,20 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP() []byte {
 	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescData
 }
 
-var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_goTypes = []any{
-	(*Setup)(nil),   // 0: mobula.sandbox.Setup
-	(*Request)(nil), // 1: mobula.sandbox.Request
-	(*Shell)(nil),   // 2: mobula.sandbox.Shell
-	(*File)(nil),    // 3: mobula.sandbox.File
-	(*Reply)(nil),   // 4: mobula.sandbox.Reply
-	(*Failure)(nil), // 5: mobula.sandbox.Failure
+	(*Root)(nil),    // 0: mobula.sandbox.Root
+	(*Setup)(nil),   // 1: mobula.sandbox.Setup
+	(*Request)(nil), // 2: mobula.sandbox.Request
+	(*Shell)(nil),   // 3: mobula.sandbox.Shell
+	(*File)(nil),    // 4: mobula.sandbox.File
+	(*Reply)(nil),   // 5: mobula.sandbox.Reply
+	(*Failure)(nil), // 6: mobula.sandbox.Failure
 }
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
-	3, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
-	2, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
-	5, // 2: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
+	4, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
+	3, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
+	6, // 2: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -579,7 +617,7 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc), len(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

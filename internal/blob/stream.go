@@ -1,0 +1,111 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"strings"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+)
+
+// prefetchChunkCount is the number of chunks that a scan reads ahead.
+const prefetchChunkCount = 3
+
+// scanChunks is forEachChunk for bytes that are read once: it reads ahead while consume runs, and bypasses
+// the page cache, which costs ten times as much CPU time to fill as the read itself (journal/compose.md).
+func (c *largeCopy) scanChunks(ctx context.Context, start, end int64, consume func(chunk []byte, offset int64) error) error {
+	type pendingRead struct {
+		buffer *chunkBuffer
+		chunk  []byte
+		result chan error
+	}
+	var queue []pendingRead
+	defer func() {
+		for _, read := range queue {
+			_ = <-read.result //nolint:staticcheck // The scan has already failed.
+			chunkBuffers.Put(read.buffer)
+		}
+	}()
+	for offset, next := start, start; offset < end; offset += chunkSize {
+		if c.store.ctx.Err() != nil {
+			return errClosed
+		}
+		for ; next < end && len(queue) <= prefetchChunkCount; next += chunkSize {
+			buffer := chunkBuffers.Get().(*chunkBuffer)
+			read := pendingRead{buffer, buffer[:min(chunkSize, end-next)], make(chan error, 1)}
+			go func(offset int64) { read.result <- c.readAt(directFS{c.store.fs}, read.chunk, offset) }(next)
+			queue = append(queue, read)
+		}
+		read := queue[0]
+		queue = queue[1:]
+		err := cmp.Or(<-read.result, ctx.Err())
+		if err == nil {
+			err = consume(read.chunk, offset)
+		}
+		if chunkBuffers.Put(read.buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// directFS opens data files with O_DIRECT, for reads that start at a block boundary and fit in a chunkBuffer.
+type directFS struct{ vfs.FS }
+
+func (fs directFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err == nil && strings.HasSuffix(path, dataSuffix) && enableDirectIO(file) {
+		return directFile{file}, nil
+	}
+	return file, err
+}
+
+type directFile struct{ vfs.File }
+
+func (f directFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if len(destination)%directIOAlignment == 0 && uintptr(unsafe.Pointer(unsafe.SliceData(destination)))%directIOAlignment == 0 {
+		return f.File.ReadAt(destination, offset)
+	}
+	buffer := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buffer)
+	count, err := f.File.ReadAt(buffer[:roundUp(int64(len(destination)), directIOAlignment)], offset)
+	if count >= len(destination) {
+		err = nil
+	}
+	return copy(destination, buffer[:count]), err
+}
+
+// Stream is a copy larger than MaxSmallSize, in whatever files it has. It outlives a deletion of the copy until Close.
+type Stream struct{ large *largeCopy }
+
+// OpenStream does not wait for a consolidation.
+func (s *Store) OpenStream(id *blobpb.WriteID) (*Stream, error) {
+	c, err := s.openLargeCopy(makeKey(id))
+	if err != nil {
+		return nil, err
+	}
+	return &Stream{c}, nil
+}
+
+// GetPlainPath returns the File.Path that OpenFile would return at once, or "" if it would have to wait.
+func (s *Stream) GetPlainPath() string {
+	if !s.large.isPlain() {
+		return ""
+	}
+	return s.large.path + dataSuffix
+}
+
+// CopyTo writes the verified bytes.
+func (s *Stream) CopyTo(ctx context.Context, output io.Writer) error {
+	return s.large.scanChunks(ctx, 0, s.large.entry.getSize(), func(chunk []byte, _ int64) error {
+		_, err := output.Write(chunk)
+		return err
+	})
+}
+
+// Close releases the copy. It is called once, after CopyTo has returned.
+func (s *Stream) Close() { s.large.release() }

@@ -1,0 +1,115 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+// A command that only reads stdin gets a large input through a pipe. It then waits for no consolidation of a multipart object's
+// parts, and the read bypasses the page cache. $MOBULA_INPUT_FILE is a sparse placeholder of the right size, and a write lease
+// blocks any open of it. The attempt is then void, and the job's later ones get the real file. See journal/compose.md.
+
+const (
+	leasePollInterval = 50 * time.Millisecond
+	// minStreamedBytes is the size from which a plain file that is not cached is streamed too.
+	minStreamedBytes = 16 << 20
+)
+
+// streamInput sets the task's input, unless the task needs a file or is better served by one.
+func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
+	j, pinned := e.attempt.job, e.attempt.task.Input
+	source := pinned.Object.Blob
+	id := e.agent.findLocalCopy(source)
+	if source.GetSize() <= blob.MaxSmallSize || id == nil || e.attempt.isRemote || j.shell != nil || j.opensInputFile.Load() ||
+		!shell.ReadsStdinOnce(e.plan.Stages[0].Commands[0]) {
+		return false
+	}
+	stream, err := e.agent.config.Store.OpenStream(id)
+	if err != nil {
+		return false // openPinned meets and reports it.
+	}
+	e.cleanups = append(e.cleanups, stream.Close)
+	if path := stream.GetPlainPath(); path != "" && (source.Size < minStreamedBytes || isMostlyCached(path, source.Size)) {
+		return false
+	}
+	placeholder, err := e.createPlaceholder(source.Size)
+	if err != nil {
+		return false // The kernel or the file system grants no leases.
+	}
+	reader, writer, err := sandbox.NewStdinPipe()
+	if err != nil {
+		return false
+	}
+	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
+		if waitForOpen(ctx, placeholder, commandEnded) {
+			j.opensInputFile.Store(true)
+			return replacementError{proto.CloneOf(&e.attempt.task)}
+		}
+		return nil
+	})
+	task.Input = &sandbox.File{Name: job.GetFileName(pinned.Key), Path: placeholder.Name()}
+	task.Stdin = reader
+	e.startPipedInput(reader, writer, func(ctx context.Context) error {
+		if err := stream.CopyTo(ctx, writer); err != nil {
+			return fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+		return nil
+	})
+	return true
+}
+
+// isMostlyCached is false where the kernel lacks cachestat.
+func isMostlyCached(path string, size int64) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var statistics unix.Cachestat_t
+	err = unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &statistics, 0)
+	return err == nil && int64(statistics.Cache)*int64(os.Getpagesize()) > size/2
+}
+
+func (e *execution) createPlaceholder(size int64) (*os.File, error) {
+	file, err := os.CreateTemp(e.agent.config.Directory, "placeholder-")
+	if err != nil {
+		return nil, err
+	}
+	e.cleanups = append(e.cleanups, func() { _, _ = file.Close(), os.Remove(file.Name()) })
+	if err := errors.Join(file.Truncate(size), file.Chmod(0o444)); err != nil {
+		return nil, err
+	}
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
+		return nil, err
+	}
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETOWN, 0) // An open then sends no SIGIO.
+	return file, err
+}
+
+// waitForOpen reports whether any process has tried to open the placeholder before commandEnded was closed.
+func waitForOpen(ctx context.Context, placeholder *os.File, commandEnded <-chan struct{}) bool {
+	for hasEnded := false; !hasEnded; {
+		select {
+		case <-time.After(leasePollInterval):
+		case <-commandEnded:
+			hasEnded = true
+		case <-ctx.Done():
+			return false
+		}
+		if lease, err := unix.FcntlInt(placeholder.Fd(), unix.F_GETLEASE, 0); err != nil || lease != unix.F_WRLCK {
+			return true
+		}
+	}
+	return false
+}

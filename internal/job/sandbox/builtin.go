@@ -1,0 +1,159 @@
+package sandbox
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sys/unix"
+)
+
+// The runner itself plays a pipeline's first stage if that only copies or decompresses a small input. It computes the whole output
+// before any stage starts. Unless that succeeds, as the program would without a message, the program runs. See journal/persistent-processes.md.
+
+const (
+	maxBuiltinCompressedBytes = 256 << 10
+	maxBuiltinOutputBytes     = 1 << 20
+
+	gzipMagic = "\x1f\x8b"
+	// gzipFlagsOffset is the position of a member's flags, of which gzip refuses gzipReservedFlags.
+	gzipFlagsOffset   = 3
+	gzipReservedFlags = 0xe0
+	// gnuGzipMarker is in the help text of GNU gzip. Other implementations accept other formats.
+	gnuGzipMarker = "bug-gzip@gnu.org"
+)
+
+// builtinKind is a program that the runner can play.
+type builtinKind int
+
+const (
+	noBuiltin builtinKind = iota
+	catBuiltin
+	gzipBuiltin
+)
+
+// identifyBuiltin accepts only the programs that the system's packages install.
+func identifyBuiltin(path string) builtinKind {
+	resolved, _ := filepath.EvalSymlinks(path)
+	switch resolved {
+	case "/usr/bin/cat", "/bin/cat":
+		return catBuiltin
+	case "/usr/bin/gzip", "/bin/gzip":
+		if content, _ := os.ReadFile(resolved); bytes.Contains(content, []byte(gnuGzipMarker)) {
+			return gzipBuiltin
+		}
+	}
+	return noBuiltin
+}
+
+var gzipLongOptions = map[string]string{
+	"--stdout": "-c", "--to-stdout": "-c", "--decompress": "-d", "--uncompress": "-d", "--force": "-f", "--quiet": "-q",
+}
+
+// builtinRunner holds the buffers of the runner's own stage.
+type builtinRunner struct {
+	decompressor gzip.Reader
+	output       []byte
+}
+
+// computeOutput returns what the program would print, if it would succeed. input is the content of inputFile, which is the stage's stdin.
+func (b *builtinRunner) computeOutput(kind builtinKind, call program, inputFile string, input []byte) (output []byte, ok bool) {
+	arguments := call.arguments[1:]
+	hasOperand := len(arguments) > 0 && arguments[len(arguments)-1] == inputFile
+	if hasOperand || len(arguments) > 0 && arguments[len(arguments)-1] == "-" {
+		arguments = arguments[:len(arguments)-1]
+	}
+	if kind == catBuiltin {
+		return input, len(arguments) == 0
+	}
+	var options string
+	for _, argument := range arguments {
+		if short, isLong := gzipLongOptions[argument]; isLong {
+			argument = short
+		}
+		letters, isOption := strings.CutPrefix(argument, "-")
+		if !isOption || letters == "" || strings.Trim(letters, "cdfq") != "" {
+			return nil, false
+		}
+		options += letters
+	}
+	hasOption := func(letter rune) bool { return strings.ContainsRune(options, letter) }
+	hasVariable := slices.ContainsFunc(call.environment, func(entry *byte) bool { return entry != nil && strings.HasPrefix(viewCString(entry), "GZIP=") })
+	if !hasOption('d') || hasOperand && !hasOption('c') || hasVariable {
+		return nil, false
+	}
+	// gzip's other formats start with 0x1f too, or with PK.
+	if len(input) > 1 && input[0] != gzipMagic[0] && input[0] != 0 && !bytes.HasPrefix(input, []byte("PK")) {
+		return input, hasOption('f') && hasOption('c')
+	}
+	return b.decompress(input)
+}
+
+// decompress accepts one or more intact gzip members and nothing after them.
+func (b *builtinRunner) decompress(input []byte) (output []byte, ok bool) {
+	if len(input) == 0 || len(input) > maxBuiltinCompressedBytes {
+		return nil, false
+	}
+	if b.output == nil {
+		b.output = make([]byte, maxBuiltinOutputBytes)
+	}
+	size := 0
+	for reader := bytes.NewReader(input); reader.Len() > 0; {
+		member := input[len(input)-reader.Len():]
+		err := b.decompressor.Reset(reader)
+		if err != nil || member[gzipFlagsOffset]&gzipReservedFlags != 0 {
+			return nil, false
+		}
+		b.decompressor.Multistream(false)
+		for count := 0; err == nil && size < len(b.output); size += count {
+			count, err = b.decompressor.Read(b.output[size:])
+		}
+		if err != io.EOF { //nolint:errorlint // Only the unwrapped value is the end of a member.
+			return nil, false
+		}
+	}
+	return b.output[:size], true
+}
+
+// pipeFeeder writes the output of the runner's own stage. The pipe refers to the pages of data, so those must not change until the task ends.
+type pipeFeeder struct {
+	// pipe is -1 unless data is left.
+	pipe int
+	data []byte
+}
+
+func (f *pipeFeeder) start(pipe int, data []byte) error {
+	const defaultPipeBytes = 64 << 10
+	if size := len(data) + int(pageBytes); size > defaultPipeBytes {
+		_, _ = unix.FcntlInt(uintptr(pipe), unix.F_SETPIPE_SZ, min(size, streamBufferBytes))
+	}
+	f.pipe, f.data = pipe, data
+	return f.feed()
+}
+
+// feed writes what fits. A reader that has gone ends the stage, which passes like one that SIGPIPE ended.
+func (f *pipeFeeder) feed() (err error) {
+	if len(f.data) > 0 {
+		var count int
+		count, err = unix.Vmsplice(f.pipe, []unix.Iovec{newIovec(f.data)}, unix.SPLICE_F_NONBLOCK)
+		f.data = f.data[max(count, 0):]
+	}
+	if len(f.data) == 0 || errors.Is(err, unix.EPIPE) {
+		f.close()
+		return nil
+	}
+	if errors.Is(err, unix.EAGAIN) {
+		return nil
+	}
+	return err
+}
+
+func (f *pipeFeeder) close() {
+	closeAll(f.pipe)
+	f.pipe, f.data = -1, nil
+}

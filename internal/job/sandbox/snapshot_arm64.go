@@ -1,0 +1,8 @@
+package sandbox
+
+import "errors"
+
+// Every stage is started by execve on arm64.
+const supportsPersistence = false
+
+func installStub(int, bool) (stackLayout, error) { return stackLayout{}, errors.ErrUnsupported }

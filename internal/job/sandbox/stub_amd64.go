@@ -1,0 +1,221 @@
+package sandbox
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// A stub is the code that the runner adds to a persistent process. It is the handler of the SIGSYS that replaces exit_group.
+// It undoes everything that buildPersistentFilter lets a program do, reports the exit status, receives the next task's
+// descriptors and arguments, and resumes the dynamic linker. Its first page is writable. Code and saved memory are not.
+type stub struct {
+	variablesAddress, constantsAddress uint64
+	variables, constants               []byte
+	// startAddress is where the process continues after the snapshot.
+	startAddress uint64
+}
+
+const (
+	// maxStubCodeBytes bounds the constants besides the saved memory.
+	maxStubCodeBytes = 32 << 10
+
+	standardSignalCount = 31
+	signalMaskBytes     = 8
+	// Values of the kernel's signal interface on amd64.
+	signalIgnoreHandler   = 1
+	signalInfoFlag        = 0x4
+	signalRestorerFlag    = 0x4000000
+	signalStackDisable    = 2
+	seccompSignalCode     = 1
+	signalCodeOffset      = 8
+	contextArgumentOffset = 104
+)
+
+// The numbers of the registers in an instruction.
+const (
+	rax, rcx, rdx, rsp, rsi, rdi, r8, r9, r10 = 0, 1, 2, 4, 6, 7, 8, 9, 10
+)
+
+func (s *snapshot) getStubSize() uint64 {
+	size := int(pageBytes) + maxStubCodeBytes
+	for _, run := range s.runs {
+		size += len(run.data)
+	}
+	return uint64(size)
+}
+
+func appendWords(data []byte, words ...uint64) []byte {
+	for _, word := range words {
+		data = binary.LittleEndian.AppendUint64(data, word)
+	}
+	return data
+}
+
+// addVariable and addConstant return the address of their data.
+func (s *stub) addVariable(words ...uint64) uint64 {
+	address := s.variablesAddress + uint64(len(s.variables))
+	s.variables = appendWords(s.variables, words...)
+	return address
+}
+
+func (s *stub) addConstant(data []byte) uint64 {
+	address := s.constantsAddress + uint64(len(s.constants))
+	s.constants = append(s.constants, data...)
+	return address
+}
+
+func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*stub, error) {
+	s := &stub{variablesAddress: mapping.start, constantsAddress: mapping.start + uint64(pageBytes)}
+	var restoration assembler
+	for _, run := range saved.runs {
+		if run.data == nil {
+			restoration.zeroMemory(run.addressRange)
+		} else {
+			restoration.copyMemory(run.addressRange, s.addConstant(run.data))
+		}
+	}
+	filter, err := s.addFilter(buildPersistentFilter(allowsGetpid))
+	if err != nil {
+		return nil, err
+	}
+	status := s.addVariable(0)
+
+	var reset assembler
+	reset.loadRegister(rsp, saved.stackPointer)
+	reset.callKernel(unix.SYS_CLOSE_RANGE, 0, controlDescriptor-1, 0)
+	reset.callKernel(unix.SYS_CLOSE_RANGE, controlDescriptor+1, math.MaxUint32, 0)
+	s.resetSignals(&reset)
+	reset.callKernel(unix.SYS_BRK, saved.programBreak)
+	reset.unmapOthers(append(saved.mappings, mapping))
+	reset.code = append(reset.code, restoration.code...)
+	reset.callKernel(unix.SYS_GETRANDOM, saved.randomAddress, 16, 0)
+	reset.callKernel(unix.SYS_WRITE, controlDescriptor, status, 1)
+	// All other descriptors are closed, so the three that arrive become 0, 1 and 2.
+	reset.callKernel(unix.SYS_RECVMSG, controlDescriptor, s.addMessageHeader(saved), 0)
+	reset.loadRegister(rax, saved.programEntry)
+	reset.jumpTo(saved.resumeAddress)
+	resetAddress := s.addConstant(reset.code)
+
+	var handler assembler
+	handler.saveExitStatus(status)
+	handler.jumpTo(resetAddress)
+	handlerAddress := s.addConstant(handler.code)
+
+	// The handler never returns, but the kernel demands a restorer.
+	action := s.addVariable(handlerAddress, signalInfoFlag|signalRestorerFlag, handlerAddress, math.MaxUint64)
+	var start assembler
+	start.callKernel(unix.SYS_RT_SIGACTION, uint64(unix.SIGSYS), action, 0, signalMaskBytes)
+	start.callKernel(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, filter)
+	start.jumpTo(resetAddress)
+	s.startAddress = s.addConstant(start.code)
+	if s.constantsAddress+uint64(len(s.constants)) > mapping.end {
+		return nil, fmt.Errorf("the stub for %d mappings exceeds %d bytes", len(saved.mappings), maxStubCodeBytes)
+	}
+	return s, nil
+}
+
+// addFilter returns the address of a struct sock_fprog.
+func (s *stub) addFilter(filter []bpf.Instruction) (uint64, error) {
+	instructions, err := bpf.Assemble(filter)
+	if err != nil {
+		return 0, err
+	}
+	var encoded []byte
+	for _, raw := range instructions {
+		encoded = appendWords(encoded, uint64(raw.Op)|uint64(raw.Jt)<<16|uint64(raw.Jf)<<24|uint64(raw.K)<<32)
+	}
+	return s.addVariable(uint64(len(instructions)), s.addConstant(encoded)), nil
+}
+
+// addMessageHeader returns the address of a struct msghdr that scatters a message of stackLayout.encode over the stack.
+func (s *stub) addMessageHeader(saved *snapshot) uint64 {
+	layout, controlSize := saved.layout, unix.CmsgSpace(3*4)
+	vectors := s.addVariable(saved.stackPointer+8, uint64(8*layout.pointerCount), layout.stringsAddress, uint64(layout.stringsSize))
+	control := s.addVariable(make([]uint64, controlSize/8)...)
+	return s.addVariable(0, 0, vectors, 2, control, uint64(controlSize), 0)
+}
+
+func (s *stub) resetSignals(a *assembler) {
+	zeros := s.addConstant(appendWords(nil, 0, 0, 0, 0))
+	// Ignoring a signal discards it if it is pending, as an exit would.
+	a.callKernel(unix.SYS_RT_SIGACTION, uint64(unix.SIGPIPE), s.addConstant(appendWords(nil, signalIgnoreHandler, 0, 0, 0)), 0, signalMaskBytes)
+	for signal := unix.Signal(1); signal <= standardSignalCount; signal++ {
+		if signal != unix.SIGKILL && signal != unix.SIGSTOP && signal != unix.SIGSYS {
+			a.callKernel(unix.SYS_RT_SIGACTION, uint64(signal), zeros, 0, signalMaskBytes)
+		}
+	}
+	a.callKernel(unix.SYS_SIGALTSTACK, s.addConstant(appendWords(nil, 0, signalStackDisable, 0)), 0)
+	a.callKernel(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, zeros, 0, signalMaskBytes)
+}
+
+// assembler emits amd64 code that uses no stack and no relative address outside itself.
+type assembler struct{ code []byte }
+
+func (a *assembler) emit(code ...byte) { a.code = append(a.code, code...) }
+
+func (a *assembler) loadRegister(register byte, value uint64) {
+	a.emit(0x48|register>>3, 0xb8|register&7) // movabs $value,%register
+	a.code = appendWords(a.code, value)
+}
+
+// abortUnless ends the process unless the short conditional jump with this opcode is taken.
+func (a *assembler) abortUnless(jumpOpcode byte) {
+	a.emit(jumpOpcode, 7)
+	a.emit(0xb8, unix.SYS_EXIT, 0, 0, 0, 0x0f, 0x05) // mov $SYS_exit,%eax; syscall
+}
+
+// callKernel ends the process if the system call fails.
+func (a *assembler) callKernel(number uint64, arguments ...uint64) {
+	for index, argument := range arguments {
+		a.loadRegister([]byte{rdi, rsi, rdx, r10, r8, r9}[index], argument)
+	}
+	a.loadRegister(rax, number)
+	a.emit(0x0f, 0x05, 0x48, 0x85, 0xc0) // syscall; test %rax,%rax
+	a.abortUnless(0x79)                  // jns
+}
+
+func (a *assembler) jumpTo(address uint64) {
+	a.loadRegister(rcx, address)
+	a.emit(0xff, 0xe1) // jmp *%rcx
+}
+
+func (a *assembler) copyMemory(destination addressRange, source uint64) {
+	a.loadRegister(rdi, destination.start)
+	a.loadRegister(rcx, destination.end-destination.start)
+	a.loadRegister(rsi, source)
+	a.emit(0xf3, 0xa4) // rep movsb
+}
+
+func (a *assembler) zeroMemory(destination addressRange) {
+	a.loadRegister(rdi, destination.start)
+	a.loadRegister(rcx, destination.end-destination.start)
+	a.loadRegister(rax, 0)
+	a.emit(0xf3, 0xaa) // rep stosb
+}
+
+// unmapOthers unmaps all addresses outside kept.
+func (a *assembler) unmapOthers(kept []addressRange) {
+	slices.SortFunc(kept, func(first, second addressRange) int { return cmp.Compare(first.start, second.start) })
+	var start uint64
+	for _, next := range append(kept, addressRange{start: userAddressLimit}) {
+		if next.start > start {
+			a.callKernel(unix.SYS_MUNMAP, start, next.start-start)
+		}
+		start = next.end
+	}
+}
+
+// saveExitStatus, at the start of a signal handler, stores the argument of the system call that the filter trapped.
+func (a *assembler) saveExitStatus(address uint64) {
+	a.emit(0x83, 0x7e, signalCodeOffset, seccompSignalCode) // cmpl $seccompSignalCode,signalCodeOffset(%rsi)
+	a.abortUnless(0x74)                                     // je
+	a.emit(0x48, 0x8b, 0x42, contextArgumentOffset)         // mov contextArgumentOffset(%rdx),%rax
+	a.loadRegister(rcx, address)
+	a.emit(0x48, 0x89, 0x01) // mov %rax,(%rcx)
+}

@@ -1,0 +1,55 @@
+package shell
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+var (
+	// sequentialReaders print the same whether stdin is a file or a pipe. So does wc with a single count.
+	sequentialReaders = strings.Fields(`cat head cut tr sed awk gawk mawk sort uniq grep egrep fgrep zgrep
+		gzip gunzip zcat pigz unpigz bzip2 bzcat xz xzcat zstd zstdcat md5sum sha1sum sha256sum sha512sum cksum`)
+	singleCountPattern = regexp.MustCompile(`^-[lwcm]$`)
+	// nonReaders are builtins that leave stdin alone.
+	nonReaders = strings.Fields(`echo printf true false : test [ set exit`)
+	// inputAliases are ways to reach the input other than reading stdin.
+	inputAliases = []string{InputFileVariable, "/input", "/dev/stdin", "/dev/fd", "/proc", "<&"}
+)
+
+// ReadsStdinOnce reports whether a pipe can stand in for the input file as the command's stdin: at most
+// one program gets that stdin, it runs once, and it is known to read a file as it reads a pipe.
+func ReadsStdinOnce(command string) bool {
+	file, err := parseFile(command)
+	if err != nil || slices.ContainsFunc(inputAliases, func(alias string) bool { return strings.Contains(command, alias) }) {
+		return false
+	}
+	readerCount, isUnderstood := 0, true
+	var visit func(syntax.Node) bool
+	visit = func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.BinaryCmd:
+			if node.Op == syntax.Pipe || node.Op == syntax.PipeAll {
+				syntax.Walk(node.X, visit)
+				return false
+			}
+		case *syntax.CallExpr:
+			if len(node.Args) > 0 && !slices.Contains(nonReaders, node.Args[0].Lit()) {
+				readerCount++
+				isUnderstood = isUnderstood && isSequentialReader(node.Args)
+			}
+		case *syntax.WhileClause, *syntax.ForClause, *syntax.FuncDecl, *syntax.CoprocClause:
+			isUnderstood = false
+		}
+		return true
+	}
+	syntax.Walk(file, visit)
+	return isUnderstood && readerCount <= 1
+}
+
+func isSequentialReader(words []*syntax.Word) bool {
+	program := words[0].Lit()
+	return slices.Contains(sequentialReaders, program) || program == "wc" && len(words) == 2 && singleCountPattern.MatchString(words[1].Lit())
+}

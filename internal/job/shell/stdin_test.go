@@ -1,0 +1,30 @@
+package shell
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReadsStdinOnce(t *testing.T) {
+	for command, expected := range map[string]bool{
+		"grep -c X":                               true,
+		"zcat | python3 count.py | sort":          true,
+		"zcat | while read -r line; do wc; done":  true,
+		`n=$(zcat | wc -l); echo "$MOBULA_INPUT"`: true,
+		"wc -l || true":                           true,
+		"wc":                                      false,
+		"head -1; sort":                           false,
+		"(head -1; sort) | uniq":                  false,
+		"read -r header; sort":                    false,
+		"for i in 1 2; do head -1; done":          false,
+		"grep -f <(head -1)":                      false,
+		"python3 count.py":                        false,
+		`zcat "$MOBULA_INPUT_FILE"`:               false,
+		"sort - /dev/stdin":                       false,
+		"cat() { head -1; sort; }; cat":           false,
+		"$program":                                false,
+	} {
+		require.Equal(t, expected, ReadsStdinOnce(command), command)
+	}
+}
