@@ -33,7 +33,6 @@ func newAdminStatusCommand() *cobra.Command {
 
 func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 	fmt.Fprintf(output, "%s: %s\n\n", status.Health, escapeText(cmp.Or(strings.Join(status.Problems, "; "), "writes are durable in both sites")))
-
 	for _, group := range status.Groups {
 		if group.StopReason != "" {
 			fmt.Fprintf(output, "%s: %s\n\n", group.Name, escapeText(group.StopReason))

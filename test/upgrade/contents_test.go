@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -235,7 +236,9 @@ func (c *contents) describe() (d description) {
 	d.Listing = slices.DeleteFunc(collect(t, c.West.ListObjects(ctx, bucket, client.ListOptions{})), func(entry client.ObjectInfo) bool {
 		return strings.Contains(entry.Key, "running")
 	})
-	for _, entry := range d.Listing {
+	for index, entry := range d.Listing {
+		// Version 1 listed milliseconds, which the records below still compare.
+		d.Listing[index].ModifiedAt = entry.ModifiedAt.Truncate(time.Second)
 		d.Records[entry.Key], err = c.West.StatObject(ctx, bucket, entry.Key)
 		require.NoError(t, err)
 		slices.SortFunc(d.Records[entry.Key].Copies, func(a, b api.Copy) int { return strings.Compare(a.Node, b.Node) })
