@@ -14,7 +14,9 @@ type ObjectStatus struct {
 	Version    string    `json:"version"`
 	ModifiedAt time.Time `json:"modified_at"`
 	// Copies lists only the copies that their nodes confirm.
-	Copies     []Copy      `json:"copies"`
+	Copies []Copy `json:"copies"`
+	// Inline is set if the bytes lie in the object's record. Copies then lists metadata nodes.
+	Inline     bool        `json:"inline,omitempty"`
 	Provenance *Provenance `json:"provenance,omitempty"`
 }
 

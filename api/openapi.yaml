@@ -491,6 +491,7 @@ components:
         version: {type: string}
         modified_at: {type: string, format: date-time}
         copies: {type: array, items: {$ref: "#/components/schemas/Copy"}, description: Only copies that their nodes confirm.}
+        inline: {type: boolean, description: "The bytes lie in the object's record, and copies lists metadata nodes."}
         provenance: {$ref: "#/components/schemas/Provenance"}
     Copy:
       type: object

@@ -44,6 +44,14 @@ func (c *Client) OpenReader(ctx context.Context, blob *blobpb.Blob, offset, leng
 	if length == 0 {
 		return r, nil
 	}
+	if blob.IsInline() {
+		data, err := ReadInline(blob)
+		if err != nil {
+			return nil, err
+		}
+		r.unread, r.requestedEnd = data[offset:r.end], r.end
+		return r, nil
+	}
 	if len(blob.Copies) == 0 || len(blob.Copies) > maxCopyCount {
 		return nil, rpc.Errorf(rpc.Invalid, "blob %v has %d copies, expected 1 to %d", makeKey(blob.Id), len(blob.Copies), maxCopyCount)
 	}

@@ -201,3 +201,15 @@ func TestReadAheadIsBoundedByConsumedBytes(t *testing.T) {
 	}
 	require.Positive(t, maxFetchCount)
 }
+
+func TestInlineBlobIsVerified(t *testing.T) {
+	inline := &blobpb.Blob{Id: &blobpb.WriteID{}, Size: 5, Checksum: checksum.Compute([]byte("ACGTA")), Data: []byte("ACGTA")}
+	reader, err := NewClient(nil).OpenReader(t.Context(), inline, 1, 3)
+	require.NoError(t, err)
+	data, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, "CGT", string(data))
+	inline.Data[4] = 'C'
+	_, err = NewClient(nil).OpenReader(t.Context(), inline, 1, 3)
+	require.Equal(t, rpc.Corrupt, rpc.GetCode(err))
+}

@@ -34,6 +34,8 @@ type MemberConfig struct {
 	TopologyPath string
 	// Seeds are further nodes that can tell that location.
 	Seeds []MetadataNode
+	// DisableWarming opens no connection to a storage node in advance. It lets 1,000 members fit in one test process.
+	DisableWarming bool
 }
 
 // Member is a node's view of the cluster. It registers the node, sends its
@@ -48,6 +50,7 @@ type Member struct {
 	// withCredentials is set on the nodes that authenticate users or act for them.
 	withCredentials bool
 	keyring         *pki.Keyring
+	disableWarming  bool
 	transport       *rpc.Transport
 	router          *consensus.Router
 	logger          *slog.Logger
@@ -104,7 +107,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 		config: config.Cluster, id: peer.ID, self: self, incarnation: rand.Uint64(), creationTime: time.Now(),
 		withCredentials: self.HasRole(clusterpb.Role_ROLE_GATEWAY) || self.HasRole(clusterpb.Role_ROLE_SCHEDULER),
 		transport:       config.Transport, logger: config.Logger, topologyPath: config.TopologyPath, keyring: config.Keyring,
-		registered: make(chan struct{}), refused: make(chan struct{}),
+		registered: make(chan struct{}), refused: make(chan struct{}), disableWarming: config.DisableWarming,
 	}
 	if m.logger == nil {
 		m.logger = slog.Default()

@@ -39,6 +39,9 @@ func (m *Member) connectTargets(p *placement, indexes []int32) {
 // storage node: a busy window passes all of them within seconds, and the first packet to a new peer can take as long.
 // A shard's leader sends deletions to every storage node, so the metadata nodes of the data sites connect likewise.
 func (m *Member) runConnectionWarming() {
+	if m.disableWarming {
+		return
+	}
 	var warmedCount int
 	for wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)) {
 		p := m.view.Load().placement

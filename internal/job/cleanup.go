@@ -96,7 +96,7 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 	}
 	return PutRecord(ctx, records, &jobpb.Record{
 		Revision: record.Revision, Plan: &jobpb.Plan{Id: record.Plan.Id}, State: record.State, RequestDigest: record.RequestDigest,
-		Removed: record.Removed, PinsExpired: true, CleanedUp: true,
+		Removed: record.Removed, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
 	})
 }
 

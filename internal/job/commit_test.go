@@ -2,6 +2,7 @@ package job_test
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func TestOutputOfExpiredWriterIsProducedAgain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	numbers := f.putNumbers(1)
-	id := f.submitJob(f.newSpec(mapPhase("sleep 3; cat")))
+	id := f.submitJob(f.newSpec(mapPhase("head -c 2000000 /dev/zero; sleep 3; cat")))
 	records := f.objects.Metadata
 	shardID := records.ComputeShard(f.bucket.Id, "out/"+id+"/"+f.bucket.Name+"/in/000")
 	f.waitUntil("the attempt's writer is expired", func() (isExpired bool) {
@@ -44,7 +45,7 @@ func TestOutputOfExpiredWriterIsProducedAgain(t *testing.T) {
 		return isExpired
 	})
 	f.waitWithoutCommitRetries(id)
-	require.Equal(t, numbers, f.readOutputs(id))
+	require.Equal(t, numbers, f.readOutputs(id)[2000000:])
 }
 
 // A large output waits on one node for the other site, and that copy is lost meanwhile.
@@ -121,4 +122,30 @@ func TestRepeatedCancellationWaitsForBothSites(t *testing.T) {
 	f.cluster.StartNode("west-metadata-1")
 	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
 	f.waitForEnd(id, api.JobCancelled)
+}
+
+// The scheduler dies while it cannot commit, and its successor collects the result that the node has retained.
+func TestLongTaskIsNotRepeatedForASuccessor(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	// Only the east's node can run the task.
+	f.cluster.KillNode("west-storage-1")
+	id := f.submitJob(f.newSpec(mapPhase("sleep 2; date +%s%N")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RunningCount == 1 })
+	replicas := []string{"west-metadata-1", "west-metadata-2"}
+	for _, name := range replicas {
+		f.cluster.KillNode(name)
+	}
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return strings.Contains(status.Waiting, "cannot commit an output") })
+	f.cluster.KillNode("east-gateway-1")
+	killedAt := time.Now()
+	for _, name := range replicas {
+		f.cluster.StartNode(name)
+	}
+	f.useGateway("west")
+	f.waitForEnd(id, api.JobSucceeded)
+	printedAt, err := strconv.ParseInt(strings.TrimSpace(f.readOutputs(id)), 10, 64)
+	require.NoError(t, err)
+	require.Less(t, printedAt, killedAt.UnixNano())
 }

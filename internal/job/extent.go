@@ -90,6 +90,9 @@ func CopyExtent(ctx context.Context, objects *object.Service, extent Extent, out
 		if err == nil {
 			err = io.ErrUnexpectedEOF
 		}
+		if extent.Blob.IsInline() {
+			return fmt.Errorf("%w: %s is corrupt: %w", ErrUnavailable, extent.Source, err)
+		}
 		current, locateErr := extent.Source.LocateBlob(ctx, objects)
 		switch {
 		case locateErr != nil:
@@ -205,6 +208,14 @@ func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
 	type nodeRequest struct {
 		indexes []int
 		ranges  []blob.Range
+	}
+	for index, extent := range b.extents {
+		if !extent.Blob.IsInline() {
+			continue
+		}
+		if data, err := blob.ReadInline(extent.Blob); err == nil {
+			b.data[index] = data[extent.Offset:][:extent.Length]
+		}
 	}
 	attempted := make([]*blobpb.Copy, len(b.extents))
 	for range 2 {

@@ -16,8 +16,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// randomOutput is a map command whose output differs between attempts.
-const randomOutput = `read n; sleep 0.2; echo $n $RANDOM$RANDOM`
+// randomOutput is a map command whose output differs between attempts. Every second output is too large to be inline.
+const randomOutput = `read n; sleep 0.2; printf '%s %*s\n' $n $((10#$n % 2 * 300)) $RANDOM$RANDOM`
 
 func isUnderWay(status *api.JobStatus) bool { return status.SucceededCount >= 4 }
 
@@ -110,7 +110,7 @@ func TestKilledNodeIsRetriedOnTheOtherCopy(t *testing.T) {
 	require.Equal(t, remoteCount, status.RemoteInputCount)
 }
 
-// The node cannot reach its scheduler but still commits, so its attempts compete with their retries.
+// The node cannot reach its scheduler, and keeps results whose tasks run again elsewhere.
 func TestSupersededAttemptsNeverDuplicateOutputs(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))

@@ -30,6 +30,9 @@ import (
 
 const waitTimeout = time.Minute
 
+// storedOutput is a map command whose output is too large to be inline. Its first line is the input's.
+const storedOutput = "cat; seq 100"
+
 func TestMain(m *testing.M) {
 	sandbox.RunChildIfRequested()
 	os.Exit(m.Run())

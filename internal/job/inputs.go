@@ -52,10 +52,17 @@ func ScanInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range plan.SnapshotIndexes {
 		group.Go(func() error {
+			numbering := NewTaskNumbering(records, plan, shard, len(plan.SnapshotIndexes))
 			return records.ScanSnapshot(ctx, getSnapshot(plan), uint32(shard), func(page []*metadatapb.PinnedObject) error {
 				tasks, err := buildTasks(ctx, records, plan, page)
 				if err != nil {
 					return err
+				}
+				// A dry run and a shell have no output bucket, and commit nothing.
+				if plan.OutputBucket != nil {
+					for _, task := range tasks {
+						numbering.NumberTask(task)
+					}
 				}
 				return visit(tasks)
 			})

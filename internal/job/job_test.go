@@ -57,8 +57,9 @@ func testMap(f *fixture) {
 		Input: f.getURL("in/007"), InputETag: fmt.Sprintf("%x", md5.Sum([]byte("007\n"))), Status: "succeeded", Output: f.getURL(key), Node: results[7].Node,
 	}, results[7])
 	require.Len(f, f.listKeys(f.bucket, "out/"), 100)
-	provenance := f.getObject(key).Attributes.Provenance
-	require.Equal(f, []string{id, f.getURL("in/007"), f.getObject("in/007").FormatVersion()}, []string{provenance.JobId, provenance.InputUrl, provenance.InputVersion})
+	output := f.getObject(key)
+	inputURL, inputVersion := output.DescribeInput()
+	require.Equal(f, []string{id, f.getURL("in/007"), f.getObject("in/007").FormatVersion()}, []string{output.Attributes.Provenance.JobId, inputURL, inputVersion})
 	var tail bytes.Buffer
 	require.NoError(f, f.jobs.WriteOutputs(f.Context(), f.user, id, 201, &tail))
 	require.Equal(f, expected[201:], tail.String())
@@ -330,7 +331,7 @@ func testChangedOutput(f *fixture) {
 
 func testRetention(f *fixture) {
 	f.putNumbers(2)
-	id := f.submitJob(f.newSpec(mapPhase("cat"), reducePhase("false", 1)))
+	id := f.submitJob(f.newSpec(mapPhase(storedOutput), reducePhase("false", 1)))
 	f.waitForEnd(id, api.JobFailed)
 	require.NoError(f, job.CleanUp(f.Context(), f.objects.Metadata, f.getRecord(id), time.Now().Add(6*24*time.Hour)))
 	require.True(f, f.isPinned(f.getRecord(id)) && f.hasIntermediates(id))
@@ -366,7 +367,7 @@ func testAbandonedSubmission(f *fixture) {
 
 func testExpiryBySnapshot(f *fixture) {
 	f.putNumbers(2)
-	id := f.submitJob(f.newSpec(mapPhase("cat"), reducePhase("false", 1)))
+	id := f.submitJob(f.newSpec(mapPhase(storedOutput), reducePhase("false", 1)))
 	f.waitForEnd(id, api.JobFailed)
 	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{})
 	require.NoError(f, err)

@@ -46,7 +46,10 @@ type outputSource struct {
 }
 
 func (s outputSource) String() string {
-	if s.row.OutputBucketId == intermediateBucket.Id {
+	switch {
+	case s.row.OutputBlobId == nil:
+		return fmt.Sprintf("intermediate output of task %q", s.row.Task)
+	case s.row.OutputBucketId == intermediateBucket.Id:
 		return "intermediate output " + s.row.OutputKey
 	}
 	return "output " + location{s.plan.OutputBucket.Name, s.row.OutputKey}.String()

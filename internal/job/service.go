@@ -1,13 +1,13 @@
 // Package job defines jobs, submits them and reads their results. Its subpackages schedule and run the tasks.
 //
-// A job's durable state is its record (a compare-and-swap register), its snapshot and one result row for each
+// A job's durable state is its record (a compare-and-swap register), its snapshot and one result for each
 // task. Assignments live in memory only. The invariants:
 //
 //   - A snapshot that no record names is released only after a record has made that permanent.
-//   - No task is dispatched before the record has committed the plan, so all rows refer to one snapshot.
-//   - A task's row lives in the shard of its output key and commits once, together with its output.
-//   - A stage starts when every task of the previous stage has a row, and reads committed outputs only.
-//   - A job ends after it has been closed in every shard and its rows have been counted against its tasks.
+//   - No task is dispatched before the record has committed the plan, so all results refer to one snapshot.
+//   - A task's result lives in the shard of its output key and commits once, together with its output.
+//   - A stage starts when both sites hold a result for every task of the previous stage, and reads committed outputs only.
+//   - A job ends after it has been closed in every shard and its results have been counted against its tasks.
 package job
 
 import (

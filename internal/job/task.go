@@ -1,13 +1,12 @@
 package job
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -101,22 +100,75 @@ func GetOutputLocation(plan *jobpb.Plan, task *jobpb.Task) (*clusterpb.Bucket, s
 			return plan.OutputBucket, key
 		}
 	}
-	digest := sha256.Sum256(GetRowKey(plan, task))
-	return intermediateBucket, getIntermediateRoot(plan) + strconv.Itoa(int(task.Stage)) + "/" + hex.EncodeToString(digest[:16])
+	return intermediateBucket, getIntermediateRoot(plan) + getIntermediateName(plan, task)
 }
 
-// NewRow returns the row that records result for task.
-func NewRow(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result) (*metadatapb.TaskResult, error) {
+func getIntermediateName(plan *jobpb.Plan, task *jobpb.Task) string {
+	digest := sha256.Sum256(GetRowKey(plan, task))
+	return strconv.Itoa(int(task.Stage)) + "/" + hex.EncodeToString(digest[:16])
+}
+
+// TaskNumbering gives tasks their shards and ordinals. Every scheduler of a job derives the same ones, because
+// it numbers the same streams of tasks in the same order: the inputs of one shard, or the reducers of one stage.
+type TaskNumbering struct {
+	records *metadata.Client
+	plan    *jobpb.Plan
+	// Streams interleave, so the ordinals in each shard are dense.
+	streamCount  uint64
+	nextOrdinals []uint64
+}
+
+// NewTaskNumbering returns the numbering of one of a stage's streamCount streams.
+func NewTaskNumbering(records *metadata.Client, plan *jobpb.Plan, stream, streamCount int) *TaskNumbering {
+	return &TaskNumbering{records, plan, uint64(streamCount), slices.Repeat([]uint64{uint64(stream)}, int(records.GetShardCount()))}
+}
+
+// NumberTask numbers the stream's next task.
+func (n *TaskNumbering) NumberTask(task *jobpb.Task) {
+	bucket, key := GetOutputLocation(n.plan, task)
+	task.Shard = n.records.ComputeShard(bucket.Id, key)
+	task.Ordinal = n.nextOrdinals[task.Shard]
+	n.nextOrdinals[task.Shard] += n.streamCount
+}
+
+// NewResultBatch returns an empty batch for the stage's results, and the bucket of their outputs.
+func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.ResultBatch, *clusterpb.Bucket) {
+	batch := &metadatapb.ResultBatch{JobId: plan.Id, Phase: stage, Epoch: epoch}
+	if !IsFinalStage(plan, stage) {
+		batch.Naming = &metadatapb.OutputNaming{BucketId: intermediateBucket.Id, KeyPrefix: getIntermediateRoot(plan)}
+		return batch, intermediateBucket
+	}
+	lastPhase := plan.Stages[stage].FirstPhase + uint32(len(plan.Stages[stage].Commands)) - 1
+	batch.Naming = &metadatapb.OutputNaming{BucketId: plan.OutputBucket.Id, KeyPrefix: getOutputRoot(plan), KeySuffix: plan.OutputSuffix}
+	batch.Provenance = &metadatapb.Provenance{JobId: plan.Id, Phase: lastPhase, SubmitterId: plan.OwnerId}
+	batch.Provenance.KeyPrefixSize, batch.Provenance.KeySuffixSize = uint32(len(batch.Naming.KeyPrefix)), uint32(len(plan.OutputSuffix))
+	return batch, plan.OutputBucket
+}
+
+// NewOutcome returns the outcome that carries result for task, without an output.
+func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result) (*jobpb.Outcome, error) {
 	result.FormatVersion = format.Current
 	if input := task.Input.GetObject(); input != nil {
 		result.InputEtag = input.FormatETag()
 	}
 	body, err := result.MarshalVT()
-	bucket, key := GetOutputLocation(plan, task)
-	return &metadatapb.TaskResult{
-		JobId: plan.Id, Phase: task.Stage, Task: GetRowKey(plan, task), Failed: result.Failure != nil,
-		OutputBucketId: bucket.Id, OutputKey: key, Body: body,
-	}, err
+	outcome := summarizeResult(result)
+	outcome.Result = &metadatapb.NewResult{Ordinal: task.Ordinal, Task: GetRowKey(plan, task), Failed: result.Failure != nil, Body: body}
+	return outcome, err
+}
+
+// NameOutput completes a result that has its blob, so that the shard derives the key of GetOutputLocation and the provenance.
+func NameOutput(plan *jobpb.Plan, task *jobpb.Task, result *metadatapb.NewResult) {
+	switch isFinal := IsFinalStage(plan, task.Stage); {
+	case isFinal && task.Stage == 0:
+		result.InputId = task.Input.Object.Blob.Id
+	case isFinal:
+		result.OutputName = strings.TrimPrefix(getFinalKey(plan, task), getOutputRoot(plan))
+	case result.Blob.IsInline():
+		result.Md5 = nil // The output gets no record.
+	default:
+		result.OutputName = getIntermediateName(plan, task)
+	}
 }
 
 // DecodeResult decodes the body of row.
@@ -131,26 +183,22 @@ func DecodeResult(row *metadatapb.TaskResult) (*jobpb.Result, error) {
 	return result, nil
 }
 
-// CommitRow commits a row that has no output. It returns the task's committed row, which may be another attempt's.
-func CommitRow(ctx context.Context, records *metadata.Client, row *metadatapb.TaskResult) (*metadatapb.TaskResult, error) {
-	winner, err := records.CommitResult(ctx, nil, nil, row, nil)
-	if errors.Is(err, metadata.ErrResultExists) {
-		return winner, nil
-	}
-	return row, err
-}
-
-// NewCommittedOutcome returns the outcome that reports a committed row.
+// NewCommittedOutcome returns the outcome that describes a committed row.
 func NewCommittedOutcome(row *metadatapb.TaskResult) (*jobpb.Outcome, error) {
 	result, err := DecodeResult(row)
 	if err != nil {
 		return nil, err
 	}
+	return summarizeResult(result), nil
+}
+
+// summarizeResult returns an outcome with what the job's progress counts of result.
+func summarizeResult(result *jobpb.Result) *jobpb.Outcome {
 	outcome := &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, RemoteInput: result.RemoteInput}
-	if row.Failed {
+	if result.Failure != nil {
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_FAILED
 	} else if result.Stderr != "" {
 		outcome.HasStderr, outcome.StderrLastLine = true, getLastLine(result.Stderr)
 	}
-	return outcome, nil
+	return outcome
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -130,8 +131,13 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 			}
 		}
 		intactCount := len(copies) - len(problems)
+		if record.Blob.IsInline() {
+			if _, err := blob.ReadInline(record.Blob); err != nil {
+				problems = append(problems, &api.FsckProblem{Kind: api.ProblemCorrupt})
+			}
+		}
 		for _, site := range clusterMap.GetDataSites() {
-			if record.Blob.GetSize() > 0 && siteCounts[site] < clusterMap.CountCopiesPerSite(record.BucketId) {
+			if !record.Blob.IsInline() && siteCounts[site] < clusterMap.CountCopiesPerSite(record.BucketId) {
 				problems = append(problems, &api.FsckProblem{Kind: api.ProblemUnderreplicated, Site: site})
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,28 +17,6 @@ const (
 	benchmarkShardCount = 16
 	benchmarkRoundTrip  = 20 * time.Millisecond
 )
-
-func readProcessCPU(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// BenchmarkCommitResult reports the CPU time of the clients and all five replicas together.
-func BenchmarkCommitResult(b *testing.B) {
-	f := newFixture(b, benchmarkShardCount, benchmarkRoundTrip)
-	require.NoError(b, f.east.OpenJob(f.ctx, "job"))
-	tasks := formatKeys("runs/2027/sample-%08d.vcf", b.N)
-	b.ResetTimer()
-	start := readProcessCPU(b)
-	f.runConcurrently(b.N, func(number int) error {
-		_, _, err := commitResult(f.ctx, f.getClient(number), "job", tasks[number])
-		return err
-	})
-	b.ReportMetric(float64((readProcessCPU(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "results/s")
-	b.StopTimer()
-}
 
 // putRecord commits a record in the way that a gateway does whose copies arrive in time.
 func putRecord(ctx context.Context, client *Client, key string, staged bool) error {

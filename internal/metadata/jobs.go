@@ -101,23 +101,6 @@ func (c *Client) CountResults(ctx context.Context, id string) (map[uint32]PhaseC
 	return totals, nil
 }
 
-// CommitResult writes result and, unless output is nil, the output's record in one entry. If the error is
-// ErrResultExists or ErrJobClosed, the shard queues the output's deletion. With ErrResultExists it returns the winning row.
-// Without an output, the bucket's fence does not apply, and ticket may be nil.
-func (c *Client) CommitResult(ctx context.Context, ticket *Ticket, bucket *metadatapb.BucketRef, result *metadatapb.TaskResult, output *metadatapb.Object) (winner *metadatapb.TaskResult, err error) {
-	if output == nil {
-		bucket = nil
-		if ticket == nil {
-			ticket = c.OpenTicket(c.ComputeShard(result.OutputBucketId, result.OutputKey))
-			defer ticket.Close()
-		}
-	}
-	outcome, err := c.applyToKey(ctx, ticket, result.OutputBucketId, result.OutputKey, &metadatapb.Mutation{
-		Bucket: bucket, Operation: &metadatapb.Mutation_CommitResult{CommitResult: &metadatapb.CommitResult{Result: result, Output: output}},
-	})
-	return outcome.GetWinner(), err
-}
-
 // ScanResults streams a phase's rows in task order, merged over all shards, in bounded memory.
 func (c *Client) ScanResults(ctx context.Context, jobID string, phase uint32, withOutputs bool, visit func(page []*metadatapb.TaskResult) error) error {
 	query := &metadatapb.Query{Operation: &metadatapb.Query_ScanResults{

@@ -2,20 +2,27 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-func commitResult(ctx context.Context, client *Client, jobID, task string) (output *metadatapb.Object, winner *metadatapb.TaskResult, err error) {
-	ticket, output := openObject(client, jobID+"/"+task, 1)
+// commitResult has committer link an output that writer has stored. The error is the batch's or the result's.
+func commitResult(ctx context.Context, committer, writer *Client, jobID string, ordinal int) (*blobpb.Blob, error) {
+	task := fmt.Sprintf("%05d", ordinal)
+	ticket, output := openObject(writer, jobID+"/"+task, 1)
 	defer ticket.Close()
-	result := &metadatapb.TaskResult{JobId: jobID, Task: []byte(task), OutputBucketId: testBucket.Id, OutputKey: output.Key}
-	winner, err = client.CommitResult(ctx, ticket, testBucket, result, output)
-	return output, winner, err
+	result := &metadatapb.NewResult{Ordinal: uint64(ordinal), Task: []byte(task), Blob: output.Blob, Progress: ticket.ExportProgress()}
+	batch := &metadatapb.ResultBatch{
+		JobId: jobID, Epoch: 1, Results: []*metadatapb.NewResult{result}, Naming: &metadatapb.OutputNaming{BucketId: testBucket.Id, KeyPrefix: jobID + "/"},
+	}
+	rejections, err := committer.CommitResults(ctx, ticket.ID.Shard, testBucket, batch)
+	return output.Blob, errors.Join(append(rejections, err)...)
 }
 
 func (f *fixture) collectResults(jobID string) (results []*metadatapb.TaskResult) {
@@ -29,34 +36,30 @@ func (f *fixture) collectResults(jobID string) (results []*metadatapb.TaskResult
 func TestLateAttemptCannotCommit(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 2, 0)
-	_, _, err := commitResult(f.ctx, f.east, "job", "early")
-	require.ErrorIs(t, err, ErrJobClosed)
+	commit := func(jobID string, ordinal int, expected error) *blobpb.Blob {
+		output, err := commitResult(f.ctx, f.east, f.west, jobID, ordinal)
+		require.ErrorIs(t, err, expected)
+		return output
+	}
+	commit("job", 0, ErrJobClosed)
 	for _, jobID := range []string{"job", "job2"} {
 		require.NoError(t, f.east.OpenJob(f.ctx, jobID))
 	}
-	committed, _, err := commitResult(f.ctx, f.east, "job", "a")
-	require.NoError(t, err)
-	_, _, err = commitResult(f.ctx, f.east, "job2", "a")
-	require.NoError(t, err)
-	late, winner, err := commitResult(f.ctx, f.west, "job", "a")
-	require.ErrorIs(t, err, ErrResultExists)
-	require.Equal(t, formatWriteID(committed.Blob.Id), formatWriteID(winner.OutputBlobId))
-	require.Contains(t, f.listGarbage(firstNode), formatWriteID(late.Blob.Id))
+	committed, late := commit("job", 0, nil), commit("job", 0, ErrResultExists)
+	require.NoError(t, f.west.ReportProgress(f.ctx))
+	require.Equal(t, metadatapb.CopyStatus_COPY_STATUS_REFERENCED, f.classifyCopy(committed))
+	require.Equal(t, metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE, f.classifyCopy(late))
 
-	failure := &metadatapb.TaskResult{JobId: "job", Task: []byte("b"), Failed: true, OutputBucketId: testBucket.Id, OutputKey: "job/b"}
-	_, err = f.west.CommitResult(f.ctx, nil, nil, failure, nil)
-	require.NoError(t, err)
-	_, winner, err = commitResult(f.ctx, f.east, "job", "b")
-	require.ErrorIs(t, err, ErrResultExists)
-	require.True(t, winner.Failed)
+	commit("job2", 0, nil)
+	require.NoError(t, f.west.FenceJob(f.ctx, "job2", 2))
+	commit("job2", 1, ErrJobRevision)
 
 	counts, err := f.east.CloseJob(f.ctx, "job")
 	require.NoError(t, err)
-	require.Equal(t, map[uint32]PhaseCounts{0: {Succeeded: 1, Failed: 1}}, counts)
+	require.Equal(t, map[uint32]PhaseCounts{0: {Succeeded: 1}}, counts)
 	require.NoError(t, f.east.DeleteJob(f.ctx, "job"))
 	require.NoError(t, f.west.OpenJob(f.ctx, "job"))
-	_, _, err = commitResult(f.ctx, f.west, "job", "a")
-	require.ErrorIs(t, err, ErrJobClosed)
+	commit("job", 0, ErrJobClosed)
 	require.Empty(t, f.collectResults("job"))
 	require.Len(t, f.collectResults("job2"), 1)
 }
@@ -67,7 +70,7 @@ func TestScanResultsMergesInTaskOrder(t *testing.T) {
 	require.NoError(t, f.east.OpenJob(f.ctx, "job"))
 	tasks := formatKeys("%05d", resultPageRowCount+100)
 	f.runConcurrently(len(tasks), func(number int) error {
-		_, _, err := commitResult(f.ctx, f.getClient(number), "job", tasks[number])
+		_, err := commitResult(f.ctx, f.getClient(number), f.east, "job", number)
 		return err
 	})
 	f.putObject("job/"+tasks[5], 2)

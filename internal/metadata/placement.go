@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
@@ -30,17 +31,22 @@ func computePlacementEpoch(clusterMap *cluster.Map, mutation *metadatapb.Mutatio
 	if node := mutation.GetChangeCopy().GetAddNode(); node != 0 && clusterMap.AcceptsCopies(rpc.NodeID(node)) {
 		return epoch
 	}
+	return computeCopiesEpoch(clusterMap, mutation.Bucket.GetId(), shard.GetNewBlob(mutation).GetCopies())
+}
+
+// computeCopiesEpoch returns the map's placement epoch if the map allows a new blob with these copies, and zero otherwise.
+func computeCopiesEpoch(clusterMap *cluster.Map, bucketID uint64, copies []*blobpb.Copy) uint64 {
 	var nodes []rpc.NodeID
-	for _, blobCopy := range shard.GetNewBlob(mutation).GetCopies() {
+	for _, blobCopy := range copies {
 		if !clusterMap.AcceptsCopies(rpc.NodeID(blobCopy.Node)) {
 			return 0
 		}
 		nodes = append(nodes, rpc.NodeID(blobCopy.Node))
 	}
-	if !clusterMap.HasCopiesInEachSite(mutation.Bucket.GetId(), nodes) {
+	if !clusterMap.HasCopiesInEachSite(bucketID, nodes) {
 		return 0
 	}
-	return epoch
+	return clusterMap.GetPlacementEpoch()
 }
 
 // applyMutation is sendAttempt under the topology fence. After ErrStalePlacement the member's map is fresh.

@@ -94,18 +94,3 @@ func (w *Writer) CommitPart(number uint32, checksum *metadatapb.ClientChecksum) 
 	}
 	return part, nil
 }
-
-// CommitResult commits the bytes as a task's output together with result, and sets result's output key. It returns
-// the committed output. With metadata.ErrResultExists it returns the winning row. It may be called again if CanRetryCommit.
-func (w *Writer) CommitResult(attributes *metadatapb.Attributes, result *metadatapb.TaskResult) (output *metadatapb.Object, winner *metadatapb.TaskResult, err error) {
-	result.OutputBucketId, result.OutputKey = w.copies.bucket.Id, w.key
-	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) (err error) {
-		output = w.newObject(w.stored, attributes)
-		winner, err = w.copies.service.Metadata.CommitResult(ctx, w.copies.ticket, ref, result, output)
-		return err
-	})
-	if err != nil {
-		return nil, winner, err
-	}
-	return output, nil, nil
-}

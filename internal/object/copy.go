@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -47,7 +46,7 @@ func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (*metadat
 func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *metadatapb.Object, attributes *metadatapb.Attributes) (*metadatapb.Object, error) {
 	copies := s.openCopySet(request.Bucket, request.Key)
 	defer copies.close()
-	stored, err := copies.composeBlob(ctx, []*blobpb.Blob{source.Blob})
+	stored, err := copies.duplicateBlob(ctx, source.Blob)
 	if err != nil {
 		return nil, err
 	}

@@ -90,9 +90,12 @@ func (r *objectReader) Close() error {
 }
 
 // ListConfirmedCopies returns the nodes that confirm that they hold their copy of object.
-func (s *Service) ListConfirmedCopies(ctx context.Context, object *metadatapb.Object) []*clusterpb.Node {
+func (s *Service) ListConfirmedCopies(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object) []*clusterpb.Node {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
+	if object.Blob.IsInline() {
+		return s.listInlineHolders(ctx, bucket, object)
+	}
 	nodes := make([]*clusterpb.Node, len(object.Blob.Copies))
 	var group sync.WaitGroup
 	for index, stored := range object.Blob.Copies {

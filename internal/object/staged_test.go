@@ -129,7 +129,7 @@ func (f *stagingFixture) requireContent(service *object.Service, key, expected s
 }
 
 func (f *stagingFixture) listCopySites(version *metadatapb.Object) (sites []string) {
-	for _, node := range f.east.ListConfirmedCopies(f.t.Context(), version) {
+	for _, node := range f.east.ListConfirmedCopies(f.t.Context(), f.bucket, version) {
 		sites = append(sites, node.Site)
 	}
 	slices.Sort(sites)

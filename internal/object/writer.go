@@ -179,9 +179,13 @@ func (w *Writer) Close() {
 	if w.large != nil {
 		w.large.abortStreams()
 	}
+	w.releaseBuffers()
+	w.copies.close()
+}
+
+func (w *Writer) releaseBuffers() {
 	w.hashing.Wait()
 	w.current.release()
 	w.spare.release()
 	w.current, w.spare = nil, nil
-	w.copies.close()
 }

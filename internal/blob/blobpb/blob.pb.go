@@ -146,8 +146,10 @@ type Blob struct {
 	Id   *WriteID `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Size int64    `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// CRC-64/NVME of all bytes.
-	Checksum      uint64  `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Copies        []*Copy `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Checksum uint64  `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Copies   []*Copy `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The bytes of an inline blob, which has no copies: it is stored wherever its record is.
+	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Blob) GetCopies() []*Copy {
 	return nil
 }
 
+func (x *Blob) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_internal_blob_blobpb_blob_proto protoreflect.FileDescriptor
 
 const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
@@ -221,12 +230,13 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"@\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12$\n" +
-	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\x87\x01\n" +
+	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\x9b\x01\n" +
 	"\x04Blob\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12)\n" +
-	"\x06copies\x18\x04 \x03(\v2\x11.mobula.blob.CopyR\x06copiesB5Z3github.com/mobula-store/mobula/internal/blob/blobpbb\x06proto3"
+	"\x06copies\x18\x04 \x03(\v2\x11.mobula.blob.CopyR\x06copies\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04dataB5Z3github.com/mobula-store/mobula/internal/blob/blobpbb\x06proto3"
 
 var (
 	file_internal_blob_blobpb_blob_proto_rawDescOnce sync.Once

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"testing"
@@ -69,6 +70,11 @@ type Options struct {
 	ShardCount uint32
 	// The counts of nodes in each data site besides the metadata nodes.
 	StorageNodesPerSite, GatewaysPerSite int
+	// TaskMillicores, if set, is what each storage node offers tasks. It also makes the east's gateways schedulers.
+	TaskMillicores uint64
+	// IsLightweight is for benchmarks with hundreds of nodes. They open connections only
+	// when they need them, and a killed node keeps its unsynced writes, which saves a copy at each sync.
+	IsLightweight bool
 	// RoundTrip is the delay between sites.
 	RoundTrip time.Duration
 	// Setup runs at each start of each node, before its member starts. It adds the servers under test.
@@ -140,6 +146,9 @@ func New(t testing.TB, options Options) *Cluster {
 
 // AddNode starts a node with an empty disk and returns without waiting for it to join.
 func (c *Cluster) AddNode(name, site string, roles ...clusterpb.Role) *Node {
+	if c.options.IsLightweight {
+		return c.startNode(name, site, roles, vfs.NewMem())
+	}
 	return c.startNode(name, site, roles, vfs.NewCrashableMem())
 }
 
@@ -148,14 +157,21 @@ func (c *Cluster) startNode(name, site string, roles []clusterpb.Role, disk *vfs
 	if cluster.IsControlPlane(roles) {
 		addTransport = c.Network.AddNode
 	}
+	// The node's goroutines inherit the label, so a profile can be split by role.
+	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("role", clusterpb.FormatRole(roles[0]))))
+	defer pprof.SetGoroutineLabels(context.Background())
 	node := &Node{
 		ID: rpc.ComputeNodeID(name), Name: name, Site: site, Roles: roles,
 		FS: disk, Logger: NewLogger(name), Transport: addTransport(name, site),
 	}
+	config := cluster.MemberConfig{Cluster: c.Config, Transport: node.Transport, Address: formatAddress(name), Roles: roles, Logger: node.Logger, Keyring: c.Network.Keyring}
+	if config.DisableWarming = c.options.IsLightweight; node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+		config.TaskMillicores = c.options.TaskMillicores
+	} else if c.options.TaskMillicores > 0 && site == East && node.HasRole(clusterpb.Role_ROLE_GATEWAY) {
+		config.Roles = append(slices.Clip(roles), clusterpb.Role_ROLE_SCHEDULER)
+	}
 	var err error
-	node.Member, err = cluster.NewMember(cluster.MemberConfig{
-		Cluster: c.Config, Transport: node.Transport, Address: formatAddress(name), Roles: roles, Logger: node.Logger, Keyring: c.Network.Keyring,
-	})
+	node.Member, err = cluster.NewMember(config)
 	require.NoError(c.t, err)
 	node.AddCleanup(node.Member.Close)
 	if node.HasRole(clusterpb.Role_ROLE_METADATA) {
@@ -211,7 +227,9 @@ func (c *Cluster) KillNode(name string) {
 	c.mutex.Lock()
 	cleanups := node.cleanups
 	if node.diskAfterStop == nil {
-		node.cleanups, node.diskAfterStop = nil, node.FS.CrashClone(vfs.CrashCloneCfg{})
+		if node.cleanups, node.diskAfterStop = nil, node.FS; !c.options.IsLightweight {
+			node.diskAfterStop = node.FS.CrashClone(vfs.CrashCloneCfg{})
+		}
 	}
 	c.mutex.Unlock()
 	for _, cleanup := range slices.Backward(cleanups) {

@@ -37,15 +37,19 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 		Version:    record.FormatVersion(),
 		ModifiedAt: time.UnixMilli(record.ModifiedUnixMs).UTC(),
 		Copies:     []api.Copy{},
+		Inline:     record.Blob.IsInline(),
 	}
 	if origin := record.GetAttributes().GetProvenance(); origin != nil {
-		status.Provenance = &api.Provenance{JobID: origin.JobId, Phase: int(origin.Phase), Input: origin.InputUrl, InputVersion: origin.InputVersion}
+		status.Provenance = &api.Provenance{JobID: origin.JobId, Phase: int(origin.Phase)}
+		status.Provenance.Input, status.Provenance.InputVersion = record.DescribeInput()
 		if c.user.Administrator || c.user.Id == origin.SubmitterId {
-			status.Provenance.Commands = origin.Commands
+			if status.Provenance.Commands, err = h.jobs.GetProvenanceCommands(c.Context(), origin); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if !skipCopies {
-		for _, node := range h.objects.ListConfirmedCopies(c.Context(), record) {
+		for _, node := range h.objects.ListConfirmedCopies(c.Context(), bucket, record) {
 			status.Copies = append(status.Copies, api.Copy{Site: node.Site, Node: node.Name})
 		}
 	}

@@ -14,9 +14,6 @@ const (
 	minHeadroomMillicores = 2000
 	// shellMillicores is the charge of a shell with the default CPU limit, which mostly waits for its user.
 	shellMillicores = 10
-	// Admission pauses while this many outputs, or bytes of their buffers, wait for their commit.
-	maxCommittingCount = 2048
-	maxCommittingSize  = 128 << 20
 )
 
 // getCharge returns what the job's next task occupies. Only limits that the user gave reserve memory or disk.

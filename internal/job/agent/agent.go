@@ -1,7 +1,7 @@
-// Package agent runs tasks on a storage node and commits their results.
+// Package agent runs tasks on a storage node, and returns their results to their schedulers.
 //
-// An attempt is queued, running or committing. It holds its share of the node only while it runs, so that
-// the round trips of its commit overlap later tasks. One goroutine carries an attempt from admission to its outcome.
+// An attempt is queued, running or storing its output. It holds its share of the node only while it runs, so that
+// the round trip of its store overlaps later tasks. One goroutine carries an attempt from admission to its outcome.
 // Agent.mutex guards the ledger, every jobState and the state of every attempt, and is never held during I/O.
 package agent
 
@@ -9,9 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,14 +27,7 @@ import (
 )
 
 const (
-	// A busy node groups commitBatchCount commits, or those of commitDelay, so that they share fsyncs, packets and log entries.
-	// See journal/job-commit-batching.md.
-	commitDelay      = 200 * time.Millisecond
-	commitBatchCount = 96
-	// A node's batches are also commitIntervalPerNode times the number of storage nodes apart. Each is a
-	// request to every shard, so this bounds the requests of the whole cluster at any size. See journal/full-layout.md.
-	commitIntervalPerNode = 750 * time.Microsecond
-	expiryInterval        = 2 * time.Second
+	expiryInterval = 2 * time.Second
 	// After silenceTimeout without a request, the agent reads from the job's record whether it has ended.
 	silenceTimeout = 3 * time.Second
 	// jobIdleTimeout drops a job without attempts. Schedulers close idle sessions much sooner.
@@ -67,18 +60,19 @@ type Agent struct {
 	group     sync.WaitGroup
 	sandboxes *sandboxPool
 	assets    *assetCache
+	// runTask is produceLimitedResult, except in benchmarks of everything around it.
+	runTask func(*attempt, io.Writer) (*jobpb.Result, error)
 
-	mutex           sync.Mutex
-	jobs            map[string]*jobState
-	shells          map[string]*shellSession
-	ledger          ledger
-	committingCount int
-	committingSize  int64
-	// commitBatch is closed when the commits that wait for it start. It is nil if none waits.
-	commitBatch   chan struct{}
-	batchedCount  int
-	lastBatchTime time.Time
-	commitTimer   *time.Timer
+	mutex        sync.Mutex
+	jobs         map[string]*jobState
+	shells       map[string]*shellSession
+	ledger       ledger
+	storingCount int
+	storingSize  int64
+	// storeBatch is closed when the stores that wait for it start. It is nil if none waits.
+	storeBatch   chan struct{}
+	batchedCount int
+	storeTimer   *time.Timer
 }
 
 // New registers the agent's methods.
@@ -95,10 +89,11 @@ func New(config Config) (*Agent, error) {
 		ledger: ledger{capacity: config.Resources, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(config.Resources.Millicores, config.NodesPerMachine)},
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	a.commitTimer = time.AfterFunc(commitDelay, func() {
+	a.runTask = a.produceLimitedResult
+	a.storeTimer = time.AfterFunc(storeDelay, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.startCommitBatch()
+		a.startStoreBatch()
 	})
 	a.sandboxes = &sandboxPool{maxIdleCount: minIdleSandboxCount + int(config.Resources.Millicores/250), group: &a.group}
 	a.assets = &assetCache{maxIdleSize: int64(config.Resources.DiskBytes / 4), entries: map[string]*assetEntry{}, trees: map[string]*assetTree{}}
@@ -150,13 +145,14 @@ func (a *Agent) dropJob(j *jobState) {
 	delete(a.jobs, j.plan.Id)
 	j.cancel()
 	j.closeSession()
+	j.dropOrphans()
 	a.sandboxes.closeIdle(func(idle idleSandbox) bool { return idle.job == j })
 	a.startAttempts()
 }
 
 // startAttempts admits queued attempts while they fit. The caller holds the mutex.
 func (a *Agent) startAttempts() {
-	for a.ctx.Err() == nil && a.committingCount < maxCommittingCount && a.committingSize < maxCommittingSize {
+	for a.ctx.Err() == nil && a.storingCount < maxStoringCount && a.storingSize < maxStoringSize {
 		j := a.ledger.chooseJob(a.jobs)
 		if j == nil {
 			return
@@ -176,43 +172,12 @@ func (a *Agent) startAttempts() {
 	}
 }
 
-// releaseSlot moves a running attempt, which buffers bufferedSize bytes, to the committing state. It returns a
-// channel that is closed when the commit is to start: at once, unless the job has queued tasks that end later anyway.
-func (a *Agent) releaseSlot(t *attempt, bufferedSize int64) <-chan struct{} {
-	duration := max(1, time.Since(t.startedAt)-t.setupDuration)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	j := t.job
-	t.isCommitting, t.duration, t.bufferedSize = true, duration, bufferedSize
-	a.ledger.release(j, t.charge)
+// releaseSlot returns a running attempt's share of the node. The caller holds the mutex.
+func (a *Agent) releaseSlot(t *attempt) {
+	a.ledger.release(t.job, t.charge)
 	t.markOld()
-	j.recordDuration(duration)
-	j.committingCount++
-	a.committingCount++
-	a.committingSize += bufferedSize
-	storageNodes := a.config.Objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
-	holdTime := time.Duration(len(storageNodes))*commitIntervalPerNode - time.Since(a.lastBatchTime)
-	if a.commitBatch == nil {
-		a.commitBatch = make(chan struct{})
-		a.commitTimer.Reset(max(commitDelay, holdTime))
-	}
-	batch := a.commitBatch
-	a.batchedCount++
-	if isDue := len(j.queue) == 0 || a.batchedCount >= commitBatchCount; isDue && holdTime <= 0 || a.committingSize >= maxCommittingSize/2 {
-		a.startCommitBatch()
-	} else if isDue {
-		a.commitTimer.Reset(holdTime)
-	}
-	a.startAttempts()
-	return batch
-}
-
-// startCommitBatch releases the attempts that wait to commit. The caller holds the mutex.
-func (a *Agent) startCommitBatch() {
-	if a.commitBatch != nil {
-		close(a.commitBatch)
-		a.commitBatch, a.batchedCount, a.lastBatchTime = nil, 0, time.Now()
-		a.commitTimer.Stop()
+	if t.duration > 0 {
+		t.job.recordDuration(t.duration)
 	}
 }
 
@@ -221,20 +186,22 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	j := t.job
-	if t.isCommitting {
-		j.committingCount--
-		a.committingCount--
-		a.committingSize -= t.bufferedSize
+	if t.isStoring {
+		j.storingCount--
+		a.storingCount--
+		a.storingSize -= t.bufferedSize
 	} else {
-		a.ledger.release(j, t.charge)
-		t.markOld()
+		a.releaseSlot(t)
 	}
-	if j.attempts[t.id] == t {
+	t.outcome, outcome.DurationUs = outcome, t.duration.Microseconds()
+	switch isOrphan := t.orphanKey != "" && j.orphans[t.orphanKey] == t; {
+	case j.attempts[t.id] == t:
 		delete(j.attempts, t.id)
-		outcome.Attempt, outcome.DurationUs = t.id, t.duration.Microseconds()
-		j.outcomes = append(j.outcomes, outcome)
+		j.reportOutcome(t)
 		a.scheduleResponse(j)
-	} else if t.orphanKey != "" && j.orphans[t.orphanKey] == t {
+	case !isOrphan:
+		t.output.close()
+	case !outcome.IsRetained:
 		delete(j.orphans, t.orphanKey)
 	}
 	a.startAttempts()
@@ -247,10 +214,9 @@ func (a *Agent) runExpiry() {
 		a.sandboxes.closeIdle(func(idle idleSandbox) bool { return now.Sub(idle.since) > sandboxIdleTimeout })
 		a.assets.evict(now)
 		a.expireShells(now)
-		a.connectMetadataNodes()
 		a.mutex.Lock()
 		for _, j := range a.jobs {
-			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.orphans) > 0
+			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.retained)+len(j.orphans) > 0
 			switch {
 			case j.shell != nil:
 			case !hasAttempts && silence > jobIdleTimeout:
@@ -260,16 +226,6 @@ func (a *Agent) runExpiry() {
 			}
 		}
 		a.mutex.Unlock()
-	}
-}
-
-// connectMetadataNodes keeps connections open, so that a job does not begin with a handshake from every node to every replica.
-func (a *Agent) connectMetadataNodes() {
-	member := a.config.Objects.Member
-	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_METADATA) {
-		if id := rpc.NodeID(node.Id); member.IsLive(id) && slices.Contains(member.GetDataSites(), node.Site) {
-			member.GetTransport().Connect(id, rpc.Control)
-		}
 	}
 }
 

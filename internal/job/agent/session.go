@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -23,8 +24,8 @@ const (
 	backlogReportDelay = 75 * time.Millisecond
 	// The window lets the queue hold queueDuration of work, and at most maxQueuedPerSlot tasks for each slot.
 	queueDuration    = 250 * time.Millisecond
-	maxQueuedPerSlot = 64
-	// waitingLifetime is how long responses repeat the reason of a failed commit.
+	maxQueuedPerSlot = 256
+	// waitingLifetime is how long responses repeat the reason of a failed store.
 	waitingLifetime = 2 * time.Second
 )
 
@@ -51,9 +52,12 @@ type attempt struct {
 	// setupDuration is the wait for a sandbox, which says nothing of the job's later tasks.
 	setupDuration time.Duration
 
-	isCommitting bool
+	output taskOutput
+	// duration is set when the commands have produced a result, and outcome when the attempt has ended.
 	duration     time.Duration
+	isStoring    bool
 	bufferedSize int64
+	outcome      *jobpb.Outcome
 }
 
 func (t *attempt) getTaskKey() string {
@@ -72,10 +76,12 @@ type jobState struct {
 	lastContact    time.Time
 	attempts       map[uint64]*attempt
 	queue          []*attempt
-	// orphans were running when their session ended. They still commit, and an assignment of the same task adopts them.
+	// retained attempts have reported a result that may not be committed yet.
+	retained map[uint64]*attempt
+	// orphans were running or retained when their session ended. An assignment of the same task adopts them.
 	orphans map[string]*attempt
 
-	runningCount, committingCount int
+	runningCount, storingCount    int
 	lastStart                     uint64
 	meanDuration                  time.Duration
 	youngCount                    int
@@ -119,14 +125,46 @@ func (j *jobState) closeSession() {
 	if j.heldReply != nil {
 		j.heldReply(nil, rpc.Errorf(rpc.Absent, "session %d of job %s has ended", j.session, j.plan.Id))
 	}
-	for _, t := range j.attempts {
-		if t.ctx != nil {
-			t.orphanKey = t.getTaskKey()
-			j.orphans[t.orphanKey] = t
+	for _, attempts := range []map[uint64]*attempt{j.retained, j.attempts} {
+		for _, t := range attempts {
+			if t.ctx != nil {
+				j.addOrphan(t)
+			}
 		}
 	}
+	j.retained = map[uint64]*attempt{}
 	j.responseTimer.Stop()
 	j.attempts, j.queue, j.outcomes, j.started, j.heldReply, j.reportedWindow = map[uint64]*attempt{}, nil, nil, nil, nil, 0
+}
+
+func (j *jobState) addOrphan(t *attempt) {
+	t.orphanKey = t.getTaskKey()
+	if replaced := j.orphans[t.orphanKey]; replaced != nil {
+		replaced.abandon()
+	}
+	j.orphans[t.orphanKey] = t
+}
+
+func (j *jobState) dropOrphans() {
+	for _, t := range j.orphans {
+		t.abandon()
+	}
+	clear(j.orphans)
+}
+
+// abandon ends an admitted attempt that the job no longer lists. finishAttempt releases the output of a running one.
+func (t *attempt) abandon() {
+	if t.cancel(); t.outcome != nil {
+		t.output.close()
+	}
+}
+
+// reportOutcome queues the outcome of an ended attempt for the next response.
+func (j *jobState) reportOutcome(t *attempt) {
+	t.outcome.Attempt, j.outcomes = t.id, append(j.outcomes, t.outcome)
+	if t.outcome.IsRetained {
+		j.retained[t.id] = t
+	}
 }
 
 func (a *Agent) addJob(plan *jobpb.Plan) *jobState {
@@ -208,7 +246,11 @@ func (j *jobState) addAttempt(t *attempt) {
 	if len(j.orphans) > 0 {
 		if orphan := j.orphans[t.getTaskKey()]; orphan != nil {
 			delete(j.orphans, orphan.orphanKey)
-			orphan.id, j.attempts[t.id], j.started = t.id, orphan, append(j.started, t.id)
+			if orphan.id = t.id; orphan.outcome != nil {
+				j.reportOutcome(orphan)
+			} else {
+				j.attempts[t.id], j.started = orphan, append(j.started, t.id)
+			}
 			return
 		}
 	}
@@ -216,13 +258,14 @@ func (j *jobState) addAttempt(t *attempt) {
 }
 
 func (j *jobState) revokeAttempt(id uint64) {
-	t := j.attempts[id]
+	t := cmp.Or(j.attempts[id], j.retained[id])
 	if t == nil {
 		return
 	}
 	delete(j.attempts, id)
+	delete(j.retained, id)
 	if t.ctx != nil {
-		t.cancel()
+		t.abandon()
 	} else {
 		j.queue = slices.DeleteFunc(j.queue, func(queued *attempt) bool { return queued == t })
 	}
@@ -238,7 +281,7 @@ func (a *Agent) computeWindow(j *jobState) int {
 	if j.meanDuration > 0 && j.meanDuration < shortTaskDuration {
 		slotCount = min(slotCount, max(a.ledger.launchLimit, j.runningCount))
 	}
-	return slotCount*(1+queuedPerSlot) + j.committingCount
+	return slotCount*(1+queuedPerSlot) + j.storingCount
 }
 
 // scheduleResponse answers the held request now if the scheduler is waiting for this node, and soon if there is news.
@@ -263,6 +306,7 @@ func (a *Agent) sendResponse(j *jobState) {
 		return
 	}
 	j.reportedWindow = a.computeWindow(j)
+	j.started = slices.DeleteFunc(j.started, func(id uint64) bool { return j.attempts[id] == nil })
 	response := &jobpb.ExchangeResponse{
 		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
 	}

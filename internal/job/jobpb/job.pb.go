@@ -91,7 +91,7 @@ type OutcomeKind int32
 const (
 	// The attempt ended by a fault of the system.
 	OutcomeKind_OUTCOME_KIND_DISCARDED OutcomeKind = 0
-	// The task has a committed row, from this attempt or another one.
+	// These two carry a result, which the scheduler commits.
 	OutcomeKind_OUTCOME_KIND_SUCCEEDED OutcomeKind = 1
 	OutcomeKind_OUTCOME_KIND_FAILED    OutcomeKind = 2
 	// The node's copy of the input is absent or corrupt.
@@ -878,10 +878,12 @@ type Record struct {
 	// Nothing remains to be released or deleted.
 	CleanedUp bool `protobuf:"varint,19,opt,name=cleaned_up,json=cleanedUp,proto3" json:"cleaned_up,omitempty"`
 	// For a retry: the job whose outputs it reuses, and the job that owns its snapshot.
-	RetryOfId     string `protobuf:"bytes,20,opt,name=retry_of_id,json=retryOfId,proto3" json:"retry_of_id,omitempty"`
-	PinOwnerId    string `protobuf:"bytes,21,opt,name=pin_owner_id,json=pinOwnerId,proto3" json:"pin_owner_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetryOfId  string `protobuf:"bytes,20,opt,name=retry_of_id,json=retryOfId,proto3" json:"retry_of_id,omitempty"`
+	PinOwnerId string `protobuf:"bytes,21,opt,name=pin_owner_id,json=pinOwnerId,proto3" json:"pin_owner_id,omitempty"`
+	// What remains of the plan's commands in the record of a removed job, for the provenance of its outputs.
+	ProvenanceCommands []string `protobuf:"bytes,40,rep,name=provenance_commands,json=provenanceCommands,proto3" json:"provenance_commands,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1052,6 +1054,13 @@ func (x *Record) GetPinOwnerId() string {
 		return x.PinOwnerId
 	}
 	return ""
+}
+
+func (x *Record) GetProvenanceCommands() []string {
+	if x != nil {
+		return x.ProvenanceCommands
+	}
+	return nil
 }
 
 type Failure struct {
@@ -1292,7 +1301,10 @@ type Task struct {
 	// The number of rows in the previous stage.
 	UpstreamCount int64 `protobuf:"varint,6,opt,name=upstream_count,json=upstreamCount,proto3" json:"upstream_count,omitempty"`
 	// The task cannot run, and this is its result.
-	Failure       *Failure `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Failure `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The shard of the task's result, and the task's ordinal among those of its stage in that shard.
+	Shard         uint32 `protobuf:"varint,20,opt,name=shard,proto3" json:"shard,omitempty"`
+	Ordinal       uint64 `protobuf:"varint,21,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,6 +1386,20 @@ func (x *Task) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Task) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Task) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
 }
 
 type Assignment struct {
@@ -1550,11 +1576,14 @@ type Outcome struct {
 	DurationUs  int64                  `protobuf:"varint,4,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
 	Message     string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	Replacement *Task                  `protobuf:"bytes,6,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	// Of the committed row.
-	HasStderr      bool   `protobuf:"varint,7,opt,name=has_stderr,json=hasStderr,proto3" json:"has_stderr,omitempty"`
-	StderrLastLine string `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the result.
+	HasStderr      bool                  `protobuf:"varint,7,opt,name=has_stderr,json=hasStderr,proto3" json:"has_stderr,omitempty"`
+	StderrLastLine string                `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
+	Result         *metadatapb.NewResult `protobuf:"bytes,20,opt,name=result,proto3" json:"result,omitempty"`
+	// The agent keeps the result, and the ticket of its output, until the attempt is revoked.
+	IsRetained    bool `protobuf:"varint,21,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -1643,13 +1672,27 @@ func (x *Outcome) GetStderrLastLine() string {
 	return ""
 }
 
+func (x *Outcome) GetResult() *metadatapb.NewResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Outcome) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
+}
+
 // ExchangeResponse is a bare acknowledgement if window is zero.
 type ExchangeResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes        []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	StartedAttempts []uint64               `protobuf:"varint,2,rep,packed,name=started_attempts,json=startedAttempts,proto3" json:"started_attempts,omitempty"`
 	RunningCount    uint32                 `protobuf:"varint,3,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`
-	// How many attempts of the job the agent accepts: queued, running and committing.
+	// How many attempts of the job the agent accepts: queued, running and storing their outputs.
 	Window uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
 	// Why outputs cannot commit.
 	Waiting       string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
@@ -2198,7 +2241,7 @@ var File_internal_job_jobpb_job_proto protoreflect.FileDescriptor
 const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/job/jobpb/job.proto\x12\n" +
-	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a*internal/metadata/metadatapb/records.proto\"i\n" +
+	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a*internal/metadata/metadatapb/command.proto\x1a*internal/metadata/metadatapb/records.proto\"i\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vfirst_phase\x18\x01 \x01(\rR\n" +
 	"firstPhase\x12#\n" +
@@ -2268,7 +2311,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xd2\x05\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x83\x06\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -2294,7 +2337,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"cleaned_up\x18\x13 \x01(\bR\tcleanedUp\x12\x1e\n" +
 	"\vretry_of_id\x18\x14 \x01(\tR\tretryOfId\x12 \n" +
 	"\fpin_owner_id\x18\x15 \x01(\tR\n" +
-	"pinOwnerIdJ\x04\b\x0f\x10\x10\"l\n" +
+	"pinOwnerId\x12/\n" +
+	"\x13provenance_commands\x18( \x03(\tR\x12provenanceCommandsJ\x04\b\x0f\x10\x10\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
@@ -2312,7 +2356,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06stderr\x18\b \x01(\tR\x06stderr\"a\n" +
 	"\fReusedOutput\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12*\n" +
-	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\"\xae\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\"\xde\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -2320,7 +2364,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06reused\x18\x04 \x01(\v2\x18.mobula.job.ReusedOutputR\x06reused\x12\x18\n" +
 	"\areducer\x18\x05 \x01(\rR\areducer\x12%\n" +
 	"\x0eupstream_count\x18\x06 \x01(\x03R\rupstreamCount\x12-\n" +
-	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\"n\n" +
+	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\x12\x14\n" +
+	"\x05shard\x18\x14 \x01(\rR\x05shard\x12\x18\n" +
+	"\aordinal\x18\x15 \x01(\x04R\aordinal\"n\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
@@ -2334,7 +2380,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\v2\x10.mobula.job.PlanR\x04plan\x128\n" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12:\n" +
-	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\xab\x02\n" +
+	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\x80\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -2345,7 +2391,10 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vreplacement\x18\x06 \x01(\v2\x10.mobula.job.TaskR\vreplacement\x12\x1d\n" +
 	"\n" +
 	"has_stderr\x18\a \x01(\bR\thasStderr\x12(\n" +
-	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\"\xc5\x01\n" +
+	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\x122\n" +
+	"\x06result\x18\x14 \x01(\v2\x1a.mobula.metadata.NewResultR\x06result\x12\x1f\n" +
+	"\vis_retained\x18\x15 \x01(\bR\n" +
+	"isRetained\"\xc5\x01\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -2449,6 +2498,7 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*clusterpb.Bucket)(nil),        // 28: mobula.cluster.Bucket
 	(*blobpb.Blob)(nil),             // 29: mobula.blob.Blob
 	(*metadatapb.PinnedObject)(nil), // 30: mobula.metadata.PinnedObject
+	(*metadatapb.NewResult)(nil),    // 31: mobula.metadata.NewResult
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
@@ -2475,16 +2525,17 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	6,  // 21: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
 	1,  // 22: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
 	15, // 23: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	18, // 24: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 25: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	15, // 26: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	12, // 27: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 28: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	31, // 24: mobula.job.Outcome.result:type_name -> mobula.metadata.NewResult
+	18, // 25: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 26: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	15, // 27: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	12, // 28: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 29: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }

@@ -1,8 +1,8 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -33,8 +33,6 @@ const (
 	maxBackoff = 3200 * time.Millisecond
 	// waitingLifetime is how long the status shows a reason for waiting after its last report.
 	waitingLifetime = 5 * time.Second
-	// maxCommitCount bounds the failure rows that the scheduler commits at once.
-	maxCommitCount = 4096
 )
 
 // machine makes every scheduling decision of one job. It does no I/O and reads no clock: its methods
@@ -52,10 +50,12 @@ type machine struct {
 	// Queues may hold tasks that are no longer pending, which are skipped.
 	unplaced fifo
 	delayed  []delayedTask
-	failures fifo
+
+	// commitQueues is indexed by shard. uncommittedCount counts the results in them and in unanswered batches.
+	commitQueues                   []commitQueue
+	uncommittedCount, backlogLimit int
 
 	lastAttemptID, lastSession uint64
-	commitCount                int
 	cancellation               *jobpb.Failure
 	budget                     attemptBudget
 
@@ -73,7 +73,7 @@ type machine struct {
 }
 
 func newMachine(seed uint64) *machine {
-	return &machine{nodeByID: map[rpc.NodeID]*node{}, cursor: seed}
+	return &machine{nodeByID: map[rpc.NodeID]*node{}, cursor: seed, backlogLimit: maxUncommittedCount}
 }
 
 func (m *machine) getNode(id rpc.NodeID) *node {
@@ -113,42 +113,23 @@ func (m *machine) beginStage(counts stageCounts) {
 
 func (m *machine) addTask(spec taskSpec) {
 	m.unfinishedCount++
-	t := &task{taskSpec: spec}
-	switch {
-	case spec.failure != nil:
-		m.failTask(t, spec.failure)
-	case m.cancellation != nil:
-		m.failTask(t, m.cancellation)
-	default:
+	m.startTask(&task{taskSpec: spec})
+}
+
+// startTask places a task that has neither an attempt nor a result, unless it can only fail.
+func (m *machine) startTask(t *task) {
+	if failure := cmp.Or(t.failure, m.cancellation); failure != nil {
+		m.failTask(t, failure)
+	} else {
 		m.placeTask(t)
 	}
 }
 
-// failTask queues the commit of a failure row for a task without attempts.
-func (m *machine) failTask(t *task, failure *jobpb.Failure) {
-	t.state, t.failure = taskFailing, failure
-	m.failures.push(t)
-}
-
-// handleCommit records the row that the commit of t's failure found or wrote.
-func (m *machine) handleCommit(t *task, outcome *jobpb.Outcome) {
-	m.commitCount--
-	m.finishTask(t, outcome)
-}
-
-func (m *machine) finishTask(t *task, outcome *jobpb.Outcome) {
-	for len(t.attempts) > 0 {
-		m.revokeAttempt(t.attempts[0])
-	}
-	*t = task{state: taskFinished}
-	m.unfinishedCount--
-	m.counts.add(outcome)
-	m.stderr.Add(outcome)
-}
+func (m *machine) recordWaiting(reason string) { m.waiting, m.waitingSince = reason, m.now }
 
 func (m *machine) removeAttempt(a *attempt) {
 	m.budget.count--
-	delete(a.node.attempts, a.id)
+	a.node.attempts.remove(a.id)
 	a.task.attempts = slices.DeleteFunc(a.task.attempts, func(other *attempt) bool { return other == a })
 }
 
@@ -156,14 +137,6 @@ func (m *machine) revokeAttempt(a *attempt) {
 	m.removeAttempt(a)
 	m.markDirty(a.node)
 	a.node.request.RevokedAttempts = append(a.node.request.RevokedAttempts, a.id)
-}
-
-func listAttempts(n *node) []*attempt {
-	attempts := make([]*attempt, 0, len(n.attempts))
-	for _, id := range slices.Sorted(maps.Keys(n.attempts)) {
-		attempts = append(attempts, n.attempts[id])
-	}
-	return attempts
 }
 
 // handleResponse applies the answer to a request of session. response is nil if the call failed.
@@ -184,15 +157,15 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 	}
 	n.window, n.runningCount = int(response.Window), int(response.RunningCount)
 	if response.Waiting != "" {
-		m.waiting, m.waitingSince = response.Waiting, m.now
+		m.recordWaiting(response.Waiting)
 	}
 	for _, attemptID := range response.StartedAttempts {
-		if a := n.attempts[attemptID]; a != nil {
+		if a := n.attempts.find(attemptID); a != nil {
 			m.handleStart(a)
 		}
 	}
 	for _, outcome := range response.Outcomes {
-		if a := n.attempts[outcome.Attempt]; a != nil {
+		if a := n.attempts.find(outcome.Attempt); a != nil {
 			m.handleOutcome(a, outcome)
 		}
 	}
@@ -217,7 +190,7 @@ func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 		m.sampleCount++
 		m.sampleSize += t.size
 		m.sampleDuration += time.Duration(outcome.DurationUs) * time.Microsecond
-		m.finishTask(t, outcome)
+		m.acceptResult(a, outcome)
 		return
 	case jobpb.OutcomeKind_OUTCOME_KIND_REPLACED:
 		t.taskSpec = newTaskSpec(outcome.Replacement)
@@ -239,7 +212,7 @@ func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 func (m *machine) handleFault(a *attempt, outcome *jobpb.Outcome) {
 	t := a.task
 	if outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_DEFERRED {
-		m.waiting, m.waitingSince = outcome.Message, m.now
+		m.recordWaiting(outcome.Message)
 	} else {
 		m.retryCount++
 		t.discardCount = min(t.discardCount+1, maxDiscardCount)
@@ -267,7 +240,7 @@ func (t *task) removeHolder(n *node) {
 
 func (m *machine) closeSession(n *node) {
 	n.session, n.outstandingCount, n.runningCount, n.lastContact = 0, 0, 0, m.now
-	n.window = initialWindowPerSlot * n.slotCount
+	n.window, n.retainedCount, n.settledAttempts = initialWindowPerSlot*n.slotCount, 0, nil
 	if n.request != nil {
 		n.request = &jobpb.ExchangeRequest{}
 	}
@@ -277,8 +250,12 @@ func (m *machine) closeSession(n *node) {
 // and no message is ever resent within a session.
 func (m *machine) failSession(n *node) {
 	m.closeSession(n)
+	if n.isSuspended && len(n.attempts) == 0 {
+		return // A probe has failed.
+	}
 	n.isSuspended = true
-	for _, a := range listAttempts(n) {
+	for len(n.attempts) > 0 {
+		a := n.attempts[0].attempt
 		m.removeAttempt(a)
 		m.retryCount++
 		if len(a.task.attempts) == 0 {
@@ -292,13 +269,13 @@ func (m *machine) failSession(n *node) {
 func (m *machine) cancel(failure *jobpb.Failure) {
 	m.cancellation = failure
 	cancelTask := func(t *task) {
-		if t.state != taskFailing && t.state != taskFinished {
+		if t.state != taskCommitting && t.state != taskFinished {
 			t.attempts = nil
 			m.failTask(t, failure)
 		}
 	}
 	for _, n := range m.nodes {
-		for _, a := range listAttempts(n) {
+		for _, a := range n.attempts {
 			cancelTask(a.task)
 		}
 		n.queue.forEach(cancelTask)
@@ -326,7 +303,10 @@ func (m *machine) tick() {
 			if n.isLive && silence >= probeInterval && m.cancellation == nil {
 				m.markDirty(n)
 			}
-		case n.session != 0 && len(n.attempts) == 0 && silence > sessionIdleTimeout:
+		case len(n.settledAttempts) > 0:
+			m.markDirty(n)
+			n.request.RevokedAttempts, n.settledAttempts = append(n.request.RevokedAttempts, n.settledAttempts...), nil
+		case n.session != 0 && len(n.attempts)+n.retainedCount == 0 && silence > sessionIdleTimeout:
 			m.closeSession(n)
 		}
 	}
@@ -342,9 +322,9 @@ func (m *machine) tick() {
 	m.overflowQueuedAttempts()
 }
 
-// flush returns the requests to send, and the tasks whose failure rows to commit. Every
-// request and commit must be answered by handleResponse or handleCommit, unless its session times out.
-func (m *machine) flush() (exchanges []exchange, commits []*task) {
+// flush returns the requests to send and the batches to commit. Each must be
+// answered by handleResponse or handleBatch, unless a request's session times out.
+func (m *machine) flush() (exchanges []exchange, batches []*commitBatch) {
 	m.spendBudget()
 	for index := 0; index < len(m.dirty); index++ {
 		m.fillWindow(m.dirty[index])
@@ -368,14 +348,11 @@ func (m *machine) flush() (exchanges []exchange, commits []*task) {
 			n.lastContact = m.now
 		}
 		n.outstandingCount++
-		request.Session = n.session
+		request.Session, request.RevokedAttempts, n.settledAttempts = n.session, append(request.RevokedAttempts, n.settledAttempts...), nil
 		exchanges = append(exchanges, exchange{n.id, request, opensSession})
 	}
 	m.dirty = m.dirty[:0]
-	for ; m.commitCount < maxCommitCount && len(m.failures) > 0; m.commitCount++ {
-		commits = append(commits, m.failures.pop())
-	}
-	return exchanges, commits
+	return exchanges, m.takeBatches()
 }
 
 func (m *machine) markDirty(n *node) {

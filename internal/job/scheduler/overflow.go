@@ -97,8 +97,9 @@ func (q *sizeQueue) findSmallest(isPending func(*task) bool) *task {
 func (m *machine) overflowQueuedAttempts() {
 	var candidates []*attempt
 	for _, n := range m.nodes {
-		for _, a := range n.attempts {
-			if m.now-a.since > 2*overflowMargin && !a.isStarted && a.task.backoffCount == 0 && slices.Contains(a.task.holders, n.id) {
+		for _, entry := range n.attempts.listAssignedBefore(m.now - 2*overflowMargin) {
+			a := entry.attempt
+			if !a.isStarted && a.task.backoffCount == 0 && slices.Contains(a.task.holders, n.id) {
 				candidates = append(candidates, a)
 			}
 		}

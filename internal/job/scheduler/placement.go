@@ -19,7 +19,7 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 	failure := task.Failure
 	task.Failure = nil
 	payload, _ := task.MarshalVT() // A Task has no field whose encoding can fail.
-	spec := taskSpec{payload: payload, size: source.GetSize(), failure: failure, holders: make([]rpc.NodeID, len(source.GetCopies()))}
+	spec := taskSpec{payload: payload, size: source.GetSize(), shard: task.Shard, failure: failure, holders: make([]rpc.NodeID, len(source.GetCopies()))}
 	for index, stored := range source.GetCopies() {
 		spec.holders[index] = rpc.NodeID(stored.Node)
 	}
@@ -66,14 +66,20 @@ func (q *sizeQueue) forEach(visit func(*task)) {
 	}
 }
 
-// isPreferable reports whether n has a lower load for its size than other, which may be nil, or an equal load and is nearer.
-func (n *node) isPreferable(other *node) bool {
-	if other == nil {
-		return true
+// compareLoads orders nodes by their load for their size, and then the near ones first.
+func compareLoads(first, second *node) int {
+	order := cmp.Compare(len(first.attempts)*second.slotCount, len(second.attempts)*first.slotCount)
+	switch {
+	case order != 0 || first.isNear == second.isNear:
+		return order
+	case first.isNear:
+		return -1
 	}
-	load, otherLoad := len(n.attempts)*other.slotCount, len(other.attempts)*n.slotCount
-	return load < otherLoad || load == otherLoad && n.isNear && !other.isNear
+	return 1
 }
+
+// isPreferable reports whether n precedes other, which may be nil.
+func (n *node) isPreferable(other *node) bool { return other == nil || compareLoads(n, other) < 0 }
 
 func (m *machine) hasUsableHolder(t *task) bool {
 	return slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool { return m.getNode(id).isUsable() })
@@ -117,8 +123,8 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 	m.budget.count++
 	m.lastAttemptID++
 	a := &attempt{id: m.lastAttemptID, task: t, node: n, since: m.now}
-	if n.attempts == nil {
-		n.attempts = map[uint64]*attempt{}
+	if t.attempts == nil {
+		t.attempts = t.firstAttempt[:0]
 	}
 	if len(n.attempts) == 0 && n.pendingCount == 0 {
 		n.busySince, n.finishedCount = m.now, 0
@@ -128,7 +134,7 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 			m.getNode(id).pendingCount--
 		}
 	}
-	n.attempts[a.id], t.attempts, t.state = a, append(t.attempts, a), taskAssigned
+	n.attempts, t.attempts, t.state = append(n.attempts, attemptEntry{a.id, m.now, a}), append(t.attempts, a), taskAssigned
 	m.markDirty(n)
 	n.request.Assignments = append(n.request.Assignments, &jobpb.Assignment{Attempt: a.id, Task: t.payload, Remote: !slices.Contains(t.holders, n.id)})
 	return a
@@ -160,19 +166,44 @@ func (m *machine) chooseNode(isSuitable func(*node) bool) (chosen *node) {
 	return chosen
 }
 
-// assignUnplaced assigns reduce tasks, and tasks without a usable holder, to any node with room.
+// assignUnplaced deals the tasks without a usable holder, such as reducers and those of inline inputs, to the nodes with room.
 func (m *machine) assignUnplaced() {
-	for len(m.unplaced) > 0 {
-		// A holder that has become usable again still has the task in its queue.
-		if t := m.unplaced[0]; t.state == taskPending && !m.hasUsableHolder(t) {
-			n := m.chooseNode((*node).hasRoom)
-			if n == nil {
+	if m.findUnplaced() == nil {
+		return
+	}
+	m.cursor++
+	var candidates []*node
+	for offset := range m.nodes {
+		if n := m.nodes[(m.cursor+uint64(offset))%uint64(len(m.nodes))]; n.hasRoom() {
+			candidates = append(candidates, n)
+		}
+	}
+	for len(candidates) > 0 {
+		slices.SortStableFunc(candidates, compareLoads)
+		// A round ends where the first node has become preferable again.
+		for index, n := range candidates {
+			t := m.findUnplaced()
+			if t == nil {
 				return
+			}
+			if !n.hasRoom() || index > 0 && candidates[0].hasRoom() && candidates[0].isPreferable(n) {
+				break
 			}
 			m.assignTask(t, n)
 		}
-		m.unplaced.pop()
+		candidates = slices.DeleteFunc(candidates, func(n *node) bool { return !n.hasRoom() })
 	}
+}
+
+// findUnplaced returns the first task of unplaced that still needs a node, or nil.
+func (m *machine) findUnplaced() *task {
+	for ; len(m.unplaced) > 0; m.unplaced.pop() {
+		// A holder that has become usable again still has the task in its queue.
+		if t := m.unplaced[0]; t.state == taskPending && !m.hasUsableHolder(t) {
+			return t
+		}
+	}
+	return nil
 }
 
 // isStraggler compares a started attempt with the stage's finished ones, once those are the majority.
@@ -193,7 +224,8 @@ func (m *machine) addSecondAttempts() {
 	}
 	var candidates []*attempt
 	for _, n := range m.nodes {
-		for _, a := range n.attempts {
+		for _, entry := range n.attempts.listAssignedBefore(m.now - queueTimeout) {
+			a := entry.attempt
 			isLate := a.isStarted && m.isStraggler(a) || !a.isStarted && m.now-a.since > queueTimeout
 			// A task that has met a fault gets no second attempt, since that would bypass its backoff.
 			if isLate && len(a.task.attempts) == 1 && a.task.backoffCount == 0 {

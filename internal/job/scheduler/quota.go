@@ -12,13 +12,17 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// attemptBudget bounds the attempts that one job has on all nodes: queued, running and committing.
+// attemptBudget bounds the attempts that one job has on all nodes: queued, running and storing their outputs.
 type attemptBudget struct {
 	isLimited    bool
 	limit, count int
+	// isBacklogged is set while too many results wait for their commit.
+	isBacklogged bool
 }
 
 func (b *attemptBudget) hasRoom() bool { return !b.isLimited || b.count < b.limit }
+
+func (b *attemptBudget) admitsAttempt() bool { return !b.isBacklogged && b.hasRoom() }
 
 // spendBudget gives a limited job's free attempts to the least loaded holders, one at a time.
 // Refilling only the node that reported last would queue the whole budget there.

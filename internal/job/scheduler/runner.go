@@ -47,6 +47,7 @@ type runner struct {
 	record      *jobpb.Record
 
 	events *wait.Queue[func()]
+	outbox *wait.Queue[exchange]
 
 	machine   *machine
 	isClaimed bool
@@ -61,7 +62,7 @@ type runner struct {
 func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record) *runner {
 	r := &runner{
 		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
-		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](),
+		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.machine.retryCount = claim.Progress.GetRetryCount()
@@ -105,6 +106,8 @@ func (r *runner) waitForUnfinished(count int) error {
 func (r *runner) runLoop() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	batchTimer := time.NewTimer(tickInterval)
+	defer batchTimer.Stop()
 	// Changes are applied once a tick, so that a burst of them costs one pass over the nodes.
 	changes := r.refreshNodes()
 	var events []func()
@@ -112,6 +115,7 @@ func (r *runner) runLoop() {
 		isTick := false
 		select {
 		case <-r.events.Ready:
+		case <-batchTimer.C:
 		case <-ticker.C:
 			isTick = true
 		case <-r.ctx.Done():
@@ -134,6 +138,9 @@ func (r *runner) runLoop() {
 		}
 		if r.isClaimed {
 			r.performActions()
+			if dueAt, found := r.machine.getNextBatchTime(); found {
+				batchTimer.Reset(dueAt - r.machine.now)
+			}
 		}
 		r.releaseBudget()
 		for waiter, count := range r.waiters {
@@ -172,55 +179,46 @@ func (r *runner) refreshNodes() <-chan struct{} {
 }
 
 func (r *runner) performActions() {
-	exchanges, commits := r.machine.flush()
-	outputQuota := r.getOutputQuota()
+	exchanges, batches := r.machine.flush()
 	for _, exchange := range exchanges {
-		node, request := exchange.node, exchange.request
-		session := request.Session
-		request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota
-		if exchange.opensSession {
-			request.Plan = r.initial.Plan
-		}
-		job.ExchangeMethod.Start(r.objects.Member.GetTransport(), node, request, func(response *jobpb.ExchangeResponse, err error) {
-			if err != nil {
-				response = nil
-			}
-			if rpc.GetCode(err) == rpc.Stale {
-				r.stop(errSuperseded)
-			}
-			r.post(func() { r.machine.handleResponse(node, session, response) })
-		})
+		r.outbox.Push(exchange)
 	}
-	for _, t := range commits {
-		payload, failure := t.payload, t.failure
-		go func() {
-			outcome, err := r.commitFailure(payload, failure)
-			if err != nil {
-				r.stop(err)
-				return
-			}
-			r.post(func() { r.machine.handleCommit(t, outcome) })
-		}()
+	for _, batch := range batches {
+		go r.sendBatch(r.stage, batch)
 	}
 }
 
-func (r *runner) commitFailure(payload []byte, failure *jobpb.Failure) (*jobpb.Outcome, error) {
-	task := &jobpb.Task{}
-	if err := task.UnmarshalVT(payload); err != nil {
-		return nil, err
+// runSender encodes and sends the requests in order, so that the loop does not have to.
+func (r *runner) runSender() {
+	var exchanges []exchange
+	for r.waitFor(r.outbox.Ready) == nil {
+		exchanges = r.outbox.Drain(exchanges)
+		outputQuota := r.getOutputQuota()
+		for _, exchange := range exchanges {
+			r.sendExchange(exchange, outputQuota)
+		}
 	}
-	row, err := job.NewRow(r.initial.Plan, task, &jobpb.Result{Failure: failure})
-	if err != nil {
-		return nil, err
+}
+
+func (r *runner) sendExchange(sent exchange, outputQuota *jobpb.OutputQuota) {
+	transport, node, request := r.objects.Member.GetTransport(), sent.node, sent.request
+	if request == nil {
+		_ = job.EndMethod.Send(transport, node, &jobpb.EndRequest{JobId: r.initial.Plan.Id})
+		return
 	}
-	committed := row
-	if err := r.retryTransient(func() (err error) {
-		committed, err = job.CommitRow(r.ctx, r.objects.Metadata, row)
-		return err
-	}); err != nil {
-		return nil, err
+	session := request.Session
+	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
+		request.Plan = r.initial.Plan
 	}
-	return job.NewCommittedOutcome(committed)
+	job.ExchangeMethod.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
+		if err != nil {
+			response = nil
+		}
+		if rpc.GetCode(err) == rpc.Stale {
+			r.stop(errSuperseded)
+		}
+		r.post(func() { r.machine.handleResponse(node, session, response) })
+	})
 }
 
 // retryTransient repeats an idempotent request until it has a definitive result or the runner stops.
@@ -259,7 +257,7 @@ func (r *runner) endSessions() {
 	for _, n := range r.machine.nodes {
 		if n.isContacted {
 			n.isContacted = false
-			_ = job.EndMethod.Send(r.objects.Member.GetTransport(), n.id, &jobpb.EndRequest{JobId: r.initial.Plan.Id})
+			r.outbox.Push(exchange{node: n.id})
 		}
 	}
 }

@@ -1,11 +1,11 @@
 // Package scheduler drives jobs from their pinned inputs to one committed result for each task.
 //
-// A scheduler claims a job by incrementing the epoch in its record. The epoch fences the record and the
-// agents' sessions. Exactly-once results do not depend on it, since attempts compete for one row in a shard.
+// A scheduler claims a job by incrementing the epoch in its record. The epoch fences the record, the agents'
+// sessions and the batches of results. Exactly-once does not depend on it, since a shard takes one result for each ordinal.
 //
 // Each job has a machine, which makes all decisions, and a runner, which does its I/O. A runner has a session
 // with each node that it uses. Within a session no message is resent: any error or 2 s of silence ends
-// it, and its attempts are placed again.
+// it, and its attempts are placed again. Results return over the sessions, and the scheduler commits them.
 package scheduler
 
 import (

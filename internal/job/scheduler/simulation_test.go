@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -29,7 +28,7 @@ type simulatedAttempt struct {
 	endsAt     time.Duration
 }
 
-// simulatedAgent follows the agent's protocol: sessions, one held request, and orphans that still commit.
+// simulatedAgent follows the agent's protocol: sessions, one held request, orphans and retained results.
 type simulatedAgent struct {
 	nodeInfo
 	isPaused         bool
@@ -41,6 +40,8 @@ type simulatedAgent struct {
 	slowdown         time.Duration
 	committedCount   int
 	unreadableInputs map[uint32]bool
+	// retained holds the session's attempts whose outputs can be linked.
+	retained map[uint64]bool
 }
 
 type simulatedEvent struct {
@@ -64,6 +65,10 @@ type simulation struct {
 	lossProbability, discardProbability     float64
 	lastAssignment                          map[uint32]time.Duration
 	remoteCount, schedulerCommittedRowCount int
+	// A batch takes up to maxCommitDelay. retainProbability is the share of outputs with copies.
+	maxCommitDelay                     time.Duration
+	retainProbability, busyProbability float64
+	epoch, batchCount, rejectedCount   int
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount, slotCount int) *simulation {
@@ -73,7 +78,7 @@ func newSimulation(t testing.TB, seed uint64, nodeCount, slotCount int) *simulat
 	}
 	for index := range nodeCount {
 		info := nodeInfo{id: rpc.NodeID(index + 1), slotCount: slotCount, isLive: true, isNear: index%2 == 0, site: fmt.Sprint(index % 2)}
-		s.agents = append(s.agents, &simulatedAgent{nodeInfo: info, slowdown: 1, response: &jobpb.ExchangeResponse{}, unreadableInputs: map[uint32]bool{}})
+		s.agents = append(s.agents, &simulatedAgent{nodeInfo: info, slowdown: 1, response: &jobpb.ExchangeResponse{}, unreadableInputs: map[uint32]bool{}, retained: map[uint64]bool{}})
 	}
 	s.publishNodes()
 	return s
@@ -91,7 +96,7 @@ func (s *simulation) addTask(holders ...rpc.NodeID) {
 }
 
 func (s *simulation) addTaskToMachine(index uint32) {
-	s.machine.addTask(taskSpec{payload: binary.BigEndian.AppendUint32(nil, index), holders: slices.Clone(s.holders[index]), size: 4096})
+	s.machine.addTask(taskSpec{payload: binary.BigEndian.AppendUint32(nil, index), holders: slices.Clone(s.holders[index]), size: 4096, shard: index % 3})
 }
 
 func (s *simulation) addRandomTasks(count int) {
@@ -116,15 +121,68 @@ func (s *simulation) respond(agent *simulatedAgent, session uint64, response *jo
 	s.transmit(func() { s.machine.handleResponse(agent.id, session, response) })
 }
 
-func (s *simulation) commitRow(task uint32, kind jobpb.OutcomeKind) *jobpb.Outcome {
-	s.rows[task] = cmp.Or(s.rows[task], kind)
-	return &jobpb.Outcome{Kind: s.rows[task]}
+// sendBatch applies batch after a delay, unless a successor has fenced it, and answers after another.
+func (s *simulation) sendBatch(batch *commitBatch) {
+	s.batchCount++
+	epoch, getDelay := s.epoch, func() time.Duration {
+		return simulationStep + time.Duration(s.random.Int64N(1+int64(s.maxCommitDelay)))
+	}
+	s.schedule(getDelay(), func() {
+		if epoch != s.epoch {
+			return
+		}
+		for index := range batch.commits {
+			batch.commits[index].status = s.applyCommit(&batch.commits[index])
+		}
+		s.schedule(getDelay(), func() {
+			if epoch == s.epoch {
+				s.machine.handleBatch(batch)
+			}
+		})
+	})
+}
+
+func (s *simulation) applyCommit(c *commit) commitStatus {
+	task := binary.BigEndian.Uint32(c.task.payload)
+	require.Zero(s.t, s.rows[task], "the machine commits a second result")
+	if c.outcome == nil {
+		s.schedulerCommittedRowCount++
+		c.outcome = &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_FAILED}
+	}
+	switch {
+	case s.random.Float64() < s.busyProbability:
+		return commitBusy
+	case c.keeper != nil && !s.agents[c.keeper.id-1].retained[c.outcome.Attempt]:
+		s.rejectedCount++
+		return commitRejected
+	}
+	s.rows[task] = c.outcome.Kind
+	return commitDone
+}
+
+// replaceScheduler continues from the rows, as a successor does. Its sessions follow its predecessor's.
+func (s *simulation) replaceScheduler() {
+	previous, counts := s.machine, stageCounts{}
+	s.epoch, s.machine = s.epoch+1, newMachine(previous.cursor)
+	s.machine.now, s.machine.lastSession, s.machine.backlogLimit = previous.now, previous.lastSession, previous.backlogLimit
+	s.machine.retryCount, s.machine.cancellation = previous.retryCount, previous.cancellation
+	s.publishNodes()
+	for _, kind := range s.rows {
+		counts.add(&jobpb.Outcome{Kind: kind})
+	}
+	s.machine.beginStage(counts)
+	for index := range uint32(len(s.holders)) {
+		if _, hasRow := s.rows[index]; !hasRow {
+			s.addTaskToMachine(index)
+		}
+	}
 }
 
 func (s *simulation) restartAgent(agent *simulatedAgent) {
 	if agent.isHolding {
 		s.respond(agent, agent.session, nil)
 	}
+	clear(agent.retained)
 	agent.session, agent.queued, agent.running, agent.isHolding, agent.response = 0, nil, nil, false, &jobpb.ExchangeResponse{}
 }
 
@@ -135,6 +193,7 @@ func (s *simulation) receiveRequest(agent *simulatedAgent, sent exchange) {
 		return
 	case sent.opensSession && request.Session > agent.session:
 		agent.session, agent.queued, agent.isHolding, agent.response = request.Session, nil, false, &jobpb.ExchangeResponse{}
+		clear(agent.retained)
 		for _, orphan := range agent.running {
 			orphan.assignment = &jobpb.Assignment{}
 		}
@@ -144,6 +203,9 @@ func (s *simulation) receiveRequest(agent *simulatedAgent, sent exchange) {
 	}
 	for _, assignment := range request.Assignments {
 		agent.queued = append(agent.queued, &simulatedAttempt{assignment: assignment, task: binary.BigEndian.Uint32(assignment.Task)})
+	}
+	for _, id := range request.RevokedAttempts {
+		delete(agent.retained, id)
 	}
 	isRevoked := func(attempt *simulatedAttempt) bool {
 		return slices.Contains(request.RevokedAttempts, attempt.assignment.Attempt)
@@ -166,7 +228,11 @@ func (s *simulation) endAttempt(agent *simulatedAgent, attempt *simulatedAttempt
 		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_DEFERRED}
 	}
 	agent.committedCount++
-	return s.commitRow(attempt.task, jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED)
+	outcome := &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, IsRetained: s.random.Float64() < s.retainProbability}
+	if outcome.IsRetained {
+		agent.retained[attempt.assignment.Attempt] = true
+	}
+	return outcome
 }
 
 func (s *simulation) stepAgent(agent *simulatedAgent) {
@@ -195,12 +261,11 @@ func (s *simulation) stepAgent(agent *simulatedAgent) {
 }
 
 func (s *simulation) step() {
-	m := s.machine
-	m.now += simulationStep
+	s.machine.now += simulationStep
 	events := s.events
 	s.events = nil
 	for _, event := range events {
-		if event.at <= m.now {
+		if event.at <= s.machine.now {
 			event.run()
 		} else {
 			s.events = append(s.events, event)
@@ -211,19 +276,17 @@ func (s *simulation) step() {
 			s.stepAgent(agent)
 		}
 	}
+	m := s.machine
 	if m.now%tickInterval == 0 {
 		m.tick()
 	}
-	exchanges, commits := m.flush()
+	exchanges, batches := m.flush()
 	for _, sent := range exchanges {
 		s.recordAssignments(sent)
 		s.transmit(func() { s.receiveRequest(s.agents[sent.node-1], sent) })
 	}
-	for _, t := range commits {
-		s.schedule(4*simulationStep, func() {
-			s.schedulerCommittedRowCount++
-			m.handleCommit(t, s.commitRow(binary.BigEndian.Uint32(t.payload), jobpb.OutcomeKind_OUTCOME_KIND_FAILED))
-		})
+	for _, batch := range batches {
+		s.sendBatch(batch)
 	}
 	for _, n := range m.nodes {
 		require.LessOrEqual(s.t, len(n.attempts), 3*n.slotCount, "attempts on node %d", n.id)
@@ -265,7 +328,9 @@ func (s *simulation) runToEnd() {
 func (s *simulation) injectRandomFault() {
 	agent := s.agents[s.random.IntN(len(s.agents))]
 	outage := time.Duration(s.random.IntN(4000)) * time.Millisecond
-	switch s.random.IntN(4) {
+	switch s.random.IntN(5) {
+	case 4:
+		s.replaceScheduler()
 	case 0:
 		s.restartAgent(agent)
 	case 1:
@@ -285,6 +350,8 @@ func (s *simulation) injectRandomFault() {
 func runFaultySimulation(t *testing.T, seed uint64) *simulation {
 	s := newSimulation(t, seed, 2+2*int(seed%4), 1+int(seed%3))
 	s.lossProbability, s.discardProbability = 0.02*s.random.Float64(), 0.1*s.random.Float64()
+	s.retainProbability, s.busyProbability = s.random.Float64(), 0.1*s.random.Float64()
+	s.maxCommitDelay, s.machine.backlogLimit = time.Duration(s.random.IntN(600))*time.Millisecond, 4+s.random.IntN(100)
 	s.addRandomTasks(100)
 	for range 10 {
 		s.addTask()
@@ -305,14 +372,58 @@ func runFaultySimulation(t *testing.T, seed uint64) *simulation {
 
 func TestEveryTaskGetsOneRowUnderRandomFaults(t *testing.T) {
 	var retryCount int64
+	var rejectedCount int
 	for seed := range uint64(300) {
 		s := runFaultySimulation(t, seed)
-		retryCount += s.machine.retryCount
+		retryCount, rejectedCount = retryCount+s.machine.retryCount, rejectedCount+s.rejectedCount
 		if s.machine.cancellation == nil {
 			require.Zero(t, s.machine.counts.failed, "seed %d", seed)
 		}
 	}
 	require.Positive(t, retryCount)
+	require.Positive(t, rejectedCount)
+}
+
+func TestRetainedResultsAreReleasedAfterASlowCommit(t *testing.T) {
+	s := newSimulation(t, 1, 4, 1)
+	s.retainProbability, s.maxCommitDelay = 1, 4*sessionIdleTimeout
+	s.addRandomTasks(100)
+	s.runToEnd()
+	for range 2 * tickInterval / simulationStep {
+		s.step()
+	}
+	require.Len(t, s.trace, 100)
+	for _, agent := range s.agents {
+		require.Empty(t, agent.retained)
+	}
+}
+
+func TestSlowCommitsStopAssignments(t *testing.T) {
+	s := newSimulation(t, 1, 4, 1)
+	s.maxCommitDelay, s.machine.backlogLimit = 10*time.Second, 40
+	s.addRandomTasks(1000)
+	for s.machine.unfinishedCount > 0 {
+		s.step()
+		require.LessOrEqual(t, len(s.trace)-len(s.rows), 40+4*3, "assigned tasks without a result")
+	}
+}
+
+func TestResultsShareOneBatchForEachShardAndInterval(t *testing.T) {
+	s := newSimulation(t, 1, 100, 4)
+	s.addRandomTasks(20_000)
+	s.runToEnd()
+	require.LessOrEqual(t, s.batchCount, 3*int(1+s.machine.now/commitInterval))
+}
+
+func TestTasksWithoutHoldersSpreadOverAllNodes(t *testing.T) {
+	s := newSimulation(t, 1, 20, 1)
+	for range 2000 {
+		s.addTask()
+	}
+	s.runToEnd()
+	for _, agent := range s.agents {
+		require.InDelta(t, 100, agent.committedCount, 5)
+	}
 }
 
 func TestEqualSeedsGiveEqualDecisions(t *testing.T) {
@@ -447,7 +558,11 @@ func BenchmarkMillionTasks(b *testing.B) {
 		b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "live-MiB")
 		b.StartTimer()
 		for m.unfinishedCount > 0 {
-			exchanges, _ := m.flush()
+			m.now += commitInterval
+			exchanges, batches := m.flush()
+			for _, batch := range batches {
+				m.handleBatch(batch)
+			}
 			for _, sent := range exchanges {
 				response := &jobpb.ExchangeResponse{Window: 4}
 				for _, assignment := range sent.request.Assignments {

@@ -26,6 +26,7 @@ const (
 func (r *runner) run() error {
 	var group sync.WaitGroup
 	group.Go(r.runLoop)
+	group.Go(r.runSender)
 	group.Go(r.watchRights)
 	group.Go(func() {
 		err := r.claimJob()
@@ -98,7 +99,25 @@ func (r *runner) writeCheckpoints() error {
 	return nil
 }
 
+// fencePredecessors makes the results of earlier schedulers final, and durable in both sites. A job's first scheduler has none.
+func (r *runner) fencePredecessors() error {
+	if r.initial.Epoch == 1 {
+		return nil
+	}
+	if err := r.waitFor(r.claimed); err != nil {
+		return err
+	}
+	err := r.retryTransient(func() error { return r.objects.Metadata.FenceJob(r.ctx, r.initial.Plan.Id, r.initial.Epoch) })
+	if errors.Is(err, metadata.ErrJobRevision) {
+		return errSuperseded
+	}
+	return err
+}
+
 func (r *runner) runStages() error {
+	if err := r.fencePredecessors(); err != nil {
+		return err
+	}
 	plan := r.initial.Plan
 	counts := make([]stageCounts, len(plan.Stages))
 	var upstreamFailure *jobpb.Failure
@@ -136,7 +155,6 @@ func (r *runner) runStages() error {
 func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 	finished := map[string]struct{}{}
 	var counts stageCounts
-	// The first scheduler of a job needs no scan. A row that commits after a successor's scan wins against the repeated task.
 	if r.initial.Epoch > 1 {
 		err := r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			for _, row := range rows {
@@ -240,9 +258,10 @@ func (r *runner) listReusableOutputs() (map[string][]byte, error) {
 func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upstream stageCounts, upstreamFailure *jobpb.Failure) {
 	r.post(func() {
 		plan := r.initial.Plan
+		numbering := job.NewTaskNumbering(r.objects.Metadata, plan, 0, 1)
 		for reducer := range plan.Stages[stage].ReducerCount {
 			task := &jobpb.Task{Stage: stage, Reducer: reducer, UpstreamCount: upstream.succeeded + upstream.failed}
-			if r.machine.cancellation == nil {
+			if numbering.NumberTask(task); r.machine.cancellation == nil {
 				task.Failure = upstreamFailure
 			}
 			if _, isFinished := finished[string(job.GetRowKey(plan, task))]; !isFinished {

@@ -10,11 +10,11 @@ import (
 type taskState uint8
 
 const (
-	taskPending  taskState = iota // in the queues of its holders, and in unplaced if none is usable
-	taskAssigned                  // has one to three attempts
-	taskDelayed                   // in delayed
-	taskFailing                   // in failures, or its failure row is being committed
-	taskFinished                  // has a committed row
+	taskPending    taskState = iota // in the queues of its holders, and in unplaced if none is usable
+	taskAssigned                    // has one to three attempts
+	taskDelayed                     // in delayed
+	taskCommitting                  // its result is in a commit queue or a batch
+	taskFinished                    // has a committed result
 )
 
 // taskSpec is what the machine knows of a task.
@@ -24,13 +24,17 @@ type taskSpec struct {
 	// holders are the nodes with a copy of the input.
 	holders []rpc.NodeID
 	size    int64
+	// shard holds the task's result.
+	shard uint32
 	// failure is the result of a task that cannot run.
 	failure *jobpb.Failure
 }
 
 type task struct {
 	taskSpec
-	attempts     []*attempt
+	attempts []*attempt
+	// firstAttempt is the storage of attempts while there is one.
+	firstAttempt [1]*attempt
 	state        taskState
 	discardCount uint8
 	backoffCount uint8
@@ -63,7 +67,7 @@ type node struct {
 	nodeInfo
 	budget   *attemptBudget
 	queue    sizeQueue
-	attempts map[uint64]*attempt
+	attempts attemptList
 	// session is 0 if none is open.
 	session          uint64
 	outstandingCount int
@@ -82,16 +86,20 @@ type node struct {
 	transfersEndAt time.Duration
 	// declinedUntil ends the period without overflow assignments that follows a declined one.
 	declinedUntil time.Duration
+	// retainedCount counts the session's results that the agent retains and that are not committed.
+	// settledAttempts are those that it may release, and travel with the next request.
+	retainedCount   int
+	settledAttempts []uint64
 	// request collects what the next flush sends. The node is in dirty exactly if it is set.
 	request *jobpb.ExchangeRequest
 }
 
 func (n *node) isUsable() bool { return n.isLive && n.slotCount > 0 && !n.isSuspended }
 func (n *node) hasRoom() bool {
-	return n.isUsable() && len(n.attempts) < n.window && n.budget.hasRoom()
+	return n.isUsable() && len(n.attempts) < n.window && n.budget.admitsAttempt()
 }
 func (n *node) isIdle() bool {
-	return n.isUsable() && len(n.attempts) < n.slotCount && n.budget.hasRoom()
+	return n.isUsable() && len(n.attempts) < n.slotCount && n.budget.admitsAttempt()
 }
 
 type delayedTask struct {
@@ -99,7 +107,7 @@ type delayedTask struct {
 	readyAt time.Duration
 }
 
-// exchange is a request to send. If opensSession is set, the sender adds the plan.
+// exchange is a request to send. If opensSession is set, the sender adds the plan. A nil request ends the job on the node.
 type exchange struct {
 	node         rpc.NodeID
 	request      *jobpb.ExchangeRequest

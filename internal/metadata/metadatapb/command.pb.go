@@ -694,6 +694,7 @@ type Mutation struct {
 	//	*Mutation_PutObject
 	//	*Mutation_DeleteObject
 	//	*Mutation_CommitResult
+	//	*Mutation_CommitBatch
 	//	*Mutation_SetTags
 	//	*Mutation_FenceBucket
 	//	*Mutation_DeletePrefix
@@ -805,6 +806,15 @@ func (x *Mutation) GetCommitResult() *CommitResult {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_CommitResult); ok {
 			return x.CommitResult
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetCommitBatch() *ResultBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_CommitBatch); ok {
+			return x.CommitBatch
 		}
 	}
 	return nil
@@ -1044,7 +1054,12 @@ type Mutation_DeleteObject struct {
 }
 
 type Mutation_CommitResult struct {
+	// Only logs of format version 1 have it.
 	CommitResult *CommitResult `protobuf:"bytes,6,opt,name=commit_result,json=commitResult,proto3,oneof"`
+}
+
+type Mutation_CommitBatch struct {
+	CommitBatch *ResultBatch `protobuf:"bytes,90,opt,name=commit_batch,json=commitBatch,proto3,oneof"`
 }
 
 type Mutation_SetTags struct {
@@ -1148,6 +1163,8 @@ func (*Mutation_PutObject) isMutation_Operation() {}
 func (*Mutation_DeleteObject) isMutation_Operation() {}
 
 func (*Mutation_CommitResult) isMutation_Operation() {}
+
+func (*Mutation_CommitBatch) isMutation_Operation() {}
 
 func (*Mutation_SetTags) isMutation_Operation() {}
 
@@ -1441,6 +1458,225 @@ func (x *CommitResult) GetOutput() *Object {
 	return nil
 }
 
+// ResultBatch commits the results of tasks of one phase. A batch without results only raises the job's epoch.
+type ResultBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	// The committer's epoch. The shard rejects a batch of an earlier one than it has seen.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Sorted by task.
+	Results []*NewResult  `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
+	Naming  *OutputNaming `protobuf:"bytes,5,opt,name=naming,proto3" json:"naming,omitempty"`
+	// The provenance that the outputs share. If unset, they are intermediate, and an inline one gets no record.
+	Provenance    *Provenance `protobuf:"bytes,6,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultBatch) Reset() {
+	*x = ResultBatch{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultBatch) ProtoMessage() {}
+
+func (x *ResultBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
+func (*ResultBatch) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResultBatch) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *ResultBatch) GetPhase() uint32 {
+	if x != nil {
+		return x.Phase
+	}
+	return 0
+}
+
+func (x *ResultBatch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ResultBatch) GetResults() []*NewResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *ResultBatch) GetNaming() *OutputNaming {
+	if x != nil {
+		return x.Naming
+	}
+	return nil
+}
+
+func (x *ResultBatch) GetProvenance() *Provenance {
+	if x != nil {
+		return x.Provenance
+	}
+	return nil
+}
+
+// NewResult is one attempt's claim to be its task's result.
+type NewResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the task among those of its phase and shard. Ordinals are dense.
+	Ordinal uint64 `protobuf:"varint,1,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// As in TaskResult.
+	Task   []byte `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
+	Failed bool   `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	Body   []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// The output, if any. A blob with copies belongs to an open ticket of the node that ran the task.
+	Blob *blobpb.Blob `protobuf:"bytes,5,opt,name=blob,proto3" json:"blob,omitempty"`
+	Md5  []byte       `protobuf:"bytes,6,opt,name=md5,proto3" json:"md5,omitempty"`
+	// See OutputNaming.
+	OutputName string `protobuf:"bytes,7,opt,name=output_name,json=outputName,proto3" json:"output_name,omitempty"`
+	// As in Provenance.
+	InputId *blobpb.WriteID `protobuf:"bytes,8,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	// For a blob with copies: what a Command of its writer would report, and Mutation.placement_epoch.
+	Progress       *Progress `protobuf:"bytes,9,opt,name=progress,proto3" json:"progress,omitempty"`
+	Node           uint32    `protobuf:"fixed32,10,opt,name=node,proto3" json:"node,omitempty"`
+	PlacementEpoch uint64    `protobuf:"varint,11,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NewResult) Reset() {
+	*x = NewResult{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewResult) ProtoMessage() {}
+
+func (x *NewResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewResult.ProtoReflect.Descriptor instead.
+func (*NewResult) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *NewResult) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *NewResult) GetTask() []byte {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *NewResult) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+func (x *NewResult) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *NewResult) GetBlob() *blobpb.Blob {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
+func (x *NewResult) GetMd5() []byte {
+	if x != nil {
+		return x.Md5
+	}
+	return nil
+}
+
+func (x *NewResult) GetOutputName() string {
+	if x != nil {
+		return x.OutputName
+	}
+	return ""
+}
+
+func (x *NewResult) GetInputId() *blobpb.WriteID {
+	if x != nil {
+		return x.InputId
+	}
+	return nil
+}
+
+func (x *NewResult) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *NewResult) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *NewResult) GetPlacementEpoch() uint64 {
+	if x != nil {
+		return x.PlacementEpoch
+	}
+	return 0
+}
+
 type SetTags struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1453,7 +1689,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1701,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1714,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetTags) GetKey() string {
@@ -1511,7 +1747,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1759,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1772,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -1557,7 +1793,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1805,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1818,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -1609,7 +1845,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1857,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1870,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UploadName) GetKey() string {
@@ -1661,7 +1897,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1909,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1922,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -1713,7 +1949,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1961,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1974,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -1767,7 +2003,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +2015,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +2028,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -1834,7 +2070,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2082,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2095,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -1895,7 +2131,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2143,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2156,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -1984,7 +2220,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2232,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2245,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -2047,7 +2283,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2295,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2308,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -2105,7 +2341,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2353,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2366,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -2151,7 +2387,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2399,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2412,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -2220,14 +2456,16 @@ type Outcome struct {
 	// BeginHold: the index of the entry that queued the hold.
 	QueuedIndex uint64 `protobuf:"varint,9,opt,name=queued_index,json=queuedIndex,proto3" json:"queued_index,omitempty"`
 	// AdmitAttempt: the shard's time, or zero if the invocation has a fence.
-	AdmittedMs    int64 `protobuf:"varint,70,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	AdmittedMs int64 `protobuf:"varint,70,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	// ResultBatch: one code for each result, unless all are CODE_OK.
+	ResultCodes   []Code `protobuf:"varint,90,rep,packed,name=result_codes,json=resultCodes,proto3,enum=mobula.metadata.Code" json:"result_codes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2477,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2490,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -2325,6 +2563,13 @@ func (x *Outcome) GetAdmittedMs() int64 {
 	return 0
 }
 
+func (x *Outcome) GetResultCodes() []Code {
+	if x != nil {
+		return x.ResultCodes
+	}
+	return nil
+}
+
 // Reply is the result of a Command. Mutations that succeeded without a value are left out.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2338,7 +2583,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2595,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2608,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -2399,7 +2644,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2656,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2669,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -2462,7 +2707,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2719,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2732,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -2552,7 +2797,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\x8a\r\n" +
+	"registered\"\xcd\r\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -2560,7 +2805,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\n" +
 	"put_object\x18\x04 \x01(\v2\x1a.mobula.metadata.PutObjectH\x00R\tputObject\x12D\n" +
 	"\rdelete_object\x18\x05 \x01(\v2\x1d.mobula.metadata.DeleteObjectH\x00R\fdeleteObject\x12D\n" +
-	"\rcommit_result\x18\x06 \x01(\v2\x1d.mobula.metadata.CommitResultH\x00R\fcommitResult\x125\n" +
+	"\rcommit_result\x18\x06 \x01(\v2\x1d.mobula.metadata.CommitResultH\x00R\fcommitResult\x12A\n" +
+	"\fcommit_batch\x18Z \x01(\v2\x1c.mobula.metadata.ResultBatchH\x00R\vcommitBatch\x125\n" +
 	"\bset_tags\x18\a \x01(\v2\x18.mobula.metadata.SetTagsH\x00R\asetTags\x12A\n" +
 	"\ffence_bucket\x18\b \x01(\v2\x1c.mobula.metadata.FenceBucketH\x00R\vfenceBucket\x12D\n" +
 	"\rdelete_prefix\x18\t \x01(\v2\x1d.mobula.metadata.DeletePrefixH\x00R\fdeletePrefix\x12>\n" +
@@ -2609,7 +2855,30 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x16newer_noncurrent_count\x18\x03 \x01(\rR\x14newerNoncurrentCount\"t\n" +
 	"\fCommitResult\x123\n" +
 	"\x06result\x18\x01 \x01(\v2\x1b.mobula.metadata.TaskResultR\x06result\x12/\n" +
-	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"e\n" +
+	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"\xfa\x01\n" +
+	"\vResultBatch\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
+	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x124\n" +
+	"\aresults\x18\x04 \x03(\v2\x1a.mobula.metadata.NewResultR\aresults\x125\n" +
+	"\x06naming\x18\x05 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12;\n" +
+	"\n" +
+	"provenance\x18\x06 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
+	"provenance\"\xe4\x02\n" +
+	"\tNewResult\x12\x18\n" +
+	"\aordinal\x18\x01 \x01(\x04R\aordinal\x12\x12\n" +
+	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12%\n" +
+	"\x04blob\x18\x05 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
+	"\x03md5\x18\x06 \x01(\fR\x03md5\x12\x1f\n" +
+	"\voutput_name\x18\a \x01(\tR\n" +
+	"outputName\x12/\n" +
+	"\binput_id\x18\b \x01(\v2\x14.mobula.blob.WriteIDR\ainputId\x125\n" +
+	"\bprogress\x18\t \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x12\n" +
+	"\x04node\x18\n" +
+	" \x01(\aR\x04node\x12'\n" +
+	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"e\n" +
 	"\aSetTags\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.mobula.metadata.PairR\x04tags\x12\x1d\n" +
@@ -2666,7 +2935,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"PhaseCount\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\x03R\tsucceeded\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xef\x02\n" +
+	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xa9\x03\n" +
 	"\aOutcome\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -2678,7 +2947,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12!\n" +
 	"\fqueued_index\x18\t \x01(\x04R\vqueuedIndex\x12\x1f\n" +
 	"\vadmitted_ms\x18F \x01(\x03R\n" +
-	"admittedMs\"\x82\x01\n" +
+	"admittedMs\x128\n" +
+	"\fresult_codes\x18Z \x03(\x0e2\x15.mobula.metadata.CodeR\vresultCodes\"\x82\x01\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\x124\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x18.mobula.metadata.OutcomeR\boutcomes\x12%\n" +
@@ -2738,7 +3008,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),            // 0: mobula.metadata.Verdict
 	(Code)(0),               // 1: mobula.metadata.Code
@@ -2754,94 +3024,106 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*DeleteObject)(nil),    // 11: mobula.metadata.DeleteObject
 	(*Expiry)(nil),          // 12: mobula.metadata.Expiry
 	(*CommitResult)(nil),    // 13: mobula.metadata.CommitResult
-	(*SetTags)(nil),         // 14: mobula.metadata.SetTags
-	(*FenceBucket)(nil),     // 15: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),    // 16: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),      // 17: mobula.metadata.UploadName
-	(*PutPart)(nil),         // 18: mobula.metadata.PutPart
-	(*PartVersion)(nil),     // 19: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),  // 20: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),      // 21: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),       // 22: mobula.metadata.BeginHold
-	(*EndHold)(nil),         // 23: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),      // 24: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),        // 25: mobula.metadata.CopyList
-	(*PhaseCount)(nil),      // 26: mobula.metadata.PhaseCount
-	(*Outcome)(nil),         // 27: mobula.metadata.Outcome
-	(*Reply)(nil),           // 28: mobula.metadata.Reply
-	(*ProposeRequest)(nil),  // 29: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil), // 30: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),     // 31: mobula.blob.Copy
-	(*BucketRef)(nil),       // 32: mobula.metadata.BucketRef
-	(*Upload)(nil),          // 33: mobula.metadata.Upload
-	(*Job)(nil),             // 34: mobula.metadata.Job
-	(*Object)(nil),          // 35: mobula.metadata.Object
-	(*Condition)(nil),       // 36: mobula.metadata.Condition
-	(*TaskResult)(nil),      // 37: mobula.metadata.TaskResult
-	(*Pair)(nil),            // 38: mobula.metadata.Pair
-	(*Part)(nil),            // 39: mobula.metadata.Part
-	(*blobpb.WriteID)(nil),  // 40: mobula.blob.WriteID
-	(*NamedKey)(nil),        // 41: mobula.metadata.NamedKey
-	(*Selector)(nil),        // 42: mobula.metadata.Selector
-	(*blobpb.Blob)(nil),     // 43: mobula.blob.Blob
+	(*ResultBatch)(nil),     // 14: mobula.metadata.ResultBatch
+	(*NewResult)(nil),       // 15: mobula.metadata.NewResult
+	(*SetTags)(nil),         // 16: mobula.metadata.SetTags
+	(*FenceBucket)(nil),     // 17: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),    // 18: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),      // 19: mobula.metadata.UploadName
+	(*PutPart)(nil),         // 20: mobula.metadata.PutPart
+	(*PartVersion)(nil),     // 21: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),  // 22: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),      // 23: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),       // 24: mobula.metadata.BeginHold
+	(*EndHold)(nil),         // 25: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),      // 26: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),        // 27: mobula.metadata.CopyList
+	(*PhaseCount)(nil),      // 28: mobula.metadata.PhaseCount
+	(*Outcome)(nil),         // 29: mobula.metadata.Outcome
+	(*Reply)(nil),           // 30: mobula.metadata.Reply
+	(*ProposeRequest)(nil),  // 31: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil), // 32: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),     // 33: mobula.blob.Copy
+	(*BucketRef)(nil),       // 34: mobula.metadata.BucketRef
+	(*Upload)(nil),          // 35: mobula.metadata.Upload
+	(*Job)(nil),             // 36: mobula.metadata.Job
+	(*Object)(nil),          // 37: mobula.metadata.Object
+	(*Condition)(nil),       // 38: mobula.metadata.Condition
+	(*TaskResult)(nil),      // 39: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),    // 40: mobula.metadata.OutputNaming
+	(*Provenance)(nil),      // 41: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),     // 42: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),  // 43: mobula.blob.WriteID
+	(*Pair)(nil),            // 44: mobula.metadata.Pair
+	(*Part)(nil),            // 45: mobula.metadata.Part
+	(*NamedKey)(nil),        // 46: mobula.metadata.NamedKey
+	(*Selector)(nil),        // 47: mobula.metadata.Selector
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	8,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
 	7,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
 	0,  // 3: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	31, // 4: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	32, // 5: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	33, // 4: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	34, // 5: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	10, // 6: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
 	11, // 7: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
 	13, // 8: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	14, // 9: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	15, // 10: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	16, // 11: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	33, // 12: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	18, // 13: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	20, // 14: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	17, // 15: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	21, // 16: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	22, // 17: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	23, // 18: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	34, // 19: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	24, // 20: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	25, // 21: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	5,  // 22: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
-	6,  // 23: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
-	4,  // 24: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	35, // 25: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	36, // 26: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	36, // 27: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	12, // 28: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	37, // 29: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	35, // 30: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	38, // 31: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	32, // 32: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	17, // 33: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	39, // 34: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	40, // 35: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	19, // 36: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	35, // 37: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	36, // 38: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	41, // 39: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	42, // 40: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	41, // 41: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	43, // 42: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	31, // 43: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	31, // 44: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 45: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	35, // 46: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	37, // 47: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
-	26, // 48: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	27, // 49: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 50: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	14, // 9: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
+	16, // 10: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	17, // 11: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	18, // 12: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	35, // 13: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	20, // 14: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	22, // 15: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	19, // 16: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	23, // 17: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	24, // 18: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	25, // 19: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	36, // 20: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	26, // 21: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	27, // 22: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	5,  // 23: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
+	6,  // 24: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
+	4,  // 25: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
+	37, // 26: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	38, // 27: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	38, // 28: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	12, // 29: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	39, // 30: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	37, // 31: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	15, // 32: mobula.metadata.ResultBatch.results:type_name -> mobula.metadata.NewResult
+	40, // 33: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	41, // 34: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	42, // 35: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	43, // 36: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	8,  // 37: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
+	44, // 38: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	34, // 39: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	19, // 40: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	45, // 41: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	43, // 42: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	21, // 43: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	37, // 44: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	38, // 45: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	46, // 46: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	47, // 47: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	46, // 48: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	42, // 49: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	33, // 50: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	33, // 51: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 52: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	37, // 53: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	39, // 54: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
+	28, // 55: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 56: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	29, // 57: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 58: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -2854,6 +3136,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_PutObject)(nil),
 		(*Mutation_DeleteObject)(nil),
 		(*Mutation_CommitResult)(nil),
+		(*Mutation_CommitBatch)(nil),
 		(*Mutation_SetTags)(nil),
 		(*Mutation_FenceBucket)(nil),
 		(*Mutation_DeletePrefix)(nil),
@@ -2884,7 +3167,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -214,13 +214,17 @@ func (x *ClientChecksum) GetPartDigests() []byte {
 
 // Provenance names the task that wrote an object.
 type Provenance struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	JobId        string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Phase        uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	InputUrl     string                 `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
-	InputVersion string                 `protobuf:"bytes,4,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
-	SubmitterId  uint64                 `protobuf:"varint,5,opt,name=submitter_id,json=submitterId,proto3" json:"submitter_id,omitempty"`
-	// The commands of the job's phases, of bounded size.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	JobId       string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase       uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	SubmitterId uint64                 `protobuf:"varint,5,opt,name=submitter_id,json=submitterId,proto3" json:"submitter_id,omitempty"`
+	// The blob ID of a map task's input. The output's key is the input's bucket and key, between a prefix and a suffix of these sizes.
+	InputId       *blobpb.WriteID `protobuf:"bytes,7,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	KeyPrefixSize uint32          `protobuf:"varint,8,opt,name=key_prefix_size,json=keyPrefixSize,proto3" json:"key_prefix_size,omitempty"`
+	KeySuffixSize uint32          `protobuf:"varint,9,opt,name=key_suffix_size,json=keySuffixSize,proto3" json:"key_suffix_size,omitempty"`
+	// Format version 1 only. The commands are now in the job's record.
+	InputUrl      string   `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
+	InputVersion  string   `protobuf:"bytes,4,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
 	Commands      []string `protobuf:"bytes,6,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -270,6 +274,34 @@ func (x *Provenance) GetPhase() uint32 {
 	return 0
 }
 
+func (x *Provenance) GetSubmitterId() uint64 {
+	if x != nil {
+		return x.SubmitterId
+	}
+	return 0
+}
+
+func (x *Provenance) GetInputId() *blobpb.WriteID {
+	if x != nil {
+		return x.InputId
+	}
+	return nil
+}
+
+func (x *Provenance) GetKeyPrefixSize() uint32 {
+	if x != nil {
+		return x.KeyPrefixSize
+	}
+	return 0
+}
+
+func (x *Provenance) GetKeySuffixSize() uint32 {
+	if x != nil {
+		return x.KeySuffixSize
+	}
+	return 0
+}
+
 func (x *Provenance) GetInputUrl() string {
 	if x != nil {
 		return x.InputUrl
@@ -282,13 +314,6 @@ func (x *Provenance) GetInputVersion() string {
 		return x.InputVersion
 	}
 	return ""
-}
-
-func (x *Provenance) GetSubmitterId() uint64 {
-	if x != nil {
-		return x.SubmitterId
-	}
-	return 0
 }
 
 func (x *Provenance) GetCommands() []string {
@@ -1087,7 +1112,7 @@ type TaskResult struct {
 	OutputBlobId *blobpb.WriteID `protobuf:"bytes,7,opt,name=output_blob_id,json=outputBlobId,proto3" json:"output_blob_id,omitempty"`
 	// Encoded by package job.
 	Body []byte `protobuf:"bytes,8,opt,name=body,proto3" json:"body,omitempty"`
-	// Never stored. A scan with outputs sets it if output_key still holds output_blob_id.
+	// A scan with outputs sets it if output_key still holds output_blob_id. Only an output without a record is stored here.
 	Output        *Object `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1186,6 +1211,68 @@ func (x *TaskResult) GetOutput() *Object {
 	return nil
 }
 
+// OutputNaming gives the keys of a batch's outputs: key_prefix and the output's name. An output
+// without a name of its own has that of its task, with a slash for the first NUL, followed by key_suffix.
+type OutputNaming struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	KeyPrefix     string                 `protobuf:"bytes,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	KeySuffix     string                 `protobuf:"bytes,3,opt,name=key_suffix,json=keySuffix,proto3" json:"key_suffix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputNaming) Reset() {
+	*x = OutputNaming{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputNaming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputNaming) ProtoMessage() {}
+
+func (x *OutputNaming) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputNaming.ProtoReflect.Descriptor instead.
+func (*OutputNaming) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OutputNaming) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *OutputNaming) GetKeyPrefix() string {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return ""
+}
+
+func (x *OutputNaming) GetKeySuffix() string {
+	if x != nil {
+		return x.KeySuffix
+	}
+	return ""
+}
+
 var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
@@ -1206,14 +1293,17 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tcomposite\x18\x03 \x01(\bR\tcomposite\x12!\n" +
-	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xba\x01\n" +
+	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xbb\x02\n" +
 	"\n" +
 	"Provenance\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
-	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1b\n" +
+	"\x05phase\x18\x02 \x01(\rR\x05phase\x12!\n" +
+	"\fsubmitter_id\x18\x05 \x01(\x04R\vsubmitterId\x12/\n" +
+	"\binput_id\x18\a \x01(\v2\x14.mobula.blob.WriteIDR\ainputId\x12&\n" +
+	"\x0fkey_prefix_size\x18\b \x01(\rR\rkeyPrefixSize\x12&\n" +
+	"\x0fkey_suffix_size\x18\t \x01(\rR\rkeySuffixSize\x12\x1b\n" +
 	"\tinput_url\x18\x03 \x01(\tR\binputUrl\x12#\n" +
-	"\rinput_version\x18\x04 \x01(\tR\finputVersion\x12!\n" +
-	"\fsubmitter_id\x18\x05 \x01(\x04R\vsubmitterId\x12\x1a\n" +
+	"\rinput_version\x18\x04 \x01(\tR\finputVersion\x12\x1a\n" +
 	"\bcommands\x18\x06 \x03(\tR\bcommands\"\xe2\x01\n" +
 	"\n" +
 	"Attributes\x12/\n" +
@@ -1296,7 +1386,13 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"output_key\x18\x06 \x01(\tR\toutputKey\x12:\n" +
 	"\x0eoutput_blob_id\x18\a \x01(\v2\x14.mobula.blob.WriteIDR\foutputBlobId\x12\x12\n" +
 	"\x04body\x18\b \x01(\fR\x04body\x12/\n" +
-	"\x06output\x18\t \x01(\v2\x17.mobula.metadata.ObjectR\x06outputB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
+	"\x06output\x18\t \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"i\n" +
+	"\fOutputNaming\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x02 \x01(\tR\tkeyPrefix\x12\x1d\n" +
+	"\n" +
+	"key_suffix\x18\x03 \x01(\tR\tkeySuffixB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_records_proto_rawDescOnce sync.Once
@@ -1310,7 +1406,7 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_records_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*BucketRef)(nil),         // 0: mobula.metadata.BucketRef
 	(*Pair)(nil),              // 1: mobula.metadata.Pair
@@ -1327,32 +1423,34 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*PinnedObject)(nil),      // 12: mobula.metadata.PinnedObject
 	(*Job)(nil),               // 13: mobula.metadata.Job
 	(*TaskResult)(nil),        // 14: mobula.metadata.TaskResult
-	(clusterpb.Versioning)(0), // 15: mobula.cluster.Versioning
-	(*blobpb.Blob)(nil),       // 16: mobula.blob.Blob
+	(*OutputNaming)(nil),      // 15: mobula.metadata.OutputNaming
+	(clusterpb.Versioning)(0), // 16: mobula.cluster.Versioning
 	(*blobpb.WriteID)(nil),    // 17: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),       // 18: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	15, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
-	1,  // 1: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
-	1,  // 2: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
-	2,  // 3: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
-	3,  // 4: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	16, // 5: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
-	4,  // 6: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
-	6,  // 7: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
-	4,  // 8: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	16, // 9: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
-	2,  // 10: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
-	0,  // 11: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	0,  // 12: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	5,  // 13: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	17, // 14: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 15: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	17, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
+	1,  // 2: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
+	1,  // 3: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
+	2,  // 4: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
+	3,  // 5: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
+	18, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
+	6,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
+	4,  // 9: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
+	18, // 10: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	2,  // 11: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
+	0,  // 12: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
+	0,  // 13: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	5,  // 14: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	17, // 15: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 16: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -1366,7 +1464,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -474,10 +474,12 @@ func (x *BucketState) GetLastOrdinal() uint64 {
 
 // JobState says whether a shard accepts a job's results.
 type JobState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Open          bool                   `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
-	Closed        bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
-	Counts        []*PhaseCount          `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Open   bool                   `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
+	Closed bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Counts []*PhaseCount          `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty"`
+	// The highest epoch of a ResultBatch.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,123 @@ func (x *JobState) GetCounts() []*PhaseCount {
 	return nil
 }
 
+func (x *JobState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// ResultRow holds the results that one batch committed. Its field numbers
+// differ from those of TaskResult, which is the row of format version 1.
+type ResultRow struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Naming *OutputNaming          `protobuf:"bytes,20,opt,name=naming,proto3" json:"naming,omitempty"`
+	// Encoded TaskResult messages, sorted by task. They have the output's name in
+	// output_key, and leave out job_id, phase and output_bucket_id.
+	Results       [][]byte `protobuf:"bytes,21,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultRow) Reset() {
+	*x = ResultRow{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultRow) ProtoMessage() {}
+
+func (x *ResultRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultRow.ProtoReflect.Descriptor instead.
+func (*ResultRow) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ResultRow) GetNaming() *OutputNaming {
+	if x != nil {
+		return x.Naming
+	}
+	return nil
+}
+
+func (x *ResultRow) GetResults() [][]byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// ResultCursor resumes a scan of results after a task.
+type ResultCursor struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AfterTask []byte                 `protobuf:"bytes,1,opt,name=after_task,json=afterTask,proto3" json:"after_task,omitempty"`
+	// The first tasks of the rows that begin no later than after_task and end after it.
+	OpenRows      [][]byte `protobuf:"bytes,2,rep,name=open_rows,json=openRows,proto3" json:"open_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultCursor) Reset() {
+	*x = ResultCursor{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultCursor) ProtoMessage() {}
+
+func (x *ResultCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultCursor.ProtoReflect.Descriptor instead.
+func (*ResultCursor) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ResultCursor) GetAfterTask() []byte {
+	if x != nil {
+		return x.AfterTask
+	}
+	return nil
+}
+
+func (x *ResultCursor) GetOpenRows() [][]byte {
+	if x != nil {
+		return x.OpenRows
+	}
+	return nil
+}
+
 // KeyRange bounds a pin's named keys in one bucket, inclusively.
 type KeyRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -545,7 +664,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +676,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +689,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyRange) GetBucketId() uint64 {
@@ -616,7 +735,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +747,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +760,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pin) GetSnapshotId() string {
@@ -736,7 +855,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +867,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +880,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetainedVersion) GetBucketId() uint64 {
@@ -804,7 +923,7 @@ type SupersededVersion struct {
 
 func (x *SupersededVersion) Reset() {
 	*x = SupersededVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +935,7 @@ func (x *SupersededVersion) String() string {
 func (*SupersededVersion) ProtoMessage() {}
 
 func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +948,7 @@ func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
 func (*SupersededVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
@@ -858,7 +977,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +989,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1002,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -920,7 +1039,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1051,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1064,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -1007,7 +1126,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1138,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1151,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -1082,11 +1201,19 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x10noncurrent_count\x18\x14 \x01(\x03R\x0fnoncurrentCount\x12)\n" +
 	"\x10noncurrent_bytes\x18\x15 \x01(\x03R\x0fnoncurrentBytes\x12.\n" +
 	"\x13delete_marker_count\x18\x16 \x01(\x03R\x11deleteMarkerCount\x12!\n" +
-	"\flast_ordinal\x18\x17 \x01(\x04R\vlastOrdinal\"k\n" +
+	"\flast_ordinal\x18\x17 \x01(\x04R\vlastOrdinal\"\x81\x01\n" +
 	"\bJobState\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +
-	"\x06counts\x18\x03 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\"Q\n" +
+	"\x06counts\x18\x03 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\\\n" +
+	"\tResultRow\x125\n" +
+	"\x06naming\x18\x14 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12\x18\n" +
+	"\aresults\x18\x15 \x03(\fR\aresults\"J\n" +
+	"\fResultCursor\x12\x1d\n" +
+	"\n" +
+	"after_task\x18\x01 \x01(\fR\tafterTask\x12\x1b\n" +
+	"\topen_rows\x18\x02 \x03(\fR\bopenRows\"Q\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
@@ -1151,7 +1278,7 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),             // 0: mobula.metadata.PinState
 	(*Header)(nil),            // 1: mobula.metadata.Header
@@ -1159,38 +1286,42 @@ var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(*Writer)(nil),            // 3: mobula.metadata.Writer
 	(*BucketState)(nil),       // 4: mobula.metadata.BucketState
 	(*JobState)(nil),          // 5: mobula.metadata.JobState
-	(*KeyRange)(nil),          // 6: mobula.metadata.KeyRange
-	(*Pin)(nil),               // 7: mobula.metadata.Pin
-	(*RetainedVersion)(nil),   // 8: mobula.metadata.RetainedVersion
-	(*SupersededVersion)(nil), // 9: mobula.metadata.SupersededVersion
-	(*RetainedList)(nil),      // 10: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),      // 11: mobula.metadata.PendingWrite
-	(*PendingList)(nil),       // 12: mobula.metadata.PendingList
-	(*Outcome)(nil),           // 13: mobula.metadata.Outcome
-	(*Progress)(nil),          // 14: mobula.metadata.Progress
-	(*PhaseCount)(nil),        // 15: mobula.metadata.PhaseCount
-	(*Selector)(nil),          // 16: mobula.metadata.Selector
-	(*Object)(nil),            // 17: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),    // 18: mobula.blob.WriteID
-	(*Mutation)(nil),          // 19: mobula.metadata.Mutation
+	(*ResultRow)(nil),         // 6: mobula.metadata.ResultRow
+	(*ResultCursor)(nil),      // 7: mobula.metadata.ResultCursor
+	(*KeyRange)(nil),          // 8: mobula.metadata.KeyRange
+	(*Pin)(nil),               // 9: mobula.metadata.Pin
+	(*RetainedVersion)(nil),   // 10: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil), // 11: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),      // 12: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),      // 13: mobula.metadata.PendingWrite
+	(*PendingList)(nil),       // 14: mobula.metadata.PendingList
+	(*Outcome)(nil),           // 15: mobula.metadata.Outcome
+	(*Progress)(nil),          // 16: mobula.metadata.Progress
+	(*PhaseCount)(nil),        // 17: mobula.metadata.PhaseCount
+	(*OutputNaming)(nil),      // 18: mobula.metadata.OutputNaming
+	(*Selector)(nil),          // 19: mobula.metadata.Selector
+	(*Object)(nil),            // 20: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),    // 21: mobula.blob.WriteID
+	(*Mutation)(nil),          // 22: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
-	13, // 0: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
-	14, // 1: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	15, // 2: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	0,  // 3: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	16, // 4: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	6,  // 5: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	17, // 6: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	18, // 7: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	18, // 8: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	19, // 9: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	11, // 10: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 0: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	16, // 1: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	17, // 2: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	18, // 3: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	0,  // 4: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	19, // 5: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	8,  // 6: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	20, // 7: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	21, // 8: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	21, // 9: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	22, // 10: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	13, // 11: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1206,7 +1337,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,6 +74,8 @@ func (m *Machine) changesPinnedKey(mutation *metadatapb.Mutation, pin *pinState)
 		return m.holdsKey(pin, bucketID, operation.CompleteUpload.Object.Key)
 	case *metadatapb.Mutation_CommitResult:
 		return operation.CommitResult.Output != nil && m.holdsKey(pin, bucketID, operation.CommitResult.Output.Key)
+	case *metadatapb.Mutation_CommitBatch:
+		return mutation.Bucket != nil && mayPinPrefix(pin, bucketID, operation.CommitBatch.Naming.GetKeyPrefix())
 	case *metadatapb.Mutation_DeletePrefix:
 		return mayPinPrefix(pin, bucketID, operation.DeletePrefix.Prefix)
 	}

@@ -38,6 +38,7 @@ func (m *Machine) openJob(id string) {
 func (m *Machine) closeJob(id string) *metadatapb.JobState {
 	state := m.getJobState(id, true)
 	state.Open, state.Closed = false, true
+	m.forgetExclusivePrefixes(id)
 	return state
 }
 
@@ -49,13 +50,15 @@ func (m *Machine) deleteResults(id string) {
 	}
 }
 
+// commitResult applies the mutation of format version 1. One that a hold has deferred may execute after the upgrade,
+// but not after a committer's first batch, because that committer knows only the results that preceded it.
 func (m *Machine) commitResult(bucket *metadatapb.BucketRef, request *metadatapb.CommitResult) *metadatapb.Outcome {
 	result := request.Result
 	key := makeResultKey(result.JobId, result.Phase, result.Task)
 	if winner := getRow[metadatapb.TaskResult](&m.rowReader, key); winner != nil {
 		return &metadatapb.Outcome{Code: metadatapb.Code_CODE_RESULT_EXISTS, Winner: winner}
 	}
-	if !m.getJobState(result.JobId, false).Open {
+	if state := m.getJobState(result.JobId, false); !state.Open || state.Epoch > 0 {
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
 	result.Output, result.OutputBlobId = nil, request.Output.GetBlob().GetId()
@@ -63,17 +66,19 @@ func (m *Machine) commitResult(bucket *metadatapb.BucketRef, request *metadatapb
 		m.putObject(bucket, request.Output, nil)
 	}
 	m.putRow(key, result)
+	countResult(m.getJobState(result.JobId, true), result.Phase, result.Failed)
+	return nil
+}
 
-	state := m.getJobState(result.JobId, true)
-	position := slices.IndexFunc(state.Counts, func(count *metadatapb.PhaseCount) bool { return count.Phase == result.Phase })
+func countResult(state *metadatapb.JobState, phase uint32, isFailed bool) {
+	position := slices.IndexFunc(state.Counts, func(count *metadatapb.PhaseCount) bool { return count.Phase == phase })
 	if position < 0 {
 		position = len(state.Counts)
-		state.Counts = append(state.Counts, &metadatapb.PhaseCount{Phase: result.Phase})
+		state.Counts = append(state.Counts, &metadatapb.PhaseCount{Phase: phase})
 	}
-	if result.Failed {
+	if isFailed {
 		state.Counts[position].Failed++
 	} else {
 		state.Counts[position].Succeeded++
 	}
-	return nil
 }

@@ -6,6 +6,7 @@
 //   - A sequence applies at most once, and never after its writer has closed it or has expired.
 //   - A mutation can link only copies that have its own write ID. So the copies of a rejected
 //     mutation are unreferenced, and no duplicate or late command can queue a referenced copy.
+//     A batch of results links other writers' copies, and decides their open sequences as it does.
 //   - Each linked copy is in the copy index or, from the entry that unlinks it, in the garbage queue.
 //   - No write takes effect under a granted hold until the hold ends.
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
@@ -27,7 +28,7 @@
 //	x writer                       empty: the writer has expired
 //	y writer sequence              Outcome of an open sequence, unless it is plain success
 //	b bucket                       BucketState
-//	o bucket key                   Object, the current version
+//	o bucket key                   Object, the current version; a job's output may leave out its key
 //	p bucket <key> <upload> number Part
 //	n bucket <key> ^ordinal        Object: a noncurrent version or a delete marker, newest first
 //	q bucket <key> <version ID>    the ordinal of a version in o or n; the empty ID names a current delete marker
@@ -49,7 +50,8 @@
 //	j job                          Job
 //	a job                          empty: the job is active
 //	t job                          JobState
-//	r <job> phase task             TaskResult
+//	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1
+//	r <job> ^phase chunk           a chunk of the bitmap of the ordinals that have a result
 package shard
 
 import (
@@ -89,6 +91,8 @@ type Machine struct {
 	holdsChanged bool
 	deferred     []deferredMutation
 	pending      pendingTable
+	// exclusivePrefixes is the only state that Load does not rebuild.
+	exclusivePrefixes []exclusivePrefix
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
 	oldestCompletionMs int64
 	cleanupRevision    uint64
@@ -140,6 +144,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 			return err
 		}
 	}
+	m.exclusivePrefixes = nil
 	m.loadPins()
 	m.loadDeferred()
 	m.loadPending()
@@ -240,6 +245,9 @@ func (m *Machine) allocateNumber() uint64 {
 }
 
 func (m *Machine) putRow(key []byte, value row) {
+	if key[0] == tableObject {
+		m.recordObjectWrite(key)
+	}
 	operation := m.batch.SetDeferred(len(key), value.SizeVT())
 	copy(operation.Key, key)
 	_, err := value.MarshalToSizedBufferVT(operation.Value)

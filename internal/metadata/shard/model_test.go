@@ -47,6 +47,9 @@ type model struct {
 	// jobs maps a job ID to whether it is open; false is final.
 	jobs map[string]bool
 	pins map[string]*modelPin
+	// These are in model_results_test.go.
+	batches          map[string]*modelBatches
+	resultCodeCounts map[metadatapb.Code]int
 
 	// copies holds the current copies of each blob.
 	copies map[writeID][]copyID
@@ -68,6 +71,7 @@ type modelPin struct {
 func newModel() *model {
 	return &model{
 		decided: map[writeID]metadatapb.Code{}, closed: map[writeID]bool{}, expired: map[uint64]bool{},
+		batches:  map[string]*modelBatches{},
 		stagings: map[writeID]stagingState{}, versions: map[string][]modelVersion{},
 		objects: map[string]writeID{}, uploads: map[string]map[uint32]writeID{}, completed: map[string]bool{}, results: map[string]bool{},
 		jobs: map[string]bool{}, pins: map[string]*modelPin{}, copies: map[writeID][]copyID{}, undeleted: map[copyID]bool{},
@@ -100,9 +104,10 @@ func (p *modelPin) mayCoverKey(key string) bool {
 }
 
 func (m *model) isConflict(p *modelPin, mutation *metadatapb.Mutation) bool {
-	if request := mutation.GetDeletePrefix(); request != nil {
+	if mutation.GetDeletePrefix() != nil || mutation.GetCommitBatch() != nil {
+		prefix := mutation.GetDeletePrefix().GetPrefix() + mutation.GetCommitBatch().GetNaming().GetKeyPrefix()
 		return len(p.hold.Keys) > 0 || slices.ContainsFunc(p.hold.Selectors, func(selector *metadatapb.Selector) bool {
-			return strings.HasPrefix(selector.Prefix, request.Prefix) || strings.HasPrefix(request.Prefix, selector.Prefix)
+			return strings.HasPrefix(selector.Prefix, prefix) || strings.HasPrefix(prefix, selector.Prefix)
 		})
 	}
 	key := mutation.GetPutObject().GetObject().GetKey() + mutation.GetDeleteObject().GetKey() +
@@ -242,11 +247,13 @@ func (m *model) executeMutation(id writeID, mutation *metadatapb.Mutation) metad
 		result := operation.CommitResult.Result
 		if m.results[result.JobId+result.OutputKey] {
 			return metadatapb.Code_CODE_RESULT_EXISTS
-		} else if !m.jobs[result.JobId] {
+		} else if !m.jobs[result.JobId] || m.getBatches(result.JobId).epoch > 0 {
 			return metadatapb.Code_CODE_JOB_CLOSED
 		}
 		m.results[result.JobId+result.OutputKey] = true
 		m.putObject(mutation.Bucket, result.OutputKey, id, nil)
+	case *metadatapb.Mutation_CommitBatch:
+		return m.commitBatch(mutation.Bucket, operation.CommitBatch)
 	case *metadatapb.Mutation_BeginHold:
 		return m.beginHold(operation.BeginHold)
 	case *metadatapb.Mutation_EndHold:

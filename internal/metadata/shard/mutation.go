@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -16,7 +17,8 @@ func newOutcome(code metadatapb.Code) *metadatapb.Outcome { return &metadatapb.O
 // precedes every check of the shard's state, so a resend cannot contradict it.
 func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatapb.Outcome {
 	mutation := new(metadatapb.Mutation)
-	err := mutation.UnmarshalVT(encoded)
+	// One copy serves all the strings, and a mutation that waits does not keep its whole entry in memory.
+	err := mutation.UnmarshalVTUnsafe(bytes.Clone(encoded))
 	if err == nil {
 		err = m.validateMutation(mutation)
 	}
@@ -98,6 +100,8 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		return m.deleteObject(mutation, operation.DeleteObject)
 	case *metadatapb.Mutation_CommitResult:
 		return m.commitResult(mutation.Bucket, operation.CommitResult)
+	case *metadatapb.Mutation_CommitBatch:
+		return m.commitBatch(mutation.Bucket, operation.CommitBatch)
 	case *metadatapb.Mutation_SetTags:
 		return m.setTags(bucketID, operation.SetTags)
 	case *metadatapb.Mutation_FenceBucket:
@@ -188,6 +192,8 @@ func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
 			return fmt.Errorf("output is key %q of bucket %d, but the result names key %q of bucket %d",
 				output.Key, mutation.Bucket.GetId(), result.OutputKey, result.OutputBucketId)
 		}
+	case *metadatapb.Mutation_CommitBatch:
+		return m.validateBatch(mutation.Bucket, operation.CommitBatch)
 	case *metadatapb.Mutation_PutObject:
 		request := operation.PutObject
 		if count := len(request.Incarnations); count > 0 && (request.Condition != nil || count != len(request.Object.GetBlob().GetCopies())) {
@@ -215,6 +221,9 @@ func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
 func validateNewBlob(blob *blobpb.Blob, ticketID *blobpb.WriteID) error {
 	if !blobpb.IsSameWrite(blob.GetId(), ticketID) {
 		return fmt.Errorf("blob ID {%v} is not the ticket's ID", blob.GetId())
+	}
+	if size := len(blob.Data); size > 0 && (len(blob.Copies) > 0 || int64(size) != blob.Size || size > blobpb.MaxInlineSize) {
+		return fmt.Errorf("blob of size %d has %d copies and %d inline bytes; the limit is %d", blob.Size, len(blob.Copies), size, blobpb.MaxInlineSize)
 	}
 	for position, blobCopy := range blob.Copies {
 		if !blobpb.IsSameWrite(blobCopy.Id, ticketID) {

@@ -43,11 +43,17 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 	if rejection := checkCondition(condition, current); rejection != nil {
 		return rejection
 	}
+	m.replaceObject(reference, key, current, object)
+	return nil
+}
+
+// replaceObject makes object the current version. key is its key in tableObject, and current is that row or nil.
+func (m *Machine) replaceObject(reference *metadatapb.BucketRef, key []byte, current, object *metadatapb.Object) {
 	bucket := m.getBucket(reference.Id, true)
 	if isVersioned(reference, bucket) {
 		object.VersionId = reference.DeriveVersionID(object.Blob.Id)
 		m.pushVersion(bucket, current, object)
-		return nil
+		return
 	}
 	if current != nil {
 		m.supersedeVersion(bucket, current)
@@ -57,7 +63,6 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 	m.linkCopies(object.Blob.Copies, key)
 	bucket.ObjectCount++
 	bucket.ObjectBytes += object.Blob.Size
-	return nil
 }
 
 func (m *Machine) deleteObject(mutation *metadatapb.Mutation, request *metadatapb.DeleteObject) *metadatapb.Outcome {

@@ -102,12 +102,15 @@ func (q *queryRun) checkBucket(bucket *metadatapb.BucketRef) bool {
 	return true
 }
 
-func (q *queryRun) isPageFull() bool {
-	limit := int(q.query.Limit)
-	if limit == 0 || limit > MaxPageRowCount {
-		limit = MaxPageRowCount
+func (q *queryRun) getPageLimit() int {
+	if q.query.Limit == 0 {
+		return MaxPageRowCount
 	}
-	return q.rowCount >= limit || q.pageSize >= maxPageSize
+	return min(int(q.query.Limit), MaxPageRowCount)
+}
+
+func (q *queryRun) isPageFull() bool {
+	return q.rowCount >= q.getPageLimit() || q.pageSize >= maxPageSize
 }
 
 func (q *queryRun) countRow(size int) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -45,7 +44,7 @@ func (q *queryRun) listObjects(request *metadatapb.ListObjects) {
 			if q.err != nil {
 				return
 			}
-			object.Blob.Copies, object.Attributes, object.PartRuns = nil, nil, nil
+			object.Blob.Copies, object.Blob.Data, object.Attributes, object.PartRuns = nil, nil, nil, nil
 			q.answer.Objects = append(q.answer.Objects, object)
 			q.countRow(len(key))
 			valid = iterator.Next()
@@ -89,33 +88,8 @@ func (q *queryRun) listJobs(request *metadatapb.ListJobs) {
 	})
 }
 
-func (q *queryRun) scanResults(request *metadatapb.ScanResults) {
-	// Outputs mostly sort as their tasks do, and a forward seek is cheaper than a point lookup.
-	q.withTableIterator(tableObject, func(objects *pebble.Iterator) {
-		q.scanPrefixPage(makeResultKey(request.JobId, request.Phase, nil), func(key, value []byte) {
-			result := decodeRow[metadatapb.TaskResult](&q.rowReader, key, value)
-			if request.WithOutputs && result.OutputBlobId != nil {
-				output := q.seekObject(objects, makeKey(tableObject, result.OutputBucketId, result.OutputKey))
-				if blobpb.IsSameWrite(output.GetBlob().GetId(), result.OutputBlobId) {
-					result.Output = output
-					q.pageSize += output.SizeVT()
-				}
-			}
-			q.answer.Results = append(q.answer.Results, result)
-		})
-	})
-}
-
 func (r *rowReader) withTableIterator(table byte, use func(*pebble.Iterator)) {
 	r.withIterator([]byte{table}, []byte{table + 1}, use)
-}
-
-// seekObject returns the object at key, or nil.
-func (r *rowReader) seekObject(objects *pebble.Iterator, key []byte) *metadatapb.Object {
-	if !r.seekRow(objects, key) || !bytes.Equal(objects.Key(), key) {
-		return nil
-	}
-	return decodeRow[metadatapb.Object](r, key, r.getIteratorValue(objects))
 }
 
 // seekRow records the error of a failed seek, which the next seek would clear.

@@ -82,11 +82,13 @@ func (s *blockerSearch) dispatchSearch() []*Pending {
 		hasUnmatched := slices.Contains(s.answer.Matched, false)
 		return s.searchPin(operation.MatchSelectors, func(write *Pending) bool { return hasUnmatched || write.Blob == nil })
 	case *metadatapb.Query_ScanResults:
-		return s.selectWrites(func(write *Pending) bool {
-			return operation.ScanResults.WithOutputs && slices.ContainsFunc(s.answer.Results, func(result *metadatapb.TaskResult) bool {
-				return result.OutputBucketId == write.BucketID && result.OutputKey == write.Key
-			})
-		})
+		outputKeys := make(map[objectKey]bool, len(s.answer.Results))
+		for _, result := range s.answer.Results {
+			if operation.ScanResults.WithOutputs && result.OutputBlobId != nil {
+				outputKeys[objectKey{result.OutputBucketId, result.OutputKey}] = true
+			}
+		}
+		return s.selectWrites(func(write *Pending) bool { return outputKeys[objectKey{write.BucketID, write.Key}] })
 	case *metadatapb.Query_ScanCopies:
 		return s.selectWrites(func(write *Pending) bool {
 			return slices.ContainsFunc(write.Blob.GetCopies(), func(blobCopy *blobpb.Copy) bool {

@@ -110,7 +110,7 @@ func (q *queryRun) mergeVersions(request *metadatapb.ListVersions, start []byte,
 			continue
 		}
 		if version.Attributes, version.PartRuns = nil, nil; version.Blob != nil {
-			version.Blob.Copies = nil
+			version.Blob.Copies, version.Blob.Data = nil, nil
 		}
 		q.answer.Objects = append(q.answer.Objects, version)
 		q.countRow(len(position))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -58,10 +59,17 @@ type rowPointer[Row any] interface {
 
 func decodeRow[Row any, Pointer rowPointer[Row]](r *rowReader, key, value []byte) *Row {
 	decoded := new(Row)
-	if err := Pointer(decoded).UnmarshalVT(value); err != nil {
-		r.recordError(rpc.Errorf(rpc.Corrupt, "decode row %q: %w", key, err))
+	r.recordDecodeError(key, Pointer(decoded).UnmarshalVT(value))
+	if object, isObject := any(decoded).(*metadatapb.Object); isObject && object.Key == "" && key[0] == tableObject {
+		object.Key = string(key[numberKeySize:])
 	}
 	return decoded
+}
+
+func (r *rowReader) recordDecodeError(key []byte, err error) {
+	if err != nil {
+		r.recordError(rpc.Errorf(rpc.Corrupt, "decode row %q: %w", key, err))
+	}
 }
 
 // getRow returns nil if key is absent.

@@ -52,13 +52,14 @@ type simulation struct {
 }
 
 func TestSimulationMatchesModel(t *testing.T) {
-	codeCounts := map[metadatapb.Code]int{}
+	codeCounts, resultCodeCounts := map[metadatapb.Code]int{}, map[metadatapb.Code]int{}
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := &simulation{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), restarting: newTestReplica(t), steady: newTestReplica(t),
 				isVersioned: seed >= 40, index: 1, unreferenceable: map[copyID]bool{}, codeCounts: codeCounts,
 			}
+			s.model.resultCodeCounts = resultCodeCounts
 			for range 3 {
 				s.writers = append(s.writers, &simulatedWriter{id: s.random.Uint64()})
 			}
@@ -71,11 +72,12 @@ func TestSimulationMatchesModel(t *testing.T) {
 			}
 		})
 	}
-	t.Logf("outcomes: %v", codeCounts)
+	t.Logf("outcomes: %v; of results in batches: %v", codeCounts, resultCodeCounts)
+	require.Len(t, resultCodeCounts, 4)
 	require.Positive(t, codeCounts[metadatapb.Code_CODE_STAGING_ABORTED])
 	require.Positive(t, codeCounts[metadatapb.Code_CODE_UNVERIFIED])
 	for code := metadatapb.Code_CODE_STALE_BUCKET; code <= metadatapb.Code_CODE_BLOB_CHANGED; code++ {
-		if !slices.Contains([]metadatapb.Code{metadatapb.Code_CODE_OVERLOADED, metadatapb.Code_CODE_NO_SUCH_JOB, metadatapb.Code_CODE_JOB_REVISION}, code) {
+		if !slices.Contains([]metadatapb.Code{metadatapb.Code_CODE_OVERLOADED, metadatapb.Code_CODE_NO_SUCH_JOB}, code) {
 			require.Positive(t, codeCounts[code], "no seed reached %v", code)
 		}
 	}
@@ -95,6 +97,9 @@ func (s *simulation) runStep() {
 		writer.revision++
 		mutation := s.generateMutation(writer)
 		writer.open = append(writer.open, mutation)
+		if batch := mutation.GetCommitBatch(); batch != nil {
+			s.addResults(batch)
+		}
 		s.sendCommand(writer, mutation)
 	case choice < 45 && len(writer.open) > 0:
 		s.sendCommand(writer, chooseItem(s, writer.open), chooseItem(s, writer.open))
@@ -115,13 +120,19 @@ func (s *simulation) runStep() {
 	}
 }
 
+func (w *simulatedWriter) getProgress() *metadatapb.Progress {
+	progress := &metadatapb.Progress{Revision: w.revision, Mark: w.lastSequence + 1}
+	for _, open := range slices.Backward(w.open) {
+		progress.OpenDistances = append(progress.OpenDistances, progress.Mark-open.Sequence)
+	}
+	return progress
+}
+
 func (s *simulation) sendCommand(writer *simulatedWriter, mutations ...*metadatapb.Mutation) {
-	progress := &metadatapb.Progress{Revision: writer.revision, Mark: writer.lastSequence + 1}
+	progress := writer.getProgress()
 	sent := packet{command: &metadatapb.Command{Version: FormatVersion, Writer: writer.id, Progress: progress}, mutations: mutations}
 	for sequence := writer.lastSequence; sequence > 0; sequence-- {
-		if slices.ContainsFunc(writer.open, func(open *metadatapb.Mutation) bool { return open.Sequence == sequence }) {
-			progress.OpenDistances = append(progress.OpenDistances, progress.Mark-sequence)
-		} else {
+		if !slices.Contains(progress.OpenDistances, progress.Mark-sequence) {
 			sent.closed = append(sent.closed, writeID{writer.id, sequence})
 		}
 	}
@@ -181,6 +192,8 @@ func (s *simulation) generateMutation(writer *simulatedWriter) *metadatapb.Mutat
 		mutation.Operation = &metadatapb.Mutation_OpenJob{OpenJob: jobID}
 	case choice < 27:
 		mutation.Operation = &metadatapb.Mutation_CloseJob{CloseJob: jobID}
+	case choice < 45 && !s.model.isFormat1 && choice%4 > 0:
+		mutation.Operation = s.generateBatch(jobID)
 	case choice < 45:
 		result := &metadatapb.TaskResult{JobId: jobID, Task: []byte(key), OutputBucketId: testBucketID, OutputKey: key}
 		mutation.Operation = &metadatapb.Mutation_CommitResult{CommitResult: &metadatapb.CommitResult{Result: result, Output: object}}
@@ -266,6 +279,7 @@ func (s *simulation) checkState() {
 	s.checkRecords()
 	s.checkVersions()
 	s.checkPending()
+	s.checkResults()
 	for id, pin := range s.model.pins {
 		if pin.view != nil {
 			s.checkPin(id, pin)
@@ -321,6 +335,7 @@ func (s *simulation) checkRecords() {
 		}
 	}
 	require.Equal(s.t, s.model.objects, objects)
+	s.blobs = slices.DeleteFunc(s.blobs, func(record *metadatapb.BlobRecord) bool { return record.Blob.IsInline() })
 
 	bucket := getRow[metadatapb.BucketState](&rowReader{reader: s.steady.database}, makeKey(tableBucket, testBucketID, ""))
 	for kind, usage := range map[metadatapb.OwnerKind][2]int64{

@@ -15,6 +15,11 @@ func makeObjectSpan(bucketID uint64, key string) consensus.Span {
 	return consensus.NewKeySpan(makeKey(tableObject, bucketID, key))
 }
 
+func makePrefixSpan(bucketID uint64, prefix string) consensus.Span {
+	start := makeKey(tableObject, bucketID, prefix)
+	return consensus.Span{Start: start, End: computePrefixEnd(start)}
+}
+
 // makeBlobSpan stands for a blob's list of copies, which only the lookups that return the blob depend on.
 func makeBlobSpan(stored *blobpb.Blob) consensus.Span {
 	return consensus.NewKeySpan(binary.BigEndian.AppendUint64(makeKey(tableCopy, stored.GetId().GetWriter(), ""), stored.GetId().GetSequence()))
@@ -52,8 +57,9 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 	case *metadatapb.Mutation_ChangeCopy:
 		return append(spans, makeBlobSpan(operation.ChangeCopy.GetBlob()))
 	case *metadatapb.Mutation_DeletePrefix:
-		prefix := makeKey(tableObject, bucketID, operation.DeletePrefix.GetPrefix())
-		return append(spans, consensus.Span{Start: prefix, End: computePrefixEnd(prefix)})
+		return append(spans, makePrefixSpan(bucketID, operation.DeletePrefix.GetPrefix()))
+	case *metadatapb.Mutation_CommitBatch:
+		return append(spans, makePrefixSpan(bucketID, operation.CommitBatch.GetNaming().GetKeyPrefix()))
 	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
 		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob, *metadatapb.Mutation_SetClock,
 		*metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:

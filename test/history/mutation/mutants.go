@@ -84,13 +84,22 @@ var Mutants = []Mutant{
 		Checks: lostWriteChecks, Faults: []string{"kill-scheduler"},
 	},
 	{
-		// Every attempt of a task commits its output.
+		// A successor runs every task again, and the shards take each result.
 		Name: "no-result-condition",
 		Edits: []Edit{
-			{"internal/metadata/shard/jobs.go", "; winner != nil {", "; winner != nil && false {"},
-			{"internal/metadata/shard/jobs.go", "if !m.getJobState(result.JobId, false).Open {", "if false {"},
+			{"internal/metadata/shard/results.go", "if committed.contains(result.Ordinal) {", "if false {"},
+			{"internal/job/scheduler/stages.go", "finished[string(row.Task)] = struct{}{}", ""},
 		},
-		Checks: []history.Check{history.CheckExactlyOnce}, Faults: []string{"pause-storage", "kill-scheduler"},
+		Checks: []history.Check{history.CheckExactlyOnce}, Faults: []string{"kill-scheduler"},
+	},
+	{
+		// A node closes an output's ticket before the commit, and the shard links the copies all the same.
+		Name: "no-output-ticket",
+		Edits: []Edit{
+			{"internal/metadata/shard/results.go", "if !w.consumeSequence(result.Blob.Id, result.Node, result.Progress) {", "if false {"},
+			{"internal/job/agent/attempt.go", "if err != nil || outcome.Result.Blob == nil {", "if true {"},
+		},
+		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"pause-metadata"},
 	},
 	{
 		// Each shard pins its own instant, and holds no writes.

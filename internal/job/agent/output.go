@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"crypto/md5"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	// A busy node stores storeBatchCount outputs together, or those of storeDelay, so that they share fsyncs and packets.
+	// See journal/job-commit-batching.md.
+	storeDelay      = 200 * time.Millisecond
+	storeBatchCount = 96
+	// Admission pauses while this many outputs, or bytes of their buffers, wait to be stored.
+	maxStoringCount    = 2048
+	maxStoringSize     = 128 << 20
+	storeRetryInterval = 200 * time.Millisecond
+	// storeTimeout ends an attempt whose output cannot be stored, for a reason that may be particular to this node.
+	storeTimeout = 30 * time.Second
+)
+
+// taskOutput receives an attempt's stdout. It opens a writer only once the bytes are too many to travel with the result.
+type taskOutput struct {
+	objects *object.Service
+	attempt *attempt
+	inline  []byte
+	writer  *object.Writer
+}
+
+func (o *taskOutput) Write(data []byte) (int, error) {
+	if o.writer == nil {
+		if len(o.inline)+len(data) <= blobpb.MaxInlineSize {
+			o.inline = append(o.inline, data...)
+			return len(data), nil
+		}
+		bucket, key := job.GetOutputLocation(o.attempt.job.plan, &o.attempt.task)
+		o.writer = o.objects.NewWriter(o.attempt.ctx, bucket, key, object.WriteOptions{SizeHint: -1, LocalCopy: true})
+		if _, err := o.writer.Write(o.inline); err != nil {
+			return 0, err
+		}
+	}
+	return o.writer.Write(data)
+}
+
+// ReadFrom lets a large output be read directly into the writer's buffers.
+func (o *taskOutput) ReadFrom(reader io.Reader) (total int64, err error) {
+	if o.writer == nil {
+		total, err = io.Copy(struct{ io.Writer }{o}, io.LimitReader(reader, blobpb.MaxInlineSize+1))
+		if err != nil || o.writer == nil {
+			return total, err
+		}
+	}
+	count, err := o.writer.ReadFrom(reader)
+	return total + count, err
+}
+
+// close ends the output's ticket, after which its copies cannot be linked.
+func (o *taskOutput) close() {
+	if o.writer != nil {
+		o.writer.Close()
+		o.writer = nil
+	}
+}
+
+// attachOutput adds the attempt's finished output to result. It outlasts the outage of a site, so that finished work is not repeated.
+func (a *Agent) attachOutput(t *attempt, result *metadatapb.NewResult) (err error) {
+	defer job.NameOutput(t.job.plan, &t.task, result)
+	writer := t.output.writer
+	if writer == nil {
+		digest := md5.Sum(t.output.inline)
+		result.Blob, result.Md5 = metadata.NewInlineBlob(t.task.Shard, t.output.inline), digest[:]
+		return nil
+	}
+	digest := writer.Finish()
+	<-a.joinStoreBatch(t, min(digest.Size, blob.MaxSmallSize))
+	result.Md5, result.Node = digest.MD5, uint32(a.self.ID)
+	for lastOutage := time.Now(); ; {
+		result.Blob, result.Progress, err = writer.StoreUnlinked()
+		if !rpc.IsTransient(err) || !writer.CanRetryCommit() || t.ctx.Err() != nil {
+			return err
+		}
+		if code := rpc.GetCode(err); code == rpc.SiteUnreachable || code == rpc.NoMajority {
+			lastOutage = time.Now()
+		}
+		a.mutex.Lock()
+		t.job.waiting, t.job.waitingSince = fmt.Sprintf("node %s cannot commit an output: %v", a.self.Name, err), time.Now()
+		a.mutex.Unlock()
+		if time.Since(lastOutage) > storeTimeout || wait.Sleep(t.ctx, storeRetryInterval) != nil {
+			return err
+		}
+	}
+}
+
+// joinStoreBatch moves a running attempt, which buffers bufferedSize bytes, to the storing state. It returns a
+// channel that is closed when the store is to start: at once, unless the job has queued tasks that end later anyway.
+func (a *Agent) joinStoreBatch(t *attempt, bufferedSize int64) <-chan struct{} {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.releaseSlot(t)
+	t.isStoring, t.bufferedSize = true, bufferedSize
+	t.job.storingCount++
+	a.storingCount++
+	a.storingSize += bufferedSize
+	if a.storeBatch == nil {
+		a.storeBatch = make(chan struct{})
+		a.storeTimer.Reset(storeDelay)
+	}
+	batch := a.storeBatch
+	if a.batchedCount++; len(t.job.queue) == 0 || a.batchedCount >= storeBatchCount || a.storingSize >= maxStoringSize/2 {
+		a.startStoreBatch()
+	}
+	a.startAttempts()
+	return batch
+}
+
+// startStoreBatch releases the attempts that wait to store their outputs. The caller holds the mutex.
+func (a *Agent) startStoreBatch() {
+	if a.storeBatch != nil {
+		close(a.storeBatch)
+		a.storeBatch, a.batchedCount = nil, 0
+		a.storeTimer.Stop()
+	}
+}

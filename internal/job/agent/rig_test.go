@@ -1,0 +1,185 @@
+package agent
+
+import (
+	"crypto/md5"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/counter"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/scheduler"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+// rig is a cluster of real shards, a real scheduler and real agents of one core. Its inputs are
+// records without bytes, and its tasks run no program: they sleep, and print the input's key.
+type rig struct {
+	testing.TB
+	objects *object.Service
+	jobs    *job.Service
+	user    *clusterpb.User
+	bucket  *clusterpb.Bucket
+	holders [2][]*clustertest.Node
+}
+
+// newRig starts nodeCount agents that each finish tasksPerSecond tasks.
+func newRig(t testing.TB, shardCount uint32, nodeCount, tasksPerSecond int) *rig {
+	r := &rig{TB: t}
+	const slotCount = 2
+	taskDuration := slotCount * time.Second / time.Duration(tasksPerSecond)
+	runTask := func(t *attempt, output io.Writer) (*jobpb.Result, error) {
+		time.Sleep(taskDuration)
+		_, err := io.WriteString(output, formatRigOutput(t.task.Input.Key))
+		return &jobpb.Result{NodeName: "east-storage-100"}, err
+	}
+	running := clustertest.New(t, clustertest.Options{
+		ShardCount: shardCount, StorageNodesPerSite: nodeCount / 2, GatewaysPerSite: 1, RoundTrip: 20 * time.Millisecond, TaskMillicores: 1000,
+		IsLightweight: true,
+		Setup:         func(node *clustertest.Node) { r.startRole(node, runTask) },
+	})
+	for index, node := range running.ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		r.holders[index/(nodeCount/2)] = append(r.holders[index/(nodeCount/2)], node)
+	}
+	var err error
+	r.user, _, err = r.objects.Member.CreateUser(t.Context(), "user", false)
+	require.NoError(t, err)
+	r.bucket, err = r.objects.CreateBucket(t.Context(), "runs", r.user.Id)
+	require.NoError(t, err)
+	return r
+}
+
+func formatRigKey(number int) string {
+	return fmt.Sprintf("in/flowcell-0042/sample-%09d.fastq.gz", number)
+}
+
+func formatRigOutput(key string) string { return key[len(key)-18:len(key)-9] + "\n" }
+
+func (r *rig) startRole(node *clustertest.Node, runTask func(*attempt, io.Writer) (*jobpb.Result, error)) {
+	records := metadata.NewClient(node.Member, node.Logger)
+	node.AddCleanup(records.Close)
+	if node.Host != nil {
+		server, err := metadata.NewServer(node.Host, records, node.Logger)
+		require.NoError(r, err)
+		node.AddCleanup(server.Close)
+		return
+	}
+	objects := object.NewService(node.Member, records, blob.NewClient(node.Transport), node.Logger)
+	if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+		started, err := New(Config{Objects: objects, Logger: node.Logger, Resources: Resources{1000, 1 << 30, 1 << 30}, Directory: r.TempDir()})
+		require.NoError(r, err)
+		started.runTask = runTask
+		node.AddCleanup(started.Close)
+	} else if node.Site == clustertest.East {
+		started, err := scheduler.New(objects, node.Logger)
+		require.NoError(r, err)
+		node.AddCleanup(started.Close)
+		r.objects, r.jobs = objects, job.NewService(objects, node.Logger)
+	}
+}
+
+func (r *rig) putInputs(count int) {
+	const workerCount = 4096
+	var group errgroup.Group
+	for worker := range workerCount {
+		group.Go(func() (err error) {
+			for number := worker; number < count && err == nil; number += workerCount {
+				err = r.putInput(formatRigKey(number))
+			}
+			return err
+		})
+	}
+	require.NoError(r, group.Wait())
+}
+
+func (r *rig) putInput(key string) error {
+	records := r.objects.Metadata
+	ticket := records.OpenTicket(records.ComputeShard(r.bucket.Id, key))
+	defer ticket.Close()
+	stored, digest := &blobpb.Blob{Id: ticket.ID, Size: 20_000, Checksum: rand.Uint64()}, md5.Sum([]byte(key))
+	for _, nodes := range r.holders {
+		stored.Copies = append(stored.Copies, &blobpb.Copy{Node: uint32(nodes[rand.IntN(len(nodes))].ID), Id: ticket.ID})
+	}
+	return records.PutObject(r.Context(), ticket, metadatapb.NewBucketRef(r.bucket), &metadatapb.Object{Key: key, Blob: stored, Md5: digest[:]}, nil)
+}
+
+// runJob returns the ID of a job that has succeeded.
+func (r *rig) runJob() string {
+	spec := api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: "cat"}}, Inputs: []string{"s3://runs/in/"}, Output: "s3://runs/out/"}
+	id, err := r.jobs.SubmitJob(r.Context(), r.user, &api.SubmitRequest{Spec: spec})
+	require.NoError(r, err)
+	status, err := r.jobs.GetStatus(r.Context(), r.user, id, int(clustertest.Timeout.Milliseconds()))
+	require.NoError(r, err)
+	require.Equal(r, api.JobSucceeded, status.State, "%+v", status)
+	return id
+}
+
+// requireOutputs reads the job's outputs as a reducer does.
+func (r *rig) requireOutputs(id string, inputCount int) {
+	expected, actual := md5.New(), md5.New()
+	for number := range inputCount {
+		_, _ = io.WriteString(expected, formatRigOutput(formatRigKey(number)))
+	}
+	require.NoError(r, r.jobs.WriteOutputs(r.Context(), r.user, id, 0, actual))
+	require.Equal(r, expected.Sum(nil), actual.Sum(nil))
+}
+
+func TestManySessionsCommitEachResultOnce(t *testing.T) {
+	const inputCount = 10_000
+	r := newRig(t, 2, 20, 1000)
+	r.putInputs(inputCount)
+	r.requireOutputs(r.runJob(), inputCount)
+}
+
+func readProcessCPU(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkJobWithoutPrograms offers the commit path 300 results a second from each session. Its CPU time is that
+// of all nodes and of the emulated links. MOBULA_RIG_PROFILE names a file for a profile of the timed jobs, with the label "role".
+func BenchmarkJobWithoutPrograms(b *testing.B) {
+	for _, size := range []struct{ nodeCount, inputCount int }{{300, 200_000}, {1000, 200_000}, {1000, 1_000_000}} {
+		b.Run(fmt.Sprint(size.nodeCount, "-nodes-", size.inputCount, "-inputs"), func(b *testing.B) {
+			r := newRig(b, 16, size.nodeCount, 300)
+			r.putInputs(size.inputCount)
+			id := r.runJob()
+			if path := os.Getenv("MOBULA_RIG_PROFILE"); path != "" {
+				profile, err := os.Create(path)
+				require.NoError(b, err)
+				defer profile.Close()
+				require.NoError(b, pprof.StartCPUProfile(profile))
+			}
+			startCPU, startCounts := readProcessCPU(b), counter.ReadAll()
+			for b.Loop() {
+				id = r.runJob()
+			}
+			pprof.StopCPUProfile()
+			taskCount := float64(b.N * size.inputCount)
+			b.ReportMetric(float64((readProcessCPU(b)-startCPU).Microseconds())/taskCount, "cpu-µs/task")
+			for _, name := range []string{"result_batches", "served.job.Exchange"} {
+				b.ReportMetric(float64(counter.ReadAll()[name]-startCounts[name])/taskCount, name+"/task")
+			}
+			start := time.Now()
+			r.requireOutputs(id, size.inputCount)
+			b.ReportMetric(time.Since(start).Seconds(), "cat-s")
+		})
+	}
+}

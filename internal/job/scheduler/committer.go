@@ -1,0 +1,113 @@
+package scheduler
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/counter"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+var batchCounter = counter.Get("result_batches")
+
+// sendBatch commits a batch of the stage's results, however long that takes, and returns it to the machine.
+func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
+	batchCounter.Add(1)
+	err := r.retryTransient(func() error {
+		err := r.commitResults(stage, batch)
+		if rpc.IsTransient(err) {
+			r.post(func() { r.machine.recordWaiting(fmt.Sprintf("the scheduler cannot commit an output: %v", err)) })
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, metadata.ErrJobRevision):
+		r.stop(errSuperseded)
+	case err != nil:
+		r.stop(err)
+	default:
+		r.post(func() { r.machine.handleBatch(batch) })
+	}
+}
+
+// commitResults sets the outcome and the status of each commit. It may be repeated after a transient error.
+func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
+	plan := r.initial.Plan
+	for index := range batch.commits {
+		if c := &batch.commits[index]; c.outcome == nil {
+			if err := c.replaceResult(plan, c.task.failure); err != nil {
+				return err
+			}
+		}
+	}
+	slices.SortFunc(batch.commits, func(first, second commit) int {
+		return bytes.Compare(first.outcome.Result.Task, second.outcome.Result.Task)
+	})
+	request, bucket := job.NewResultBatch(plan, stage, r.initial.Epoch)
+	request.Results = make([]*metadatapb.NewResult, len(batch.commits))
+	for index, c := range batch.commits {
+		request.Results[index] = c.outcome.Result
+	}
+	if current := r.objects.Member.GetMap().GetBucketByID(bucket.Id); current.GetGeneration() > bucket.Generation {
+		bucket = current
+	}
+	var rejections []error
+	err := r.objects.WithBucket(r.ctx, bucket, func(ctx context.Context, reference *metadatapb.BucketRef) (err error) {
+		rejections, err = r.objects.Metadata.CommitResults(ctx, batch.shard, reference, request)
+		return err
+	})
+	if job.IsBucketDeleted(err) {
+		return r.failOutputs(stage, batch, job.NewFailure(api.AccessDenied, "output bucket %s has been deleted", bucket.Name))
+	}
+	for index := range batch.commits {
+		batch.commits[index].status = commitDone
+	}
+	for index, rejection := range rejections {
+		batch.commits[index].status = classifyRejection(rejection)
+	}
+	return err
+}
+
+// classifyRejection takes an existing result for the rejected one: earlier epochs
+// were fenced before the scan of their results, so it stems from a resent batch.
+func classifyRejection(rejection error) commitStatus {
+	switch {
+	case rejection == nil || errors.Is(rejection, metadata.ErrResultExists):
+		return commitDone
+	case errors.Is(rejection, metadata.ErrKeyBusy):
+		return commitBusy
+	}
+	return commitRejected
+}
+
+// failOutputs commits failure in place of each result of the batch that has an output.
+func (r *runner) failOutputs(stage uint32, batch *commitBatch, failure *jobpb.Failure) error {
+	for index := range batch.commits {
+		if c := &batch.commits[index]; c.outcome.Result.Blob != nil {
+			if err := c.replaceResult(r.initial.Plan, failure); err != nil {
+				return err
+			}
+		}
+	}
+	return r.commitResults(stage, batch)
+}
+
+func (c *commit) replaceResult(plan *jobpb.Plan, failure *jobpb.Failure) error {
+	var decoded jobpb.Task
+	if err := decoded.UnmarshalVTUnsafe(c.task.payload); err != nil {
+		return err
+	}
+	outcome, err := job.NewOutcome(plan, &decoded, &jobpb.Result{Failure: failure})
+	if err == nil {
+		outcome.Attempt, c.outcome = c.outcome.GetAttempt(), outcome
+	}
+	return err
+}

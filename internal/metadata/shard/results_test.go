@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// batchWriter sends the mutations of one open job, each under a new sequence.
+type batchWriter struct {
+	*testReplica
+	lastSequence uint64
+}
+
+func newBatchWriter(t testing.TB) *batchWriter {
+	w := &batchWriter{testReplica: newTestReplica(t)}
+	w.sendMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: "job"}})
+	return w
+}
+
+func (w *batchWriter) newCommand(mutation *metadatapb.Mutation) *metadatapb.Command {
+	w.lastSequence++
+	mutation.Writer, mutation.Sequence, mutation.Bucket = 1, w.lastSequence, &metadatapb.BucketRef{Id: testBucketID, Generation: 1}
+	progress := &metadatapb.Progress{Revision: w.lastSequence, Mark: w.lastSequence + 1, OpenDistances: []uint64{1}}
+	return &metadatapb.Command{Version: FormatVersion, Writer: 1, Progress: progress, Mutations: [][]byte{encodeMessage(w.t, mutation)}}
+}
+
+func (w *batchWriter) sendMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
+	command := w.newCommand(mutation)
+	return w.applyCommand(w.lastSequence, command)[0]
+}
+
+func formatTask(number int) []byte {
+	return fmt.Appendf(nil, "runs\x002027/flowcell-0042/sample-%09d.fastq.gz", number)
+}
+
+// newBatch returns a batch with an inline output for each of the sorted numbers.
+func newBatch(numbers ...int) *metadatapb.Mutation {
+	batch := &metadatapb.ResultBatch{
+		JobId: "job", Epoch: 1, Provenance: &metadatapb.Provenance{JobId: "0123456789abcdefghjk", SubmitterId: 2},
+		Naming: &metadatapb.OutputNaming{BucketId: testBucketID, KeyPrefix: "out/0123456789abcdefghjk/", KeySuffix: ".txt"},
+	}
+	for _, number := range numbers {
+		data, random := fmt.Appendf(nil, "%d\n", number), fmt.Appendf(nil, "%016x%016x", rand.Uint64(), rand.Uint64())
+		batch.Results = append(batch.Results, &metadatapb.NewResult{
+			Ordinal: uint64(number), Task: formatTask(number), Body: append(random, "east-storage-100"...), Md5: random[:16], InputId: &blobpb.WriteID{Writer: 3, Sequence: uint64(number)},
+			Blob: &blobpb.Blob{Id: &blobpb.WriteID{Shard: testShard, Writer: 2, Sequence: uint64(number + 1)}, Size: int64(len(data)), Data: data},
+		})
+	}
+	return &metadatapb.Mutation{Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: batch}}
+}
+
+func (w *batchWriter) scanResults(limit uint32) (results []*metadatapb.TaskResult) {
+	scan := &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: "job", WithOutputs: true}}
+	for _, page := range w.runQuery(&metadatapb.Query{Limit: limit, Operation: scan}) {
+		results = append(results, page.Results...)
+	}
+	return results
+}
+
+func TestScanMergesOverlappingRowsOfBothFormats(t *testing.T) {
+	const taskCount = 400
+	for seed := range uint64(20) {
+		w, random := newBatchWriter(t), rand.New(rand.NewPCG(seed, 0))
+		numbers := random.Perm(taskCount)
+		for _, number := range numbers[:20] {
+			result := &metadatapb.TaskResult{JobId: "job", Task: formatTask(number), Failed: true}
+			require.Nil(t, w.sendMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_CommitResult{CommitResult: &metadatapb.CommitResult{Result: result}}}))
+		}
+		for chunk := range slices.Chunk(numbers[20:], 1+random.IntN(60)) {
+			require.Nil(t, w.sendMutation(newBatch(slices.Sorted(slices.Values(chunk))...)))
+		}
+		results := w.scanResults(1 + random.Uint32N(50))
+		require.Len(t, results, taskCount)
+		for number, result := range results {
+			require.Equal(t, formatTask(number), result.Task)
+			if !slices.Contains(numbers[:20], number) {
+				require.Equal(t, fmt.Sprintf("out/0123456789abcdefghjk/runs/2027/flowcell-0042/sample-%09d.fastq.gz.txt", number), result.OutputKey)
+				require.Equal(t, fmt.Sprintln(number), string(result.Output.Blob.Data))
+			}
+		}
+	}
+}
+
+func TestIntermediateInlineOutputHasNoRecord(t *testing.T) {
+	w, batch := newBatchWriter(t), newBatch(7)
+	batch.GetCommitBatch().Provenance = nil
+	require.Nil(t, w.sendMutation(batch))
+	require.Empty(t, w.dumpRows(tableObject, tableObject))
+	require.Equal(t, "7\n", string(w.scanResults(0)[0].Output.Blob.Data))
+	w.sendMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteResults{DeleteResults: "job"}})
+	require.Empty(t, w.dumpRows(tableResult, tableResult))
+}
+
+func TestPlacementFenceRejectsOnlyOutputsWithCopies(t *testing.T) {
+	w, batch := newBatchWriter(t), newBatch(0, 1, 2)
+	w.sendMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_FencePlacement{FencePlacement: 5}})
+	for position, result := range batch.GetCommitBatch().Results[1:] {
+		result.Blob, result.PlacementEpoch = newObject(2, uint64(position+1), "").Blob, uint64(4+position)
+		result.Progress = &metadatapb.Progress{Revision: 1, Mark: 3, OpenDistances: []uint64{1, 2}}
+	}
+	expected := []metadatapb.Code{metadatapb.Code_CODE_OK, metadatapb.Code_CODE_STALE_PLACEMENT, metadatapb.Code_CODE_OK}
+	require.Equal(t, expected, w.sendMutation(batch).ResultCodes)
+}
+
+func TestMalformedBatchIsInvalid(t *testing.T) {
+	for expected, corrupt := range map[string]func(*metadatapb.ResultBatch){
+		"not sorted":     func(batch *metadatapb.ResultBatch) { slices.Reverse(batch.Results) },
+		"positive epoch": func(batch *metadatapb.ResultBatch) { batch.Epoch = 0 },
+		"names bucket":   func(batch *metadatapb.ResultBatch) { batch.Naming.BucketId++ },
+		"belong to":      func(batch *metadatapb.ResultBatch) { batch.Results[1].Blob.Id.Shard++ },
+		"inline bytes":   func(batch *metadatapb.ResultBatch) { batch.Results[1].Blob.Size++ },
+	} {
+		w, batch := newBatchWriter(t), newBatch(0, 1)
+		corrupt(batch.GetCommitBatch())
+		require.Contains(t, w.sendMutation(batch).GetMessage(), expected)
+		require.Empty(t, w.scanResults(0))
+	}
+}
+
+// BenchmarkApplyResults applies batches of inline outputs. Tasks finish in order, apart from a window of 4,096.
+func BenchmarkApplyResults(b *testing.B) {
+	for _, batchSize := range []int{1, 16, 128, 512} {
+		b.Run(fmt.Sprint(batchSize, "-per-batch"), func(b *testing.B) {
+			w := newBatchWriter(b)
+			var commands [][]byte
+			var numbers []int
+			for len(numbers) < b.N {
+				base := len(numbers)
+				for _, offset := range rand.Perm(4096) {
+					numbers = append(numbers, base+offset)
+				}
+			}
+			for chunk := range slices.Chunk(numbers[:b.N], batchSize) {
+				commands = append(commands, encodeMessage(b, w.newCommand(newBatch(slices.Sorted(slices.Values(chunk))...))))
+			}
+			start := readCPUTime(b)
+			b.ResetTimer()
+			for position, command := range commands {
+				reply, err := w.machine.Apply(w.batch, uint64(position+2), command)
+				require.True(b, err == nil && len(reply) == 0)
+				w.commitBatch()
+			}
+			require.NoError(b, w.database.Flush())
+			b.ReportMetric(float64((readCPUTime(b)-start).Nanoseconds())/1000/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
