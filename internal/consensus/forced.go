@@ -65,7 +65,7 @@ func (r *replica) admitEnvelope(from rpc.NodeID, envelope *consensuspb.Envelope)
 		return r.loop.now >= r.suspensionDeadline
 	case other>>lineageBits < own>>lineageBits:
 		r.getPeer(from).getEnvelope()
-	case other>>lineageBits == own>>lineageBits && !(envelope.LeadsOtherVoters && r.isUnestablished()):
+	case other>>lineageBits == own>>lineageBits && (!envelope.LeadsOtherVoters || !r.isUnestablished()):
 	case r.mayBeSupersededBy(from):
 		r.group.logger.Warn("a forced recovery has superseded this replica", "peer", from)
 		r.supersedingTerm = other << electionBits

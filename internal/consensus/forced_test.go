@@ -126,3 +126,35 @@ func TestFailedManifestSyncStopsTheReplicasAndNotTheProcess(t *testing.T) {
 	require.NoError(t, failing.host.loop.stop())
 	delete(c.nodes, failing.name)
 }
+
+// The first promoted replica is cut off before any other has heard of it, and the command is repeated without it.
+func TestAbandonedPromotionYieldsToTheRepeatedOne(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.waitForPreferredLeader(fiveVoters...)
+	c.write("east-1", "key", AllSites)
+	c.read("east-2", "key")
+	c.crash("west-1", "west-2")
+	c.Partition([2]string{"east-1", "east-2"}, [2]string{"east-1", "witness-1"})
+	c.setReplicas("east-1", "east-2", "witness-1")
+	reset := func(name string) {
+		node := c.nodes[name]
+		c.waitUntil(name+" requires a reset", func() bool { return errors.Is(node.getStatus().Failure, ErrResetRequired) })
+		require.NoError(t, node.host.ResetGroup(testGroup))
+		c.startGroup(node)
+	}
+	for _, name := range []string{"east-1", "east-2"} {
+		_, err := c.nodes[name].host.InspectGroups(t.Context(), []GroupID{testGroup})
+		require.NoError(t, err)
+		require.NoError(t, c.nodes[name].host.PromoteReplica(t.Context(), testGroup, 0))
+		reset(name)
+	}
+	reset("witness-1")
+	c.waitUntil("the second promotion has two voters", func() bool { return len(c.nodes["east-2"].getStatus().Voters) == 2 })
+	count := c.write("east-2", "key", Majority)
+	if c.nodes["east-1"].getStatus().Term>>electionBits == c.nodes["east-2"].getStatus().Term>>electionBits {
+		t.Skip("both promotions drew the same lineage")
+	}
+	c.Heal()
+	reset("east-1")
+	require.Equal(t, count, c.read("east-1", "key"))
+}
