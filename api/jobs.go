@@ -154,6 +154,7 @@ const (
 	AccessDenied        TaskErrorCode = "AccessDenied"
 	QuotaExceeded       TaskErrorCode = "QuotaExceeded"
 	OutputKeyTooLong    TaskErrorCode = "OutputKeyTooLong"
+	OutputConflict      TaskErrorCode = "OutputConflict"
 	LineTooLong         TaskErrorCode = "LineTooLong"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
 	Cancelled           TaskErrorCode = "Cancelled"

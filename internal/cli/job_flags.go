@@ -106,7 +106,7 @@ func (f *jobFlags) validate(inputs []string) error {
 func addSandboxFlags(command *cobra.Command, init *string, sidecars *[]string, limits *api.Limits) *[]string {
 	flags := command.Flags()
 	assets := flags.StringArray("asset", nil, "present `PATH_OR_URL` read-only in the working directory under its base name")
-	flags.StringVar(init, "init", "", "run `CMD` in each sandbox before its first task")
+	flags.StringVar(init, "init", "", "run `CMD` once on each node; every task sees the files that it leaves")
 	flags.StringArrayVar(sidecars, "sidecar", nil, "also present KEY+`SUFFIX`, or for OLD=NEW the key with its suffix replaced")
 	addLimitFlags(command, limits)
 	return assets

@@ -122,6 +122,17 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 	return files, nil
 }
 
+// getJobFiles returns what the job's sandboxes share until the node drops the job.
+func (a *Agent) getJobFiles(j *jobState) *sandbox.JobFiles {
+	j.assetMutex.Lock()
+	defer j.assetMutex.Unlock()
+	if j.jobFiles == nil {
+		j.jobFiles = a.config.Sandboxes.NewJobFiles()
+		context.AfterFunc(j.ctx, j.jobFiles.Release)
+	}
+	return j.jobFiles
+}
+
 func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox.File, error) {
 	if asset.Object == nil {
 		return sandbox.File{}, fmt.Errorf("snapshot %s lacks asset %s", j.plan.SnapshotId, asset.Key)

@@ -106,6 +106,7 @@ type jobState struct {
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
 	assetFiles []sandbox.File
+	jobFiles   *sandbox.JobFiles
 	// hasAwkAsset is only set on a node without gawk.
 	hasAwkAsset atomic.Bool
 }

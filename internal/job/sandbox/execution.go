@@ -18,9 +18,6 @@ const (
 	maxOutputDelay       = 200 * time.Millisecond
 	// A task that may have to run again holds its stdout back, and is rerun if that reaches maxProvisionalOutputBytes.
 	maxProvisionalOutputBytes = 1 << 20
-
-	stderrTailBytes   = 4 << 10
-	stderrBufferBytes = 64<<10 + stderrTailBytes
 )
 
 // execution is one task in the runner. An error ends the runner, so error paths release nothing.
@@ -48,6 +45,8 @@ type execution struct {
 	needsRerun, isRerun bool
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
+	// stderrSize counts the bytes of stderr, and loggedSize those that the log has seen.
+	stderrSize, loggedSize int64
 }
 
 func newExecution(r *runner, request *sandboxpb.Request) *execution {
@@ -66,14 +65,16 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		return nil, err
 	}
 
+	e.clearLog()
 	failure := e.classifyStages()
+	var left leftovers
 	// A persistent process can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.workspace.isOverlay {
-		usedBytes, err := e.workspace.reset(e.request.IsInit)
-		if err != nil {
+		var err error
+		if left, err = e.workspace.reset(e.request.IsInit); err != nil {
 			return nil, fmt.Errorf("reset the task's directories: %w", err)
 		}
-		if e.limitFailure == nil && usedBytes > e.setup.DiskLimitBytes {
+		if e.limitFailure == nil && left.usedBytes > e.setup.DiskLimitBytes {
 			e.limitFailure = newDiskFailure(e.setup.DiskLimitBytes)
 		}
 	}
@@ -85,11 +86,21 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.limitFailure != nil {
 		failure = e.limitFailure
 	} else if e.needsRerun {
+		if left.hasOutputFiles {
+			if err := runPrivileged(e.workspace.output.clean); err != nil {
+				return nil, err
+			}
+		}
 		rerun := newExecution(e.runner, e.request)
 		rerun.isRerun = true
 		return rerun.run()
 	}
-	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.stderr[max(0, len(e.stderr)-stderrTailBytes):]}
+	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.getStderrTail()}
+	reply.StderrSize, reply.PeakMemoryBytes = e.stderrSize, e.watchdog.peakMemoryBytes
+	if e.isProvisional {
+		reply.PeakMemoryBytes = max(reply.PeakMemoryBytes, e.pool.getMemoryBytes()) // A persistent process is not reaped.
+	}
+	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
 	if failure != nil {
 		failure.Stderr, reply.Stderr = reply.Stderr, nil
 	}
@@ -124,6 +135,7 @@ func (e *execution) enforceLimits() (err error) {
 	if e.limitFailure != nil || e.runsBash() && e.planner.current.command.Judge(readStageReport(), 0) != nil {
 		signalAll(unix.SIGKILL)
 	}
+	e.writeLog()
 	if err == nil && len(e.stdout) > 0 && !e.isProvisional && time.Since(e.watchdog.start) > maxOutputDelay {
 		return e.transferStdout()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -82,6 +83,57 @@ func placeInputs(directory string, files []File) error {
 			if err := os.Chtimes(filepath.Join(directory, file.Name), time.Time{}, sidecarTime); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// checkTreeNames returns a failure with clashCode if two of the files' paths clash, or another one if the kernel would refuse a path.
+func checkTreeNames(files []File, clashCode api.TaskErrorCode) *api.TaskError {
+	isDirectory := make(map[string]bool, len(files))
+	for _, file := range files {
+		if !IsValidPath(file.Name) {
+			return &api.TaskError{Code: api.InputUnavailable, Message: fmt.Sprintf("%q is not a valid name for a task's file", file.Name)}
+		}
+		for name := file.Name; name != "."; name = path.Dir(name) {
+			if wasDirectory, exists := isDirectory[name]; exists && (name == file.Name || !wasDirectory) {
+				return &api.TaskError{Code: clashCode, Message: fmt.Sprintf("two of the task's files have the name %q", name)}
+			}
+			isDirectory[name] = name != file.Name
+		}
+	}
+	return nil
+}
+
+// IsValidPath reports whether name is a relative path, without empty or dot elements, that a task's file can have.
+func IsValidPath(name string) bool {
+	return !slices.ContainsFunc(strings.Split(name, "/"), func(element string) bool {
+		return element == "" || element == "." || element == ".." || len(element) > unix.NAME_MAX || strings.Contains(element, "\x00")
+	})
+}
+
+// createDirectories creates relativePath below root so that tasks can traverse it, whatever the umask.
+func createDirectories(root, relativePath string) error {
+	for element := range strings.SplitSeq(relativePath, "/") {
+		root = filepath.Join(root, element)
+		err := os.Mkdir(root, directoryMode)
+		if err == nil {
+			err = os.Chmod(root, directoryMode)
+		}
+		if err != nil && !errors.Is(err, os.ErrExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// placeTree places files that have passed checkTreeNames. All get one time, so no index is older than its data.
+func placeTree(directory string, files []File, mode os.FileMode) error {
+	for _, file := range files {
+		err := errors.Join(createDirectories(directory, path.Dir(file.Name)), placeFile(directory, file, mode),
+			os.Chtimes(filepath.Join(directory, file.Name), time.Time{}, sidecarTime))
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -30,8 +30,8 @@ type runnerHandle struct {
 	requests  frameWriter
 	replies   frameReader
 	replyFile *os.File
-	// taskStderr is the end of the last task's stderr, if it succeeded. It aliases the buffer of the next reply.
-	taskStderr []byte
+	// lastReply ended the last task. It aliases the buffer of the next reply.
+	lastReply *sandboxpb.Reply
 	// diagnostics is the runner's own stderr.
 	diagnostics *os.File
 	// process is a pidfd. An os.File lets kill race with stop.
@@ -41,8 +41,7 @@ type runnerHandle struct {
 	oomKillCount int64
 	stopKill     func() bool
 
-	command       string
-	isInitialized bool
+	command string
 }
 
 func (s *Sandbox) startRunner(ctx context.Context) (err error) {
@@ -110,7 +109,10 @@ func (s *Sandbox) setUpRunner() error {
 		DiskLimitBytes:     limits.DiskBytes,
 		TimeoutNanoseconds: int64(limits.Timeout),
 		ReserveBytes:       s.manager.config.ReserveBytes,
-		Assets:             s.assetNames,
+		Assets:             s.spec.JobFiles.assetNames,
+		JobFiles:           s.spec.JobFiles.name,
+		RunsInit:           s.runsInit,
+		Environment:        s.spec.Environment,
 		HasInit:            s.spec.Init != "",
 		KeepsPriority:      s.spec.keepsPriority,
 	})
@@ -277,7 +279,7 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		if reply.Failure.GetCode() == string(api.MemoryLimitExceeded) {
 			h.hasNewOOMKills()
 		}
-		h.taskStderr = reply.Stderr
+		h.lastReply = reply
 		return reply.Failure, nil
 	}
 }

@@ -35,7 +35,7 @@ func (s *inputStore) present(request *sandboxpb.Request) error {
 		}
 	}
 	location := memoryInputName
-	if len(request.InputName) > 0 && len(request.Files) == 0 {
+	if len(request.InputName) > 0 && len(request.Files) == 0 || request.HasInputTree {
 		location = diskInputName
 		if err := runPrivileged(func() error { return mountPrivateView(linkedInputPath, emptyPath, diskInputPath) }); err != nil {
 			return err

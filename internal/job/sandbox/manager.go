@@ -107,7 +107,12 @@ func (m *Manager) prepareDirectory() (err error) {
 	if m.lock, err = lockDirectory(config.Directory, unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another process uses it: %w", err)
 	}
-	return removeContents(config.Directory)
+	// A runner reaches the shared directory from its own, which is its working directory.
+	mode, gid := os.FileMode(0o700), -1
+	if os.Geteuid() == 0 {
+		mode, gid = 0o710, rootTaskHostID
+	}
+	return errors.Join(removeContents(config.Directory), createDirectories(config.Directory, sharedDirectory), os.Chown(config.Directory, -1, gid), os.Chmod(config.Directory, mode))
 }
 
 // lockDirectory takes an exclusive flock, which ends with the file or the process.
@@ -145,17 +150,23 @@ func (m *Manager) runTrialTask() (err error) {
 // UsesCgroups reports whether cgroups enforce the CPU and memory limits.
 func (m *Manager) UsesCgroups() bool { return m.cgroups != nil }
 
-// NewSandbox creates the namespaces for one job's tasks, and runs Init. A File.Path among
+// NewSandbox creates the namespaces for one job's tasks, and runs or awaits Init. A File.Path among
 // the assets is linked at once, and may be removed after the call.
 func (m *Manager) NewSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
 	if limits := spec.Limits; !(limits.CPU > 0) || limits.MemoryBytes <= 0 || limits.DiskBytes <= 0 || limits.Timeout <= 0 {
 		return nil, fmt.Errorf("task limits must be positive: %+v", limits)
+	}
+	if spec.JobFiles == nil {
+		spec.JobFiles = m.NewJobFiles()
+	} else if !spec.JobFiles.retain() {
+		return nil, errClosed
 	}
 	s := &Sandbox{manager: m, spec: spec}
 	s.closing, s.cancel = context.WithCancel(context.Background())
 	m.mutex.Lock()
 	if m.sandboxes == nil {
 		m.mutex.Unlock()
+		spec.JobFiles.Release()
 		return nil, errClosed
 	}
 	m.sandboxes[s] = struct{}{}
@@ -193,6 +204,7 @@ func (m *Manager) Close() {
 		m.cgroups.remove()
 	}
 	if m.lock != nil {
+		_ = removeContents(m.config.Directory) // The next start does it otherwise.
 		m.lock.Close()
 	}
 }

@@ -91,7 +91,7 @@ func (s *Sandbox) wasKilledByMachine(failure *sandboxpb.Failure, killBaseline in
 	}
 	// The kernel does not say whom it killed, so the task must show a SIGKILL: in its status, or in a shell's message.
 	killedStage, killedMessage := []byte(shell.DescribeStatus(shell.SignalStatusBase+int(unix.SIGKILL))), []byte("Killed")
-	showsKill := failure == nil && bytes.Contains(runner.taskStderr, killedMessage) ||
+	showsKill := failure == nil && bytes.Contains(runner.lastReply.Stderr, killedMessage) ||
 		code == api.NonZeroExit && (bytes.HasSuffix(failure.Message, killedStage) || bytes.Contains(failure.Stderr, killedMessage))
 	return showsKill && s.manager.machineKills.getCount(0) > killBaseline
 }

@@ -47,15 +47,6 @@ func (e *execution) transferStdout() error {
 	return err
 }
 
-// readStderr reports whether the pipe may hold more.
-func (e *execution) readStderr() bool {
-	if excess := len(e.stderr) - stderrTailBytes; excess > 0 {
-		e.stderr = append(e.stderr[:0], e.stderr[excess:]...)
-	}
-	e.stderr = readPipe(e.stderrPipe[0], e.stderr)
-	return len(e.stderr) == cap(e.stderr)
-}
-
 // drainPipes reads what the ended processes have left, and closes the pipes.
 func (e *execution) drainPipes() (err error) {
 	if e.stdoutPipe[0] >= 0 {

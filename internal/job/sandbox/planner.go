@@ -21,6 +21,12 @@ const (
 	maxWrapperBytes = 8 << 10
 	// maxCachedCommands bounds the plans that a runner keeps. Consecutive map phases alternate between commands.
 	maxCachedCommands = 16
+
+	inputDirectoryVariable  = "MOBULA_INPUT_DIR"
+	outputDirectoryVariable = "MOBULA_OUTPUT_DIR"
+	javaOptionsVariable     = "JAVA_TOOL_OPTIONS"
+	// javaNoticePrefix starts the line with which each JVM reports the default of javaOptionsVariable on stderr.
+	javaNoticePrefix = "Picked up " + javaOptionsVariable + ": -XX:MaxRAM="
 )
 
 // planner turns a command and a task's variables into execve calls.
@@ -31,6 +37,8 @@ type planner struct {
 	environment []*byte
 	plans       map[string]*plan
 	current     *plan
+	// needsBash is set if the environment changes what bash does with a simple pipeline.
+	needsBash bool
 }
 
 // plan is what does not change between the tasks of one command.
@@ -72,14 +80,33 @@ func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error 
 	}
 	p.jobID = replaceNUL(setup.JobId)
 	p.plans = map[string]*plan{}
+	coreCount := int(min(math.Ceil(setup.CpuLimit), float64(runtime.NumCPU())))
 	p.environment = appendStrings(nil,
 		"PATH="+p.searchPath, "HOME="+workPath, "PWD="+workPath, "TMPDIR="+temporaryPath, "LC_ALL=C", "USER=task",
 		// Without SHELL, bash reads the user database at each start.
 		"SHELL="+p.bashPath,
 		// nproc, sort and OpenMP programs size their thread pools by this.
-		fmt.Sprint("OMP_NUM_THREADS=", int(min(math.Ceil(setup.CpuLimit), float64(runtime.NumCPU())))),
+		fmt.Sprint("OMP_NUM_THREADS=", coreCount),
+		// The JVM cannot see the task's cgroup, and would size its heap and its threads by the machine.
+		fmt.Sprintf("%s=-XX:MaxRAM=%d -XX:MaxRAMPercentage=%d -XX:ActiveProcessorCount=%d", javaOptionsVariable, setup.MemoryLimitBytes, getJavaHeapPercentage(setup.MemoryLimitBytes), coreCount),
+		outputDirectoryVariable+"="+outputPath,
 		shell.JobIDVariable+"="+p.jobID)
+	p.environment = applyAssignments(p.environment, setup.Environment)
+	for _, assignment := range setup.Environment {
+		if name, value, _ := strings.Cut(assignment, "="); name == "PATH" {
+			p.searchPath = value
+		}
+		p.needsBash = p.needsBash || shell.AffectsBash(assignment)
+	}
 	return nil
+}
+
+// getJavaHeapPercentage leaves a quarter of the limit for the rest of the JVM and of the pipeline, and half of a small one.
+func getJavaHeapPercentage(memoryLimitBytes int64) int {
+	if memoryLimitBytes < 1<<30 {
+		return 50
+	}
+	return 75
 }
 
 // appendStrings appends C strings. The texts contain no NUL.
@@ -113,6 +140,9 @@ func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
 	if variables.InputFile != "" {
 		environment = appendStrings(environment, shell.InputFileVariable+"="+variables.InputFile)
 	}
+	if variables.HasInputTree {
+		environment = appendStrings(environment, inputDirectoryVariable+"="+inputPath)
+	}
 	if variables.Input != "" {
 		environment = appendStrings(environment, shell.InputVariable+"="+variables.Input)
 	}
@@ -124,7 +154,7 @@ func (p *planner) planStages(variables shell.Variables, isInit bool) []stage {
 	variables.JobID = p.jobID
 	environment := p.buildEnvironment(variables)
 	// Init changes the working directory's files, so what is found before it must not be cached.
-	if !isInit {
+	if !isInit && !p.needsBash {
 		if stages := p.planDirectStages(variables, slices.Clip(environment)); stages != nil {
 			return stages
 		}

@@ -17,6 +17,7 @@ import (
 const (
 	workPath         = "/work"
 	temporaryPath    = "/tmp"
+	outputPath       = "/output"
 	sharedMemoryPath = "/dev/shm"
 	// inputPath leads, by way of the link inputSelectorName, to the
 	// read-only directory memoryInputName or diskInputName in inputRootPath.
@@ -28,14 +29,15 @@ const (
 	// overridePath holds the programs that take precedence over the system's.
 	overridePath = "/mobula/bin"
 	// runnerPath has mode 0 on a read-only mount, so only the runner's capabilities can traverse it.
-	runnerPath       = "/mobula/runner"
-	scratchPath      = runnerPath + "/scratch"
-	assetsPath       = runnerPath + "/assets"
-	linkedInputPath  = runnerPath + "/linked"
-	linkedAssetsPath = runnerPath + "/linked-assets"
-	emptyPath        = runnerPath + "/empty"
-	writableInput    = runnerPath + "/input"
-	systemPathValue  = "/usr/local/bin:/usr/bin:/bin:/usr/local/sbin:/usr/sbin:/sbin"
+	runnerPath  = "/mobula/runner"
+	scratchPath = runnerPath + "/scratch"
+	assetsPath  = runnerPath + "/assets"
+	// sharedPath holds the files of all jobs, until the runner has mounted those of its own.
+	sharedPath      = runnerPath + "/shared"
+	linkedInputPath = runnerPath + "/linked"
+	emptyPath       = runnerPath + "/empty"
+	writableInput   = runnerPath + "/input"
+	systemPathValue = "/usr/local/bin:/usr/bin:/bin:/usr/local/sbin:/usr/sbin:/sbin"
 
 	hostname = "mobula"
 
@@ -198,7 +200,10 @@ func (b *rootBuilder) addTaskDirectories() {
 	b.addBind(scratchDirectory, scratchPath, writableAttributes)
 	b.addDirectory(emptyPath)
 	b.addDirectory(assetsPath)
-	b.addBind(assetsDirectory, linkedAssetsPath, readOnlyAttributes)
+	b.addDirectory(initLayer)
+	b.addBind("../"+sharedDirectory, sharedPath, writableAttributes)
+	b.addDirectory(scratchPath + outputPath)
+	b.addBind(b.prefix+scratchPath+outputPath, outputPath, writableAttributes)
 	b.addDirectory(workPath)
 	b.addDirectory(scratchPath + temporaryPath)
 	b.addBind(b.prefix+scratchPath+temporaryPath, temporaryPath, writableAttributes)

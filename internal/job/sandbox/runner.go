@@ -31,6 +31,7 @@ type runner struct {
 	oomFile      int
 	oomKillCount int64
 	nullDevice   int
+	logFile      int
 
 	planner   planner
 	inputs    inputStore
@@ -80,6 +81,9 @@ func (r *runner) setUpRoot() (*sandboxpb.Root, error) {
 	}
 	slowMonitorThread()
 	if r.nullDevice, err = unix.Open(os.DevNull, unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
+		return nil, err
+	}
+	if r.logFile, err = unix.Open(scratchPath+"/"+logName, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600); err != nil {
 		return nil, err
 	}
 	r.stdout, r.stderr = make([]byte, 0, maxInlineOutputBytes), make([]byte, 0, stderrBufferBytes)

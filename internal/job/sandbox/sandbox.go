@@ -22,7 +22,7 @@ import (
 // A file at Path is hard-linked, never copied, and the task sees it through an overlay (see mountPrivateView). It may
 // gain the permissions that tasks need, and a new modification time. Its bytes never change.
 type File struct {
-	// Name is a base name.
+	// Name is a base name, or among Spec.Assets and Task.InputTree a relative path.
 	Name string
 	Data []byte
 	Path string
@@ -44,6 +44,10 @@ type Spec struct {
 	Assets []File
 	// Init runs before the first task. Each task sees the files that it leaves in the working directory.
 	Init string
+	// JobFiles, if set, is shared with other sandboxes of the same Assets and Init, and Init runs once for all.
+	JobFiles *JobFiles
+	// Environment holds NAME=VALUE pairs without a NUL.
+	Environment []string
 	// HasTerminal adds /dev/tty, for a Shell with a terminal.
 	HasTerminal bool
 	// keepsPriority omits SCHED_IDLE.
@@ -58,12 +62,17 @@ type Task struct {
 	// Stdin is piped to the task. It is not read after RunTask returns, unless RunTask's context has ended.
 	Stdin    io.Reader
 	Sidecars []File
+	// InputTree, unless nil, is the content of $MOBULA_INPUT_DIR. It excludes Input.
+	InputTree []File
 	// InputURL is $MOBULA_INPUT.
 	InputURL string
 	// Stdout receives the output as it is produced.
 	Stdout io.Writer
 	// Stderr, if set, receives the end of the stderr of a task that succeeds.
 	Stderr *bytes.Buffer
+	// Report, if set, is filled in. Its files are moved to FileDirectory, on the manager's file system, or discarded if that is empty.
+	Report        *Report
+	FileDirectory string
 	// Shell, if set, replaces Command, Stdin and Stdout.
 	Shell *Shell
 }
@@ -74,21 +83,20 @@ type Sandbox struct {
 	// closing ends when Close is called.
 	closing context.Context
 	cancel  context.CancelFunc
+	logPath string
 
 	// mutex is held for the whole of each call.
-	mutex      sync.Mutex
-	spec       Spec
-	directory  string
-	assetNames [][]byte
+	mutex     sync.Mutex
+	spec      Spec
+	directory string
+	// runsInit is set while this sandbox prepares the job's files.
+	runsInit bool
 	// runner is nil after the memory limit killed it. The next task starts another.
 	runner *runnerHandle
-	// permanentFailure fails every task: Init failed, or the assets' names clash.
-	permanentFailure *api.TaskError
 }
 
 // The subdirectories of Sandbox.directory.
 const (
-	assetsDirectory  = "assets"
 	inputDirectory   = "input"
 	rootDirectory    = "root"
 	scratchDirectory = "scratch"
@@ -101,19 +109,21 @@ func (s *Sandbox) create(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	assets, failure := normalizeNames(s.spec.Assets)
-	s.spec.Assets, s.permanentFailure = nil, failure
-	for _, asset := range assets {
-		if err := placeFile(filepath.Join(s.directory, assetsDirectory), asset, 0o555); err != nil {
-			return err
-		}
-		s.assetNames = append(s.assetNames, []byte(asset.Name))
+	s.logPath = filepath.Join(s.directory, scratchDirectory, logName)
+	if err := s.prepareJobFiles(ctx); err != nil || s.spec.JobFiles.failure != nil {
+		return err
 	}
+	s.spec.Assets = nil
+	return s.ensureRunner(ctx)
+}
+
+// ensureRunner ensures that there is a runner that has its setup.
+func (s *Sandbox) ensureRunner(ctx context.Context) error {
 	// A spare runner may have been killed while it waited.
-	if s.runner != nil {
-		_ = s.configureRunner(ctx)
+	if s.runner != nil && (s.runner.stopKill != nil || s.configureRunner(ctx) == nil) {
+		return nil
 	}
-	return s.initialize(ctx)
+	return s.startRunner(ctx)
 }
 
 func (m *Manager) allocateName() string {
@@ -131,15 +141,24 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if err := s.initialize(ctx); err != nil {
-		return nil, err
+	if failure := s.spec.JobFiles.failure; failure != nil {
+		return new(*failure), nil
 	}
-	if s.permanentFailure != nil {
-		failure := *s.permanentFailure
-		return &failure, nil
+	if err := s.ensureRunner(ctx); err != nil {
+		return nil, err
 	}
 
 	request := &sandboxpb.Request{InputUrl: []byte(replaceNUL(task.InputURL))}
+	if request.HasInputTree = task.InputTree != nil; request.HasInputTree {
+		if failure := checkTreeNames(task.InputTree, api.OutputConflict); failure != nil {
+			return failure, nil
+		}
+		directory := filepath.Join(s.directory, inputDirectory)
+		defer func() { err = errors.Join(err, removeContents(directory)) }()
+		if err := placeTree(directory, task.InputTree, 0o444); err != nil {
+			return nil, err
+		}
+	}
 	if task.Input != nil {
 		files, failure := normalizeNames(append([]File{*task.Input}, task.Sidecars...))
 		if failure != nil {
@@ -155,27 +174,6 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		}
 	}
 	return s.execute(ctx, request, task)
-}
-
-// initialize ensures that there is a runner in which Init has run.
-func (s *Sandbox) initialize(ctx context.Context) (err error) {
-	if s.permanentFailure != nil {
-		return nil
-	}
-	if s.runner == nil {
-		if err := s.startRunner(ctx); err != nil {
-			return err
-		}
-	}
-	if s.spec.Init == "" || s.runner.isInitialized {
-		return nil
-	}
-	s.runner.isInitialized = true
-	s.permanentFailure, err = s.execute(ctx, &sandboxpb.Request{IsInit: true}, Task{Command: s.spec.Init})
-	if s.permanentFailure != nil {
-		s.permanentFailure.Message = "init command: " + s.permanentFailure.Message
-	}
-	return err
 }
 
 func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task Task) (*api.TaskError, error) {
@@ -204,9 +202,21 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if err != nil {
 		return s.handleError(err)
 	}
+	reply := runner.lastReply
+	if task.Report != nil {
+		*task.Report = Report{StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles}
+	}
+	if reply.HasOutputFiles {
+		if result != nil {
+			task.FileDirectory = ""
+		}
+		if err := s.collectOutputs(task); err != nil {
+			return nil, fmt.Errorf("collect the task's output files: %w", err)
+		}
+	}
 	if result == nil {
 		if task.Stderr != nil {
-			task.Stderr.Write(runner.taskStderr)
+			task.Stderr.Write(reply.Stderr)
 		}
 		return nil, nil
 	}
@@ -253,6 +263,10 @@ func (s *Sandbox) Close() {
 		s.manager.removeDirectory(s.directory)
 		s.directory = ""
 		s.manager.prepareSpare()
+	}
+	if s.spec.JobFiles != nil {
+		s.spec.JobFiles.Release()
+		s.spec.JobFiles = nil
 	}
 	s.manager.mutex.Lock()
 	delete(s.manager.sandboxes, s)

@@ -64,7 +64,7 @@ func (m *Manager) closeSpares() {
 // createDirectory returns the path of a sandbox's directory, also with an error.
 func (m *Manager) createDirectory() (string, error) {
 	directory := filepath.Join(m.config.Directory, m.allocateName())
-	for _, name := range []string{"", assetsDirectory, inputDirectory, rootDirectory, scratchDirectory} {
+	for _, name := range []string{"", inputDirectory, rootDirectory, scratchDirectory} {
 		path := filepath.Join(directory, name)
 		if err := errors.Join(os.Mkdir(path, 0o755), os.Chmod(path, 0o755)); err != nil {
 			return directory, err

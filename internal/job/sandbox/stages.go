@@ -18,7 +18,7 @@ const (
 )
 
 func (e *execution) startStages() (err error) {
-	variables := shell.Variables{Input: string(e.request.InputUrl)}
+	variables := shell.Variables{Input: string(e.request.InputUrl), HasInputTree: e.request.HasInputTree}
 	stdinPath := os.DevNull
 	if len(e.request.InputName) > 0 {
 		variables.InputFile = inputPath + "/" + string(e.request.InputName)
@@ -229,6 +229,7 @@ func (e *execution) reapChildren() (hasChildren bool, err error) {
 			return true, err
 		}
 		e.pool.forgetProcess(pid)
+		e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, usage.Maxrss<<10)
 		e.recordEnd(pid, status, time.Duration(usage.Utime.Nano()+usage.Stime.Nano()))
 	}
 }

@@ -37,6 +37,8 @@ type watchdog struct {
 	cpuTime   time.Duration
 	lastCheck time.Time
 	isStopped bool
+
+	peakMemoryBytes int64
 }
 
 func newWatchdog(r *runner) watchdog {
@@ -89,6 +91,10 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	usage, err := measureProcesses(workspace.device)
 	if err != nil {
 		return nil, err
+	}
+	// Resident sizes count shared libraries and mapped inputs, so they only bound the sum.
+	if len(usage.directories) > 1 && usage.residentBytes > w.peakMemoryBytes {
+		w.peakMemoryBytes = max(w.peakMemoryBytes, usage.sumKilobytes("/status", "\nRssAnon:", "\nRssShmem:"))
 	}
 	if usage.threadCount > threadLimit {
 		failure := newFailure(api.NonZeroExit, "task exceeded its limit of %d processes and threads", threadLimit)

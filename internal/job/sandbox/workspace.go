@@ -12,10 +12,10 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
-// The layers of the working directory. Init writes to initLayer. Tasks
+// The layers of the working directory. Init writes to initLayer, which the job's sandboxes share. Tasks
 // write to taskLayer, which is an overlay's upper layer if there was an Init.
 const (
-	initLayer        = scratchPath + "/init"
+	initLayer        = runnerPath + "/init"
 	taskLayer        = scratchPath + "/task"
 	overlayDirectory = scratchPath + "/overlay"
 
@@ -27,15 +27,15 @@ const (
 	msgInfoCommand = 12
 )
 
-// workspace is everything that a task can write to: the working directory, /tmp, /dev/shm and System V IPC.
+// workspace is everything that a task can write to: the working and output directories, /tmp, /dev/shm and System V IPC.
 type workspace struct {
 	// assets are mount points in the working directory.
 	assets []string
 	// work is the layer that receives the current command's writes.
-	work, temporary, sharedMemory writableDirectory
+	work, output, temporary, sharedMemory writableDirectory
 	// device is the scratch file system's.
-	device    uint64
-	isOverlay bool
+	device               uint64
+	isOverlay, isEntered bool
 	// initNames are the entries of initLayer.
 	initNames []string
 }
@@ -52,31 +52,21 @@ func (w *workspace) open(setup *sandboxpb.Setup) (err error) {
 	if err := unix.Mount("", sharedMemoryPath, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, size); err != nil {
 		return fmt.Errorf("limit the size of %s: %w", sharedMemoryPath, err)
 	}
-	if len(setup.Assets) > 0 {
-		if err := mountPrivateView(linkedAssetsPath, emptyPath, assetsPath); err != nil {
-			return err
-		}
-	}
 	for _, asset := range setup.Assets {
 		w.assets = append(w.assets, string(asset))
 	}
-	layer := taskLayer
-	if setup.HasInit {
-		layer = initLayer
-	}
-	if err := os.Mkdir(layer, directoryMode); err != nil {
+	if err := mountJobFiles(setup); err != nil {
 		return err
 	}
-	for _, asset := range w.assets {
-		if err := unix.Mknod(layer+"/"+asset, unix.S_IFREG|0o444, 0); err != nil {
-			return err
-		}
+	switch {
+	case setup.RunsInit:
+		err = w.mountLayer(initLayer)
+	case setup.HasInit:
+		err = w.enterInitFiles()
+	default:
+		err = errors.Join(os.Mkdir(taskLayer, directoryMode), w.mountLayer(taskLayer))
 	}
-	if err := bindMount(layer, workPath, writableAttributes); err != nil {
-		return err
-	}
-	w.work.kept = w.assets
-	if err := errors.Join(w.enter(layer), w.temporary.open(temporaryPath), w.sharedMemory.open(sharedMemoryPath)); err != nil {
+	if err := errors.Join(err, w.output.open(outputPath), w.temporary.open(temporaryPath), w.sharedMemory.open(sharedMemoryPath)); err != nil {
 		return err
 	}
 	// The mount point of a tool directory may lie in /tmp.
@@ -87,6 +77,43 @@ func (w *workspace) open(setup *sandboxpb.Setup) (err error) {
 	err = unix.Fstat(w.work.descriptor, &stat)
 	w.device = stat.Dev
 	return err
+}
+
+// mountJobFiles mounts the job's assets and init layer, and drops the way to those of other jobs.
+func mountJobFiles(setup *sandboxpb.Setup) (err error) {
+	directory := sharedPath + "/" + setup.JobFiles + "/"
+	if len(setup.Assets) > 0 {
+		err = mountPrivateView(directory+assetsDirectory, emptyPath, assetsPath)
+	}
+	if setup.HasInit {
+		err = errors.Join(err, bindMount(directory+initDirectory, initLayer, writableAttributes))
+	}
+	return errors.Join(err, unix.Unmount(sharedPath, unix.MNT_DETACH))
+}
+
+// mountLayer makes an empty layer the working directory.
+func (w *workspace) mountLayer(layer string) error {
+	for _, asset := range w.assets {
+		info, err := os.Stat(assetsPath + "/" + asset)
+		if err == nil && info.IsDir() {
+			err = os.Mkdir(layer+"/"+asset, directoryMode)
+		} else if err == nil {
+			err = unix.Mknod(layer+"/"+asset, unix.S_IFREG|0o444, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	w.work.kept = w.assets
+	return errors.Join(bindMount(layer, workPath, writableAttributes), w.enter(layer))
+}
+
+// enterInitFiles makes the finished init layer the state in which tasks start.
+func (w *workspace) enterInitFiles() (err error) {
+	if w.initNames, err = listPath(initLayer); err != nil {
+		return err
+	}
+	return w.mountOverlay()
 }
 
 func (d *writableDirectory) open(path string) (err error) {
@@ -101,14 +128,17 @@ func (w *workspace) enter(layer string) error {
 			return err
 		}
 	}
+	w.isEntered = true
 	return errors.Join(unix.Chdir(workPath), w.work.open(layer))
 }
 
 // mountOverlay replaces the working directory with a fresh copy-on-write view of Init's files.
 func (w *workspace) mountOverlay() error {
-	closeAll(w.work.descriptor)
-	if err := errors.Join(unix.Chdir("/"), unix.Unmount(workPath, unix.MNT_DETACH)); err != nil {
-		return err
+	if w.isEntered {
+		closeAll(w.work.descriptor)
+		if err := errors.Join(unix.Chdir("/"), unix.Unmount(workPath, unix.MNT_DETACH)); err != nil {
+			return err
+		}
 	}
 	for _, directory := range []string{taskLayer, overlayDirectory} {
 		if err := errors.Join(os.MkdirAll(directory, directoryMode), removeContents(directory), os.Chmod(directory, directoryMode)); err != nil {
@@ -124,30 +154,34 @@ func (w *workspace) mountOverlay() error {
 	return w.enter(taskLayer)
 }
 
-// reset restores the state in which a task starts, and returns the scratch space that the last one had in use.
+// leftovers is what a task had in its directories at its end.
+type leftovers struct {
+	usedBytes                    int64
+	hasWorkFiles, hasOutputFiles bool
+}
+
+// reset restores the state in which a task starts, except in the output directory, which the node empties.
 // After Init, what it left in the working directory becomes part of that state.
-func (w *workspace) reset(isAfterInit bool) (usedBytes int64, err error) {
-	if !isAfterInit && w.work.isClean() && w.temporary.isClean() && w.sharedMemory.isClean() && !hasIPCObjects() {
-		return 0, nil
+func (w *workspace) reset(isAfterInit bool) (left leftovers, err error) {
+	left.hasWorkFiles, left.hasOutputFiles = !w.work.isClean(), !w.output.isClean()
+	if !isAfterInit && left == (leftovers{}) && w.temporary.isClean() && w.sharedMemory.isClean() && !hasIPCObjects() {
+		return left, nil
 	}
 	err = runPrivileged(func() error {
-		usedBytes, _ = w.measureScratch()
+		left.usedBytes, _ = w.measureScratch()
 		if hasIPCObjects() {
 			if err := unix.Unshare(unix.CLONE_NEWIPC); err != nil {
 				return err
 			}
 		}
-		return errors.Join(w.resetWork(isAfterInit), w.temporary.clean(), w.sharedMemory.clean())
+		return errors.Join(w.resetWork(isAfterInit), w.temporary.clean(), w.sharedMemory.clean(), unix.Fchmod(w.output.descriptor, directoryMode))
 	})
-	return usedBytes, err
+	return left, err
 }
 
-func (w *workspace) resetWork(isAfterInit bool) (err error) {
+func (w *workspace) resetWork(isAfterInit bool) error {
 	if isAfterInit {
-		if w.initNames, err = listDirectory(w.work.descriptor); err != nil {
-			return err
-		}
-		return w.mountOverlay()
+		return w.enterInitFiles()
 	}
 	if !w.isOverlay {
 		return w.work.clean()
@@ -192,7 +226,7 @@ func (d *writableDirectory) measure() (usedBytes int64, isTooDeep bool) {
 }
 
 func (w *workspace) measureScratch() (usedBytes int64, isTooDeep bool) {
-	for _, directory := range []*writableDirectory{&w.work, &w.temporary} {
+	for _, directory := range []*writableDirectory{&w.work, &w.output, &w.temporary} {
 		directoryBytes, isDirectoryTooDeep := directory.measure()
 		usedBytes, isTooDeep = usedBytes+directoryBytes, isTooDeep || isDirectoryTooDeep
 	}

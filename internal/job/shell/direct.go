@@ -18,6 +18,8 @@ const (
 // Variables holds the values of the task's variables. An unset one is empty.
 type Variables struct {
 	InputFile, Input, JobID string
+	// HasInputTree is set if $MOBULA_INPUT_DIR is.
+	HasInputTree bool
 }
 
 // Stream says where one of a stage's standard descriptors points.
@@ -273,3 +275,14 @@ func unescapeUnquoted(text string) (string, bool) {
 	}
 	return result.String(), true
 }
+
+// AffectsBash reports whether the environment's NAME=VALUE changes how bash runs a simple pipeline, or is changed by bash.
+func AffectsBash(assignment string) bool {
+	name, value, _ := strings.Cut(assignment, "=")
+	if name == "PATH" {
+		return slices.Contains(strings.Split(value, ":"), "") || strings.Contains(value, "~")
+	}
+	return strings.HasPrefix(name, "BASH") || slices.Contains(bashVariables, name)
+}
+
+var bashVariables = strings.Fields("SHELLOPTS POSIXLY_CORRECT EXECIGNORE IFS SHLVL PWD OLDPWD PS1 PS2 PS4 OPTIND OPTERR LINENO RANDOM SECONDS _")

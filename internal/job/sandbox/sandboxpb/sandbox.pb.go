@@ -98,6 +98,11 @@ type Setup struct {
 	HasInit            bool                   `protobuf:"varint,8,opt,name=has_init,json=hasInit,proto3" json:"has_init,omitempty"`
 	// keeps_priority is set for the trial task only.
 	KeepsPriority bool `protobuf:"varint,12,opt,name=keeps_priority,json=keepsPriority,proto3" json:"keeps_priority,omitempty"`
+	// job_files names the job's directory among the shared ones. With runs_init, the first request fills its init layer.
+	JobFiles string `protobuf:"bytes,30,opt,name=job_files,json=jobFiles,proto3" json:"job_files,omitempty"`
+	RunsInit bool   `protobuf:"varint,31,opt,name=runs_init,json=runsInit,proto3" json:"runs_init,omitempty"`
+	// NAME=VALUE pairs that override the default environment.
+	Environment   []string `protobuf:"bytes,32,rep,name=environment,proto3" json:"environment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +200,27 @@ func (x *Setup) GetKeepsPriority() bool {
 	return false
 }
 
+func (x *Setup) GetJobFiles() string {
+	if x != nil {
+		return x.JobFiles
+	}
+	return ""
+}
+
+func (x *Setup) GetRunsInit() bool {
+	if x != nil {
+		return x.RunsInit
+	}
+	return false
+}
+
+func (x *Setup) GetEnvironment() []string {
+	if x != nil {
+		return x.Environment
+	}
+	return nil
+}
+
 // Request runs one command. It carries a descriptor if stdin is a pipe.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +233,9 @@ type Request struct {
 	// files are the input and its sidecars, unless the node has put them on disk.
 	Files []*File `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	// If shell is set, the request carries the shell's three standard descriptors and no command.
-	Shell         *Shell `protobuf:"bytes,6,opt,name=shell,proto3" json:"shell,omitempty"`
+	Shell *Shell `protobuf:"bytes,6,opt,name=shell,proto3" json:"shell,omitempty"`
+	// The node has put a tree of files on disk.
+	HasInputTree  bool `protobuf:"varint,30,opt,name=has_input_tree,json=hasInputTree,proto3" json:"has_input_tree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +310,13 @@ func (x *Request) GetShell() *Shell {
 		return x.Shell
 	}
 	return nil
+}
+
+func (x *Request) GetHasInputTree() bool {
+	if x != nil {
+		return x.HasInputTree
+	}
+	return false
 }
 
 type Shell struct {
@@ -398,9 +433,14 @@ type Reply struct {
 	// error is the system's. The runner exits after sending it.
 	Error []byte `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// stderr is the end of the task's stderr, unless failure holds it.
-	Stderr        []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stderr          []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	StderrSize      int64  `protobuf:"varint,31,opt,name=stderr_size,json=stderrSize,proto3" json:"stderr_size,omitempty"`
+	PeakMemoryBytes int64  `protobuf:"varint,32,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	// The task left files in its output directory, which the node must empty, or in its working directory.
+	HasOutputFiles bool `protobuf:"varint,33,opt,name=has_output_files,json=hasOutputFiles,proto3" json:"has_output_files,omitempty"`
+	LeftWorkFiles  bool `protobuf:"varint,34,opt,name=left_work_files,json=leftWorkFiles,proto3" json:"left_work_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -459,6 +499,34 @@ func (x *Reply) GetStderr() []byte {
 		return x.Stderr
 	}
 	return nil
+}
+
+func (x *Reply) GetStderrSize() int64 {
+	if x != nil {
+		return x.StderrSize
+	}
+	return 0
+}
+
+func (x *Reply) GetPeakMemoryBytes() int64 {
+	if x != nil {
+		return x.PeakMemoryBytes
+	}
+	return 0
+}
+
+func (x *Reply) GetHasOutputFiles() bool {
+	if x != nil {
+		return x.HasOutputFiles
+	}
+	return false
+}
+
+func (x *Reply) GetLeftWorkFiles() bool {
+	if x != nil {
+		return x.LeftWorkFiles
+	}
+	return false
 }
 
 type Failure struct {
@@ -537,7 +605,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x04Root\x12)\n" +
 	"\x10tool_directories\x18\x01 \x03(\fR\x0ftoolDirectories\x12#\n" +
 	"\rprivate_paths\x18\x02 \x03(\fR\fprivatePaths\x12!\n" +
-	"\fhas_terminal\x18\x03 \x01(\bR\vhasTerminal\"\xc3\x02\n" +
+	"\fhas_terminal\x18\x03 \x01(\bR\vhasTerminal\"\x9f\x03\n" +
 	"\x05Setup\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tcpu_limit\x18\x02 \x01(\x01R\bcpuLimit\x12,\n" +
@@ -547,7 +615,10 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\x06 \x01(\x03R\freserveBytes\x12\x16\n" +
 	"\x06assets\x18\a \x03(\fR\x06assets\x12\x19\n" +
 	"\bhas_init\x18\b \x01(\bR\ahasInit\x12%\n" +
-	"\x0ekeeps_priority\x18\f \x01(\bR\rkeepsPriority\"\xd1\x01\n" +
+	"\x0ekeeps_priority\x18\f \x01(\bR\rkeepsPriority\x12\x1b\n" +
+	"\tjob_files\x18\x1e \x01(\tR\bjobFiles\x12\x1b\n" +
+	"\truns_init\x18\x1f \x01(\bR\brunsInit\x12 \n" +
+	"\venvironment\x18  \x03(\tR\venvironment\"\xf7\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -555,18 +626,24 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\n" +
 	"input_name\x18\x04 \x01(\fR\tinputName\x12*\n" +
 	"\x05files\x18\x05 \x03(\v2\x14.mobula.sandbox.FileR\x05files\x12+\n" +
-	"\x05shell\x18\x06 \x01(\v2\x15.mobula.sandbox.ShellR\x05shell\"F\n" +
+	"\x05shell\x18\x06 \x01(\v2\x15.mobula.sandbox.ShellR\x05shell\x12$\n" +
+	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\"F\n" +
 	"\x05Shell\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x80\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x9f\x02\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\fR\x05error\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\fR\x06stderr\"l\n" +
+	"\x06stderr\x18\x04 \x01(\fR\x06stderr\x12\x1f\n" +
+	"\vstderr_size\x18\x1f \x01(\x03R\n" +
+	"stderrSize\x12*\n" +
+	"\x11peak_memory_bytes\x18  \x01(\x03R\x0fpeakMemoryBytes\x12(\n" +
+	"\x10has_output_files\x18! \x01(\bR\x0ehasOutputFiles\x12&\n" +
+	"\x0fleft_work_files\x18\" \x01(\bR\rleftWorkFiles\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +

@@ -1,0 +1,48 @@
+package sandbox
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Report is what is known of a task beside its stdout and its failure.
+type Report struct {
+	// PeakMemoryBytes is the largest process's resident size, or the largest sampled sum of all processes' own memory.
+	PeakMemoryBytes int64
+	// StderrSize counts all bytes of stderr.
+	StderrSize int64
+	// Files are the regular files that a successful task left in $MOBULA_OUTPUT_DIR, named by their relative
+	// paths. Each Path lies in Task.FileDirectory and belongs to the caller.
+	Files []File
+	// SkippedFile names an entry of $MOBULA_OUTPUT_DIR that is neither a regular file nor a directory.
+	SkippedFile string
+	// LeftWorkFiles is set if the task left files in its working directory.
+	LeftWorkFiles bool
+}
+
+// collectOutputs moves the output files of the task that just ended. None of its processes is left, so nothing changes the tree.
+func (s *Sandbox) collectOutputs(task Task) error {
+	root := filepath.Join(s.directory, scratchDirectory, outputPath)
+	var err error
+	if task.Report != nil && task.FileDirectory != "" {
+		err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			switch name := path[min(len(path), len(root)+1):]; {
+			case err != nil:
+				return err
+			case entry.IsDir():
+				return os.Chmod(path, directoryMode)
+			case !entry.Type().IsRegular():
+				task.Report.SkippedFile = name
+				return nil
+			default:
+				moved := filepath.Join(task.FileDirectory, s.manager.allocateName())
+				task.Report.Files = append(task.Report.Files, File{Name: name, Path: moved})
+				// A rename would do nothing for a second hard link of a file.
+				return errors.Join(os.Chmod(path, 0o400), os.Link(path, moved))
+			}
+		})
+	}
+	return errors.Join(err, removeContents(root))
+}

@@ -1,0 +1,87 @@
+package sandbox
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// stderrTailBytes is what a task's result keeps. The runner buffers between one and two times stderrLogBytes for the log.
+	stderrTailBytes   = 4 << 10
+	stderrLogBytes    = 64 << 10
+	stderrBufferBytes = 2 * stderrLogBytes
+)
+
+// readStderr reports whether the pipe may hold more.
+func (e *execution) readStderr() bool {
+	if excess := len(e.stderr) - stderrLogBytes; excess > stderrLogBytes/2 {
+		e.stderr = append(e.stderr[:0], e.stderr[excess:]...)
+	}
+	previousLength := len(e.stderr)
+	e.stderr = readPipe(e.stderrPipe[0], e.stderr)
+	e.stderrSize += int64(len(e.stderr) - previousLength)
+	return len(e.stderr) == cap(e.stderr)
+}
+
+// getStderrTail returns what the task's result keeps of stderr.
+func (e *execution) getStderrTail() []byte {
+	return removeJavaNotices(e.stderr[max(0, len(e.stderr)-stderrTailBytes):])
+}
+
+// removeJavaNotices removes the lines that the sandbox's own default has caused, and that would make each Java task look suspect.
+func removeJavaNotices(stderr []byte) []byte {
+	if !bytes.Contains(stderr, []byte(javaNoticePrefix)) {
+		return stderr
+	}
+	var kept []byte
+	for line := range bytes.Lines(stderr) {
+		if !bytes.HasPrefix(line, []byte(javaNoticePrefix)) {
+			kept = append(kept, line...)
+		}
+	}
+	return kept
+}
+
+// The log file holds a running task's recent stderr, which the node reads only if a user asks for it. Its
+// header has the count of all bytes of stderr, the length of the data that follows, and the data's CRC-32.
+const (
+	logName        = "log"
+	logHeaderBytes = 16
+)
+
+// writeLog updates the log file. Only the watchdog's checks call it, so a short task pays nothing. A full disk only loses the log.
+func (e *execution) writeLog() {
+	if e.stderrSize == e.loggedSize {
+		return
+	}
+	e.loggedSize = e.stderrSize
+	data := e.stderr[max(0, len(e.stderr)-stderrLogBytes):]
+	header := binary.LittleEndian.AppendUint64(nil, uint64(e.stderrSize))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(data)))
+	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(data))
+	_, _ = unix.Pwritev(e.logFile, [][]byte{header, data}, 0)
+}
+
+func (e *execution) clearLog() {
+	if e.loggedSize > 0 {
+		_, _ = unix.Pwrite(e.logFile, make([]byte, logHeaderBytes), 0)
+	}
+}
+
+// ReadLog returns the end of the running task's stderr, and the size of all of it. It may be called during RunTask, and returns nothing
+// if it meets an update.
+func (s *Sandbox) ReadLog() (data []byte, size int64) {
+	content, _ := os.ReadFile(s.logPath)
+	if len(content) < logHeaderBytes {
+		return nil, 0
+	}
+	data = content[logHeaderBytes:min(len(content), logHeaderBytes+int(binary.LittleEndian.Uint32(content[8:])))]
+	if crc32.ChecksumIEEE(data) != binary.LittleEndian.Uint32(content[12:]) {
+		return nil, 0
+	}
+	return data, int64(binary.LittleEndian.Uint64(content))
+}
