@@ -31,7 +31,7 @@ type applyTask struct {
 	installed     chan struct{}
 }
 
-// applyReport describes one committed batch to the loop.
+// applyReport describes consecutive applied entries to the loop.
 type applyReport struct {
 	entries    []*raftpb.Entry
 	outcomes   []proposalOutcome
@@ -47,20 +47,26 @@ type applier struct {
 	generation  uint64
 	state       appliedState
 	lastDiscard time.Time
+	openBatch
 }
 
 func newApplier(g *Group) *applier { return &applier{group: g, tasks: wait.NewQueue[applyTask]()} }
 
 func (a *applier) run() {
 	var tasks []applyTask
+	defer a.dropBatch()
 	for {
+		isCommitForced := false
 		select {
 		case <-a.tasks.Ready:
+		case <-a.expired:
+			isCommitForced = true
 		case <-a.group.ctx.Done():
+			_ = a.commitIfDue(a.group.store.database, true) // After an error the log still has the entries.
 			return
 		}
 		tasks = a.tasks.Drain(tasks)
-		if err := a.handleTasks(tasks); err != nil {
+		if err := a.handleTasks(tasks, isCommitForced); err != nil {
 			a.group.logger.Error("replica is out of service until the node restarts", "error", err)
 			failure := rpc.Errorf(rpc.NotReady, "database of group %d on node %s failed: %w", a.group.config.ID, a.group.host.self.Name, err)
 			a.group.post(func(r *replica) { r.stop(failure) })
@@ -70,7 +76,7 @@ func (a *applier) run() {
 }
 
 // handleTasks returns an error only if the database can neither be used nor replaced.
-func (a *applier) handleTasks(tasks []applyTask) error {
+func (a *applier) handleTasks(tasks []applyTask, isCommitForced bool) error {
 	var entries []*raftpb.Entry
 	var install applyTask
 	for _, task := range tasks {
@@ -82,8 +88,14 @@ func (a *applier) handleTasks(tasks []applyTask) error {
 		}
 	}
 	d := a.group.store.database
-	for len(entries) > 0 && d.damage.Load() == nil && a.group.ctx.Err() == nil {
+	for hasWork := true; hasWork && d.damage.Load() == nil && a.group.ctx.Err() == nil; hasWork = len(entries) > 0 {
 		count, err := a.applyBatch(d, entries)
+		if err == nil {
+			err = a.commitIfDue(d, isCommitForced)
+		}
+		if err != nil {
+			a.dropBatch()
+		}
 		if isEnvironmentError(err) {
 			return err
 		} else if err != nil {
@@ -106,6 +118,7 @@ func (a *applier) handleTasks(tasks []applyTask) error {
 }
 
 func (a *applier) replaceDatabase(discardReason error) error {
+	a.dropBatch()
 	state, err := a.group.store.replace(discardReason)
 	if err != nil {
 		return errors.Join(discardReason, err)
@@ -117,10 +130,12 @@ func (a *applier) replaceDatabase(discardReason error) error {
 	return nil
 }
 
-// applyBatch commits a prefix of entries as one batch and returns its length.
+// applyBatch adds a prefix of entries to the open batch and returns its length.
 func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, err error) {
-	batch := d.NewIndexedBatch()
-	defer batch.Close()
+	if len(entries) == 0 {
+		return 0, nil
+	}
+	batch := a.ensureBatch(d)
 	report := applyReport{membership: a.state.membership}
 	state, isHashDue := appliedState{entryID: a.state.entryID, history: a.state.history}, false
 	for count < len(entries) && batch.Len() < applyBatchBytes && !isHashDue {
@@ -138,16 +153,15 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 	if damage := d.damage.Load(); damage != nil {
 		return 0, *damage
 	}
-	if err := writeAppliedState(batch, state); err != nil {
-		return 0, err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return 0, err
-	}
 	applyBatchCount.Add(1)
 	a.state = state
-	a.group.config.StateMachine.Publish(state.index)
-	a.group.store.appliedIndex.Store(state.index)
+	a.group.store.executedIndex.Store(state.index)
+	// Any other state machine publishes before its proposers resume.
+	if _, isBatching := a.group.config.StateMachine.(BatchingStateMachine); !isBatching || isHashDue {
+		if err := a.commitIfDue(d, true); err != nil {
+			return 0, err
+		}
+	}
 	if isHashDue {
 		a.group.startStateHash(state.index)
 	}

@@ -42,7 +42,8 @@ type StateMachine interface {
 	// indexed, and is committed atomically with the applied index. An error means that
 	// the local database is damaged: the replica is discarded and rebuilt.
 	Apply(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
-	// Publish runs after Load and after a batch is committed, before its proposers and readers resume.
+	// Publish runs after Load and after a batch is committed, before its readers resume.
+	// Except for a BatchingStateMachine, that is also before its proposers resume.
 	Publish(appliedIndex uint64)
 }
 

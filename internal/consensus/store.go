@@ -57,6 +57,7 @@ type store struct {
 	database *database
 	// appliedIndex is the last published index.
 	appliedIndex atomic.Uint64
+	commitDemand
 }
 
 // database is one Pebble instance.
@@ -183,8 +184,7 @@ func (s *store) load() (appliedState, error) {
 		return appliedState{}, errors.Join(err, d.Close())
 	}
 	s.database = d
-	s.group.config.StateMachine.Publish(state.index)
-	s.appliedIndex.Store(state.index)
+	s.publishIndex(state.index)
 	return state, nil
 }
 
@@ -263,6 +263,7 @@ func (s *store) replaceLocked(discardReason error) (appliedState, error) {
 
 // acquire returns the database if it is intact and includes minimumIndex. The caller calls release.
 func (s *store) acquire(minimumIndex uint64) (*database, error) {
+	s.waitForCommit(minimumIndex)
 	if !s.mutex.TryRLock() {
 		return nil, s.group.newRecoveringError()
 	}
@@ -291,11 +292,17 @@ func (s *store) view(minimumIndex uint64, view func(*pebble.DB) error) error {
 	return err
 }
 
+// flush makes the entries that have been applied durable in the database.
 func (s *store) flush() error {
+	index := s.executedIndex.Load()
+	s.waitForCommit(index)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.database == nil {
 		return nil
+	}
+	if s.appliedIndex.Load() < min(index, s.executedIndex.Load()) {
+		return fmt.Errorf("entry %d was not committed to the database within %v", index, commitTimeout)
 	}
 	return s.database.flush()
 }

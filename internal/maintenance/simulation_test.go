@@ -93,6 +93,7 @@ func (s *simulation) applyMutation(ticket *blobpb.WriteID, mutation *metadatapb.
 	s.index++
 	_, err = s.machine.Apply(batch, s.index, command)
 	require.NoError(s.t, err)
+	require.NoError(s.t, s.machine.FinishBatch(batch))
 	require.NoError(s.t, batch.Commit(pebble.NoSync))
 }
 

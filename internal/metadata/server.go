@@ -219,6 +219,9 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 			return view(database)
 		})
 	}
+	if err == nil && (len(blockers) > 0 || answer.Waiting) {
+		defer local.group.Watch()()
+	}
 	for start := time.Now(); err == nil && (len(blockers) > 0 || answer.Waiting); {
 		if query.GetScanCopies() != 0 && time.Since(start) > copyScanTimeout {
 			// A write may be undecidable until a dead node is removed, and that node's repair and removal need this scan.

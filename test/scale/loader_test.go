@@ -116,6 +116,9 @@ func applyCommand(database *pebble.DB, machine *shard.Machine, command *metadata
 	if reply, err := machine.Apply(batch, 1, encoded); err != nil || len(reply) > 0 {
 		return fmt.Errorf("the shard did not apply every record: reply %q, error %w", reply, err)
 	}
+	if err := machine.FinishBatch(batch); err != nil {
+		return err
+	}
 	return batch.Commit(pebble.NoSync)
 }
 

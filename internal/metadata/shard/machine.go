@@ -16,7 +16,7 @@
 //
 // # Concurrency
 //
-// Load, Apply and Publish run on one goroutine. Memory holds only what Load rebuilds from the rows.
+// Load, Apply, FinishBatch and Publish run on one goroutine. Memory holds only what Load rebuilds from the rows.
 // Queries read the database and Published, and never the Machine.
 //
 // # Layout
@@ -79,7 +79,7 @@ type Machine struct {
 	// unlinkedPartCount counts the parts of removed uploads.
 	unlinkedPartCount int
 
-	// cache holds the rows that most commands update; each is written once for a command.
+	// cache holds the rows that most commands update; each is written once for a batch, so Apply reads them only from here.
 	cache     map[string]*cachedRow
 	dirtyRows []*cachedRow
 
@@ -187,12 +187,19 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 	}
 	m.expireCompletions()
 	m.expireFences()
-	m.flushPending()
-	m.flushCache()
+	m.pending.assignSlot()
 	if m.err != nil {
 		return nil, fmt.Errorf("apply index %d of shard %d: %w", index, m.shard, m.err)
 	}
 	return reply.MarshalVT()
+}
+
+// FinishBatch implements consensus.BatchingStateMachine. It writes the cached and the pending rows.
+func (m *Machine) FinishBatch(batch *pebble.Batch) error {
+	m.reader, m.batch = batch, batch
+	m.flushPending()
+	m.flushCache()
+	return m.err
 }
 
 // Publish makes the state as of appliedIndex visible to GetPublished.
@@ -263,7 +270,7 @@ func (m *Machine) deleteRows(prefix []byte) {
 	m.recordError(m.batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))
 }
 
-// getCachedRow returns key's row, which is empty if absent. With forUpdate, the row is written at the end of the command.
+// getCachedRow returns key's row, which is empty if absent. With forUpdate, the row is written at the end of the batch.
 func getCachedRow[Row any, Pointer rowPointer[Row]](m *Machine, key []byte, forUpdate bool) Pointer {
 	cached := m.cache[string(key)]
 	if cached == nil {

@@ -1,8 +1,8 @@
 package shard
 
 // The pending table holds the staged writes and the mutations that wait behind them. It lives in memory.
-// Its stored form is one row for each command that added writes, and a command that empties a row and
-// fills another reuses the slot, so a steady writer costs about one more Pebble write for a command.
+// Its stored form is one row for each command that added writes, in the first free slot. Only the writes
+// that are pending at the end of a batch are stored.
 
 import (
 	"bytes"
@@ -63,6 +63,8 @@ type pendingTable struct {
 	// rows is indexed by slot; a free slot is nil. newRow belongs to the current command and has no slot yet.
 	rows, dirtyRows []*pendingRow
 	newRow          *pendingRow
+	// changedSlots maps each slot that the open batch has changed to whether the database has a row for it.
+	changedSlots map[int]bool
 	// changed is set until the next Publish.
 	changed bool
 }
@@ -186,7 +188,7 @@ func (t *pendingTable) listViews() []*Pending {
 }
 
 func (m *Machine) loadPending() {
-	m.pending = pendingTable{staged: map[WriteKey]*pendingWrite{}, queues: map[objectKey][]*pendingWrite{}, changed: true}
+	m.pending = pendingTable{staged: map[WriteKey]*pendingWrite{}, queues: map[objectKey][]*pendingWrite{}, changedSlots: map[int]bool{}, changed: true}
 	t := &m.pending
 	var writes []*pendingWrite
 	m.scanPrefix([]byte{tablePending}, func(key, value []byte) {
@@ -206,9 +208,9 @@ func (m *Machine) loadPending() {
 	}
 }
 
-// flushPending stores the rows that the command has changed.
-func (m *Machine) flushPending() {
-	t := &m.pending
+// assignSlot ends a command. It frees the slots of the rows that the command has emptied, and gives its new row one.
+// Slots depend on the log only, so replicas that end their batches at different entries store the same rows.
+func (t *pendingTable) assignSlot() {
 	added := t.newRow
 	if t.newRow = nil; added != nil && len(added.list.Writes) == 0 {
 		added = nil
@@ -218,7 +220,7 @@ func (m *Machine) flushPending() {
 			added.slot = row.slot
 			row, added = added, nil
 		}
-		m.savePendingRow(row)
+		t.setSlot(row)
 	}
 	clear(t.dirtyRows)
 	t.dirtyRows = t.dirtyRows[:0]
@@ -226,16 +228,27 @@ func (m *Machine) flushPending() {
 		if added.slot = slices.Index(t.rows, nil); added.slot < 0 {
 			added.slot, t.rows = len(t.rows), append(t.rows, nil)
 		}
-		m.savePendingRow(added)
+		t.setSlot(added)
 	}
 }
 
-func (m *Machine) savePendingRow(row *pendingRow) {
-	if key := makeKey(tablePending, uint64(row.slot), ""); len(row.list.Writes) > 0 {
-		m.pending.rows[row.slot] = row
-		m.putRow(key, &row.list)
-	} else {
-		m.pending.rows[row.slot] = nil
-		m.deleteRow(key)
+func (t *pendingTable) setSlot(row *pendingRow) {
+	if _, isChanged := t.changedSlots[row.slot]; !isChanged {
+		t.changedSlots[row.slot] = t.rows[row.slot] != nil
 	}
+	if t.rows[row.slot] = row; len(row.list.Writes) == 0 {
+		t.rows[row.slot] = nil
+	}
+}
+
+// flushPending stores the slots that the batch has changed.
+func (m *Machine) flushPending() {
+	for slot, isStored := range m.pending.changedSlots {
+		if key, row := makeKey(tablePending, uint64(slot), ""), m.pending.rows[slot]; row != nil {
+			m.putRow(key, &row.list)
+		} else if isStored {
+			m.deleteRow(key)
+		}
+	}
+	clear(m.pending.changedSlots)
 }

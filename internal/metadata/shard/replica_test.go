@@ -39,6 +39,9 @@ func newTestReplica(t testing.TB) *testReplica {
 }
 
 func (r *testReplica) commitBatch() {
+	if r.machine != nil {
+		require.NoError(r.t, r.machine.FinishBatch(r.batch))
+	}
 	require.NoError(r.t, r.batch.Commit(pebble.NoSync))
 	require.NoError(r.t, r.batch.Close())
 	r.batch = r.database.NewIndexedBatch()
