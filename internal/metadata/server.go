@@ -135,6 +135,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	s.replicas[shardID].Store(local)
 	s.goroutines.Go(func() { local.resolver.run(ctx) })
 	s.goroutines.Go(func() { s.expireHolds(ctx, local) })
+	s.goroutines.Go(func() { s.fillKeyFilters(ctx, local) })
 	s.goroutines.Go(func() { s.runCleanup(ctx, local) })
 	return nil
 }

@@ -62,6 +62,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // maxCachedRowCount bounds the cache of writer, bucket and job rows.
@@ -70,6 +71,8 @@ const maxCachedRowCount = 1 << 14
 // Machine implements consensus.StateMachine for one replica.
 type Machine struct {
 	shard uint32
+	// FilterBegun receives a value after Published.IncompleteFilter has changed.
+	FilterBegun chan struct{}
 
 	// The command that is being applied.
 	rowReader
@@ -120,6 +123,8 @@ type Published struct {
 	CleanupRevision uint64
 	// TimeMs is the shard's time.
 	TimeMs int64
+	// IncompleteFilter, if not nil, needs FillKeyFilter.
+	IncompleteFilter *KeyFilter
 }
 
 type cachedRow struct {
@@ -131,12 +136,12 @@ type cachedRow struct {
 // NewMachine returns the state machine of shard. Load must run before Apply.
 func NewMachine(shard uint32) *Machine {
 	changed := make(chan struct{})
-	return &Machine{shard: shard, changed: changed, published: Published{HoldsChanged: changed}}
+	return &Machine{shard: shard, FilterBegun: make(chan struct{}, 1), changed: changed, published: Published{HoldsChanged: changed}}
 }
 
 // Load rebuilds the in-memory state from reader.
 func (m *Machine) Load(reader pebble.Reader) error {
-	m.rowReader = rowReader{reader: reader}
+	m.rowReader = rowReader{reader: reader, filters: new(keyFilters)}
 	m.cache, m.dirtyRows = map[string]*cachedRow{}, nil
 	m.header = getRow[metadatapb.Header](&m.rowReader, []byte{tableHeader})
 	if m.header != nil && m.err == nil {
@@ -199,6 +204,7 @@ func (m *Machine) FinishBatch(batch *pebble.Batch) error {
 	m.reader, m.batch = batch, batch
 	m.flushPending()
 	m.flushCache()
+	m.rotateFilters()
 	return m.err
 }
 
@@ -208,6 +214,10 @@ func (m *Machine) Publish(appliedIndex uint64) {
 	defer m.mutex.Unlock()
 	m.published.AppliedIndex, m.published.CleanupRevision = appliedIndex, m.cleanupRevision
 	m.published.TimeMs = m.header.GetTimeMs()
+	if m.published.IncompleteFilter != m.filters.next {
+		m.published.IncompleteFilter = m.filters.next
+		wait.Notify(m.FilterBegun)
+	}
 	if m.pending.changed {
 		m.pending.changed, m.published.Pending = false, m.pending.listViews()
 	}
@@ -255,6 +265,7 @@ func (m *Machine) putRow(key []byte, value row) {
 	if key[0] == tableObject {
 		m.recordObjectWrite(key)
 	}
+	m.filters.addKey(key)
 	operation := m.batch.SetDeferred(len(key), value.SizeVT())
 	copy(operation.Key, key)
 	_, err := value.MarshalToSizedBufferVT(operation.Value)
@@ -262,7 +273,10 @@ func (m *Machine) putRow(key []byte, value row) {
 	m.recordError(operation.Finish())
 }
 
-func (m *Machine) putValue(key, value []byte) { m.recordError(m.batch.Set(key, value, nil)) }
+func (m *Machine) putValue(key, value []byte) {
+	m.filters.addKey(key)
+	m.recordError(m.batch.Set(key, value, nil))
+}
 
 func (m *Machine) deleteRow(key []byte) { m.recordError(m.batch.Delete(key, nil)) }
 

@@ -22,6 +22,8 @@ type row interface {
 type rowReader struct {
 	reader pebble.Reader
 	err    error
+	// filters is set for a Machine only.
+	filters *keyFilters
 }
 
 func (r *rowReader) recordError(err error) {
@@ -39,6 +41,9 @@ func (r *rowReader) getValue(key []byte) (value []byte, found bool) {
 func (r *rowReader) hasRow(key []byte) bool { return r.visitValue(key, func([]byte) {}) }
 
 func (r *rowReader) visitValue(key []byte, visit func(value []byte)) bool {
+	if r.filters.isAbsent(key) {
+		return false
+	}
 	value, closer, err := r.reader.Get(key)
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {

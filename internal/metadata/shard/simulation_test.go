@@ -60,6 +60,7 @@ func TestSimulationMatchesModel(t *testing.T) {
 				isVersioned: seed >= 40, index: 1, unreferenceable: map[copyID]bool{}, codeCounts: codeCounts,
 			}
 			s.model.resultCodeCounts = resultCodeCounts
+			s.steady.machine.filters.current = newKeyFilter(minFilterCapacity) // The other replica has no filter.
 			for range 3 {
 				s.writers = append(s.writers, &simulatedWriter{id: s.random.Uint64()})
 			}

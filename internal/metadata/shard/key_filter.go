@@ -1,0 +1,111 @@
+package shard
+
+// Most writes are of new keys, and looking such a key up visits the batch, each memtable and each level, where it
+// reads a block of the last one. A Bloom filter over tableObject answers instead. It changes no outcome, so each
+// replica has its own. Apply adds every key that it stores, and FillKeyFilter adds the older ones in the background.
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// A full filter has keysPerWord keys in each 64-bit word, and 3% of false positives.
+	keysPerWord = 8
+	// A filter's capacity is 1.5 times the shard's objects, and at least minFilterCapacity. Deleted keys count until it is replaced.
+	minFilterCapacity = 1 << 19
+	// minFilterLookupCount spares a shard that is hardly written the scan.
+	minFilterLookupCount = 1 << 10
+	// filterStepRowCount bounds one call of FillKeyFilter.
+	filterStepRowCount = 1 << 13
+)
+
+// KeyFilter is a Bloom filter that keeps the four bits of a key in one word. It is safe for concurrent use.
+type KeyFilter struct {
+	seed     maphash.Seed
+	words    []atomic.Uint64
+	keyCount atomic.Int64
+	// isComplete is set once the filter has every key that preceded it.
+	isComplete atomic.Bool
+}
+
+func newKeyFilter(capacity int64) *KeyFilter {
+	return &KeyFilter{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, capacity/keysPerWord)}
+}
+
+func (f *KeyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
+	hash := maphash.Bytes(f.seed, key)
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+}
+
+func (f *KeyFilter) addKey(key []byte) {
+	if f == nil {
+		return
+	}
+	if word, mask := f.locateKey(key); word.Or(mask)&mask != mask {
+		f.keyCount.Add(1)
+	}
+}
+
+// keyFilters is a Machine's complete filter and its successor. Either may be nil.
+type keyFilters struct {
+	current, next *KeyFilter
+	lookupCount   int
+}
+
+// isAbsent reports whether key is in tableObject and certainly has no row. It is false for a nil receiver.
+func (f *keyFilters) isAbsent(key []byte) bool {
+	if f == nil || key[0] != tableObject {
+		return false
+	}
+	if f.lookupCount++; f.current == nil {
+		return false
+	}
+	word, mask := f.current.locateKey(key)
+	return word.Load()&mask != mask
+}
+
+// addKey precedes the storing of each row.
+func (f *keyFilters) addKey(key []byte) {
+	if key[0] == tableObject {
+		f.current.addKey(key)
+		f.next.addKey(key)
+	}
+}
+
+// rotateFilters ends a batch. It starts to use a successor that is complete, and begins one if the filter is absent or full.
+func (m *Machine) rotateFilters() {
+	f := m.filters
+	if f.next != nil && f.next.isComplete.Load() {
+		f.current, f.next = f.next, nil
+	}
+	if f.next != nil || f.lookupCount < minFilterLookupCount || f.current != nil && f.current.keyCount.Load() < int64(len(f.current.words))*keysPerWord {
+		return
+	}
+	var objectCount int64
+	m.scanPrefix([]byte{tableBucket}, func(key, value []byte) {
+		objectCount += decodeRow[metadatapb.BucketState](&m.rowReader, key, value).ObjectCount
+	})
+	f.next = newKeyFilter(max(objectCount+objectCount/2, minFilterCapacity))
+}
+
+// FillKeyFilter adds some keys from cursor on to filter, and returns the next cursor, or nil once filter is
+// complete. database must include the state in which filter was published.
+func FillKeyFilter(database pebble.Reader, filter *KeyFilter, cursor []byte) (next []byte, err error) {
+	reader, rowCount := rowReader{reader: database}, 0
+	next = reader.scanRange(selectLaterKey([]byte{tableObject}, cursor), []byte{tableObject + 1}, func(key, _ []byte) bool {
+		filter.addKey(key)
+		rowCount++
+		return rowCount < filterStepRowCount
+	})
+	if reader.err == nil && next == nil {
+		filter.isComplete.Store(true)
+	}
+	return next, reader.err
+}

@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+func TestKeyFilterHasKeysFromBeforeAndDuringItsFilling(t *testing.T) {
+	const keyCount = filterStepRowCount + 1000
+	r, sequence := newTestReplica(t), uint64(1)
+	putKeys := func(prefix string) {
+		var puts []*metadatapb.Mutation
+		for number := range uint64(keyCount) {
+			puts = append(puts, newPut(sequence+number, fmt.Sprint(prefix, number)))
+		}
+		r.applyCommand(sequence, newCommand(t, sequence, puts...))
+		sequence += keyCount
+		r.commitBatch()
+		r.machine.Publish(sequence)
+	}
+	countAbsent := func(prefix string) (count int) {
+		for number := range keyCount {
+			if r.machine.filters.isAbsent(makeKey(tableObject, testBucketID, fmt.Sprint(prefix, number))) {
+				count++
+			}
+		}
+		return count
+	}
+	putKeys("old/")
+	filter := r.machine.GetPublished().IncompleteFilter
+	cursor, err := FillKeyFilter(r.database, filter, nil)
+	require.NoError(t, err)
+	putKeys("before-cursor/")
+	require.Zero(t, countAbsent("absent/"), "an incomplete filter is in use")
+	for cursor != nil {
+		cursor, err = FillKeyFilter(r.database, filter, cursor)
+		require.NoError(t, err)
+	}
+	putKeys("after/")
+	require.Nil(t, r.machine.GetPublished().IncompleteFilter)
+	require.Zero(t, countAbsent("old/")+countAbsent("before-cursor/")+countAbsent("after/"))
+	require.Greater(t, countAbsent("absent/"), keyCount*9/10)
+
+	filter.keyCount.Store(minFilterCapacity)
+	putKeys("old/")
+	require.NotNil(t, r.machine.GetPublished().IncompleteFilter, "a full filter has no successor")
+	require.NoError(t, r.machine.Load(r.database))
+	require.Zero(t, countAbsent("absent/"), "the filter of a replaced database is in use")
+}
