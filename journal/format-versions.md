@@ -23,3 +23,6 @@ compares their rows after the replay.
 
 **The test's old binary.** A stored data directory would work without git history, but it fixes addresses, certificates and pins that expire, and cannot
 show that the old binary refuses the new directory. The test builds the release commit instead, and fails in CI if that is impossible.
+
+**Can the comparison fail?** Our first mutant, which wrote one constant row for every command of version 1, survived: the witness also replays the few entries that follow its stop, and
+wrote the row too. A mutant that did so only for the first 20 indexes was caught. So the test sees a changed effect on rows that those last entries do not touch in the same way.
