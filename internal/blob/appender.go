@@ -59,23 +59,29 @@ func newAppender(store *Store) *appender {
 	return a
 }
 
-// enqueue does not block. It calls request.done exactly once.
-func (a *appender) enqueue(request appendRequest) {
+// enqueue accepts all of requests or none, and does not block. It calls the done of each exactly once.
+func (a *appender) enqueue(requests ...appendRequest) {
+	size := 0
+	for i := range requests {
+		size += requests[i].getRecordSize()
+	}
 	a.mutex.Lock()
 	err := a.rejection
 	switch {
 	case a.closed:
 		err = errClosed
-	case a.queuedBytes+request.getRecordSize() > maxQueuedBytes:
+	case a.queuedBytes+size > maxQueuedBytes:
 		err = rpc.Errorf(rpc.Overloaded, "%d bytes of small copies are waiting for the disk", a.queuedBytes)
 	case err == nil:
-		a.queue = append(a.queue, request)
-		a.queuedBytes += request.getRecordSize()
+		a.queue = append(a.queue, requests...)
+		a.queuedBytes += size
 		a.hasWork.Signal()
 	}
 	a.mutex.Unlock()
 	if err != nil {
-		request.done(err)
+		for i := range requests {
+			requests[i].done(err)
+		}
 	}
 }
 

@@ -46,12 +46,29 @@ func (c *Client) SetDamageHandler(handler func(blob *blobpb.Blob, damaged *blobp
 // StartPut stores a small copy without blocking. data may be reused on return.
 // done runs exactly once and must not block. incarnation is zero if a probe has refused the copy.
 func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, checksum uint64, done func(incarnation uint64, err error)) {
-	putMethod.Start(c.transport, node, &blobpb.PutRequest{Id: id, Data: data, Checksum: checksum}, func(response *blobpb.PutResponse, err error) {
-		incarnation := response.GetIncarnation()
-		if incarnation != 0 && incarnation != c.GetIncarnation(node) {
-			c.incarnations.Store(node, incarnation)
-		}
+	c.StartPuts(node, []*blobpb.SmallCopy{{Id: id, Data: data, Checksum: checksum}}, func(_ int, incarnation uint64, err error) {
 		done(incarnation, err)
+	})
+}
+
+// StartPuts is StartPut for copies that share one message and one fsync. done runs once for each index of copies.
+func (c *Client) StartPuts(node rpc.NodeID, copies []*blobpb.SmallCopy, done func(index int, incarnation uint64, err error)) {
+	count := len(copies)
+	putMethod.Start(c.transport, node, &blobpb.PutRequest{Copies: copies}, func(response *blobpb.BatchResponse, err error) {
+		if err == nil && len(response.Results) != count {
+			err = rpc.Errorf(rpc.Internal, "node %v answered %d copies with %d results", c.getNodeName(node), count, len(response.Results))
+		}
+		for index := range count {
+			if err != nil {
+				done(index, 0, err)
+				continue
+			}
+			result := response.Results[index]
+			if result.Incarnation != 0 && result.Incarnation != c.GetIncarnation(node) {
+				c.incarnations.Store(node, result.Incarnation)
+			}
+			done(index, result.Incarnation, decodeResultError(result))
+		}
 	})
 }
 

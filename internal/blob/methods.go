@@ -13,7 +13,7 @@ const (
 )
 
 var (
-	putMethod       = rpc.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.Put", rpc.Data)
+	putMethod       = rpc.NewMethod[blobpb.PutRequest, blobpb.BatchResponse]("blob.Put", rpc.Data)
 	probeMethod     = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.Probe", rpc.Data)
 	relayMethod     = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.RelayProbe", rpc.Data)
 	chunkMethod     = rpc.NewMethod[blobpb.ChunkRequest, blobpb.ChunkResponse]("blob.WriteChunk", rpc.Bulk)

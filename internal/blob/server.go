@@ -81,9 +81,21 @@ func handleCommand[Request any](transport *rpc.Transport, method *rpc.Method[Req
 	})
 }
 
-func (s *server) handlePut(_ rpc.NodeID, request *blobpb.PutRequest, reply func(*blobpb.PutResponse, error)) {
-	s.store.StartPut(request.Id, request.Data, request.Checksum, func(err error) {
-		reply(&blobpb.PutResponse{Incarnation: s.refusals.getAcknowledgement(makeKey(request.Id))}, err)
+func (s *server) handlePut(_ rpc.NodeID, request *blobpb.PutRequest, reply func(*blobpb.BatchResponse, error)) {
+	if len(request.Copies) == 0 {
+		reply(nil, rpc.Errorf(rpc.Invalid, "the request has no copies"))
+		return
+	}
+	response := &blobpb.BatchResponse{Results: make([]*blobpb.Result, len(request.Copies))}
+	var doneCount atomic.Int32
+	s.store.startPuts(request.Copies, func(index int, err error) {
+		response.Results[index] = encodeResult(nil, err)
+		if err == nil {
+			response.Results[index].Incarnation = s.refusals.getAcknowledgement(makeKey(request.Copies[index].Id))
+		}
+		if int(doneCount.Add(1)) == len(request.Copies) {
+			reply(response, nil)
+		}
 	})
 }
 

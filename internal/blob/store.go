@@ -174,16 +174,23 @@ func (s *Store) makeIncomingPath() string {
 
 // StartPut stores a small copy without blocking. data must not change until done, which runs once and must not block.
 func (s *Store) StartPut(id *blobpb.WriteID, data []byte, sum uint64, done func(error)) {
-	if len(data) > MaxSmallSize {
-		done(rpc.Errorf(rpc.Invalid, "size %d exceeds the limit of a small copy, %d", len(data), MaxSmallSize))
-		return
+	s.startPuts([]*blobpb.SmallCopy{{Id: id, Data: data, Checksum: sum}}, func(_ int, err error) { done(err) })
+}
+
+// startPuts queues copies for the same group commit. done runs once for each index of copies.
+func (s *Store) startPuts(copies []*blobpb.SmallCopy, done func(index int, err error)) {
+	requests, totalSize := make([]appendRequest, 0, len(copies)), 0
+	for index, c := range copies {
+		request := appendRequest{key: makeKey(c.Id), data: c.Data, checksum: c.Checksum, done: func(err error) { done(index, err) }}
+		if len(c.Data) > MaxSmallSize {
+			done(index, rpc.Errorf(rpc.Invalid, "size %d exceeds the limit of a small copy, %d", len(c.Data), MaxSmallSize))
+		} else if err := cmp.Or(compareChecksums(request.key, checksum.Compute(c.Data), c.Checksum), s.space.checkFreeBytes(int64(totalSize+request.getRecordSize()))); err != nil {
+			done(index, err)
+		} else {
+			requests, totalSize = append(requests, request), totalSize+request.getRecordSize()
+		}
 	}
-	request := appendRequest{key: makeKey(id), data: data, checksum: sum, done: done}
-	if err := cmp.Or(compareChecksums(request.key, checksum.Compute(data), sum), s.space.checkFreeBytes(int64(request.getRecordSize()))); err != nil {
-		done(err)
-		return
-	}
-	s.appender.enqueue(request)
+	s.appender.enqueue(requests...)
 }
 
 // Put stores a small copy and waits until it is durable.

@@ -19,6 +19,7 @@ type copysets struct {
 	sites []copysetSite
 	// partners holds indexes into nodes: of the other site, or of the same site if there is only one.
 	partners [][]int32
+	rotation *rotation
 }
 
 type copysetSite struct {
@@ -54,7 +55,7 @@ func buildCopysets(siteNames []string, storageNodes []*clusterpb.Node) *copysets
 		}
 		c.sites = append(c.sites, site)
 	}
-	c.partners = make([][]int32, len(c.nodes))
+	c.partners, c.rotation = make([][]int32, len(c.nodes)), newRotation(len(c.nodes))
 	for siteIndex, site := range c.sites {
 		candidates := c.sites[(siteIndex+1)%len(c.sites)].nodes
 		for _, node := range site.nodes {

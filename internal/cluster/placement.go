@@ -40,6 +40,8 @@ type PlacementRequest struct {
 	CopiesPerSite int
 	// Chosen nodes already have, or will have, a copy. Exclude nodes have failed this write.
 	Chosen, Exclude []rpc.NodeID
+	// IsBatch selects the nodes whose turn it is, for many small blobs. RecordBatch must follow.
+	IsBatch bool
 }
 
 // placement is an immutable snapshot of one writer's inputs to placement decisions.
@@ -58,7 +60,10 @@ type target struct {
 	id        rpc.NodeID
 	live      bool
 	freeBytes int64
-	weight    float64
+	// weight is 1 for the average node of a site.
+	weight float64
+	// site is an index into copysets.sites.
+	site int
 }
 
 // buildPlacement reuses the copysets of previous, which may be nil, if the storage nodes and sites are the same.
@@ -87,6 +92,16 @@ func (p *placement) buildTargets() []target {
 		taskCount := float64(state.status.GetRunningTaskCount()) + float64(state.status.GetQueuedTaskCount())
 		load := min(1, taskCount/(saturatedTasksPerCore*max(1, float64(node.TaskMillicores)/1000)))
 		targets[index] = target{id: rpc.NodeID(node.Id), live: state.live, freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
+	}
+	for siteIndex, site := range p.getCopysets().sites {
+		var meanWeight float64
+		for _, index := range site.nodes {
+			meanWeight += targets[index].weight / float64(len(site.nodes))
+		}
+		for _, index := range site.nodes {
+			targets[index].site = siteIndex
+			targets[index].weight /= max(meanWeight, 1)
+		}
 	}
 	return targets
 }
@@ -152,7 +167,7 @@ type chooser struct {
 	hasAnchor bool
 }
 
-// chooseNodes is a pure function of its arguments. windowStart positions the window, and seed drives the weighted choices.
+// chooseNodes changes no state. windowStart positions the window, and seed drives the weighted choices.
 func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint64, isSuspect func(rpc.NodeID) bool) ([]rpc.NodeID, error) {
 	c := chooser{request: request, sets: p.getCopysets(), targets: p.getTargets(), random: seed}
 	sites := c.sets.sites
@@ -186,8 +201,10 @@ func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint
 			preferred = p.appendWindowPartners(buffer[:0], c.sets, anchor, windowStart)
 		case anchor >= 0:
 			preferred = c.sets.partners[anchor]
-		case isWindowed && site == firstSite && p.getOwnIndex() >= 0 && len(request.Exclude) == 0:
+		case (isWindowed || request.IsBatch) && site == firstSite && p.getOwnIndex() >= 0 && len(request.Exclude) == 0:
 			preferred = append(buffer[:0], p.getOwnIndex())
+		case request.IsBatch:
+			preferred = sites[site].nodes
 		case isWindowed:
 			preferred = appendWindow(buffer[:0], sites[site].nodes, windowStart, windowSize)
 		default:
@@ -207,7 +224,7 @@ func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint
 }
 
 func isWindowedRequest(request PlacementRequest) bool {
-	return len(request.Chosen) == 0 && request.Size >= 0 && request.Size <= maxWindowedSize
+	return !request.IsBatch && len(request.Chosen) == 0 && request.Size >= 0 && request.Size <= maxWindowedSize
 }
 
 // drawFallback widens the choice to all of the anchor's partners, then to the site, then to suspect nodes.
@@ -237,12 +254,20 @@ func (c *chooser) isAvailable(node *target) bool {
 
 func (c *chooser) hasSpace(node *target) bool { return node.freeBytes >= max(c.request.Size, 1) }
 
-// drawNode returns an eligible candidate with probability proportional to its weight, or -1. isSkipped may be nil.
+// isEligible reports whether node can take the copy. isSkipped may be nil.
+func (c *chooser) isEligible(node *target, isSkipped func(rpc.NodeID) bool) bool {
+	return c.hasSpace(node) && c.isAvailable(node) && (isSkipped == nil || !isSkipped(node.id))
+}
+
+// drawNode returns an eligible candidate, or -1. Each one's share of the draws is proportional to its weight.
 func (c *chooser) drawNode(candidates []int32, isSkipped func(rpc.NodeID) bool) int32 {
+	if c.request.IsBatch {
+		return c.sets.rotation.findNext(candidates, func(index int32) bool { return c.isEligible(&c.targets[index], isSkipped) })
+	}
 	drawn, totalWeight := int32(-1), 0.0
 	for _, index := range candidates {
 		node := &c.targets[index]
-		if !c.hasSpace(node) || !c.isAvailable(node) || (isSkipped != nil && isSkipped(node.id)) {
+		if !c.isEligible(node, isSkipped) {
 			continue
 		}
 		weight := node.weight

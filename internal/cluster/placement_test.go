@@ -130,6 +130,7 @@ func TestPlacementSucceedsWheneverEnoughNodesAreEligible(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		clusterMap, nodes := buildStorageCluster(t, rapid.IntRange(0, 40).Draw(r, "nodes per site"))
 		request := PlacementRequest{Size: rapid.SampledFrom([]int64{-1, 0, 4096, 1 << 29}).Draw(r, "size"), CopiesPerSite: rapid.IntRange(1, 2).Draw(r, "copies")}
+		request.IsBatch = rapid.Bool().Draw(r, "batch")
 		copiesPerSite := request.CopiesPerSite
 		if rapid.Bool().Draw(r, "single site") {
 			clusterMap, copiesPerSite = clusterMap.applyRows(2, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{DataSites: []string{"west"}})}), 2

@@ -57,6 +57,7 @@ type Service struct {
 	usage        *usageTracker
 	logger       *slog.Logger
 	storeLatency latencyEstimate
+	batcher      copyBatcher
 	// nodeIncarnations maps each node that was sent a small copy to the incarnation in its heartbeats at that time.
 	nodeIncarnations sync.Map
 }

@@ -57,7 +57,9 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 	start, hedgeDelay := time.Now(), c.service.storeLatency.getHedgeDelay()
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
-	store.startCopies(c.selectPreferred(preferred))
+	if len(preferred) > 0 || len(c.attempted) > 0 || !store.joinBatch() {
+		store.startCopies(c.selectPreferred(preferred))
+	}
 	staged.start(store.inFlight)
 	for {
 		if len(store.inFlight) == 0 && store.placementErr != nil {
@@ -90,6 +92,14 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 			return stored, nil
 		}
 	}
+}
+
+// joinBatch reports whether the first copies travel with those of other writes.
+func (s *smallStore) joinBatch() bool {
+	copiesPerSite := s.service.Member.GetMap().CountCopiesPerSite(s.bucket.Id)
+	nodes := s.service.addToBatch(&blobpb.SmallCopy{Id: s.ticket.ID, Data: s.data, Checksum: s.checksum}, copiesPerSite, s.outcomes)
+	s.inFlight, s.attempted = append(s.inFlight, nodes...), append(s.attempted, nodes...)
+	return nodes != nil
 }
 
 // startCopies sends the blob to preferred, and to the further nodes that a full set needs.

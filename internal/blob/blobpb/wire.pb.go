@@ -79,7 +79,7 @@ func (Presence) EnumDescriptor() ([]byte, []int) {
 	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{0}
 }
 
-type PutRequest struct {
+type SmallCopy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Checksum      uint64                 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -88,9 +88,68 @@ type PutRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *SmallCopy) Reset() {
+	*x = SmallCopy{}
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SmallCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SmallCopy) ProtoMessage() {}
+
+func (x *SmallCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SmallCopy.ProtoReflect.Descriptor instead.
+func (*SmallCopy) Descriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SmallCopy) GetId() *WriteID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SmallCopy) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *SmallCopy) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// The copies of one request share a group commit.
+type PutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Copies        []*SmallCopy           `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[0]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +161,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[0]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,26 +174,12 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{0}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *PutRequest) GetId() *WriteID {
+func (x *PutRequest) GetCopies() []*SmallCopy {
 	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *PutRequest) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
-func (x *PutRequest) GetData() []byte {
-	if x != nil {
-		return x.Data
+		return x.Copies
 	}
 	return nil
 }
@@ -154,7 +199,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +211,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +224,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{1}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChunkRequest) GetLease() uint64 {
@@ -227,7 +272,7 @@ type ChunkResponse struct {
 
 func (x *ChunkResponse) Reset() {
 	*x = ChunkResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +284,7 @@ func (x *ChunkResponse) String() string {
 func (*ChunkResponse) ProtoMessage() {}
 
 func (x *ChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +297,7 @@ func (x *ChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkResponse.ProtoReflect.Descriptor instead.
 func (*ChunkResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChunkResponse) GetCongested() bool {
@@ -274,7 +319,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +331,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +344,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitRequest) GetLease() uint64 {
@@ -341,7 +386,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +398,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +411,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseRequest) GetLease() uint64 {
@@ -399,7 +444,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +456,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +469,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRequest) GetId() *WriteID {
@@ -485,7 +530,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +542,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +555,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -533,7 +578,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +590,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +603,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Range) GetId() *WriteID {
@@ -598,7 +643,7 @@ type RangesRequest struct {
 
 func (x *RangesRequest) Reset() {
 	*x = RangesRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +655,7 @@ func (x *RangesRequest) String() string {
 func (*RangesRequest) ProtoMessage() {}
 
 func (x *RangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +668,7 @@ func (x *RangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesRequest.ProtoReflect.Descriptor instead.
 func (*RangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangesRequest) GetRanges() []*Range {
@@ -637,16 +682,18 @@ func (x *RangesRequest) GetRanges() []*Range {
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An rpc.Code.
-	Code          uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Data    []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// For a stored copy: the store's incarnation, or zero if it has refused the copy in a probe.
+	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +705,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +718,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -695,6 +742,13 @@ func (x *Result) GetData() []byte {
 	return nil
 }
 
+func (x *Result) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type BatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -704,7 +758,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +770,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +783,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -750,7 +804,7 @@ type ComposeRequest struct {
 
 func (x *ComposeRequest) Reset() {
 	*x = ComposeRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +816,7 @@ func (x *ComposeRequest) String() string {
 func (*ComposeRequest) ProtoMessage() {}
 
 func (x *ComposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +829,7 @@ func (x *ComposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComposeRequest.ProtoReflect.Descriptor instead.
 func (*ComposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ComposeRequest) GetId() *WriteID {
@@ -809,7 +863,7 @@ type ReplicateRequest struct {
 
 func (x *ReplicateRequest) Reset() {
 	*x = ReplicateRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +875,7 @@ func (x *ReplicateRequest) String() string {
 func (*ReplicateRequest) ProtoMessage() {}
 
 func (x *ReplicateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +888,7 @@ func (x *ReplicateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicateRequest) GetId() *WriteID {
@@ -861,7 +915,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +927,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +940,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckRequest) GetIds() []*WriteID {
@@ -912,7 +966,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +978,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +991,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteRequest) GetIds() []*WriteID {
@@ -945,51 +999,6 @@ func (x *DeleteRequest) GetIds() []*WriteID {
 		return x.Ids
 	}
 	return nil
-}
-
-type PutResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The store's incarnation, or zero if it has refused the copy in a probe.
-	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PutResponse) Reset() {
-	*x = PutResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PutResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PutResponse) ProtoMessage() {}
-
-func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
-func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *PutResponse) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
 }
 
 type ProbeRequest struct {
@@ -1102,12 +1111,14 @@ var File_internal_blob_blobpb_wire_proto protoreflect.FileDescriptor
 
 const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/blob/blobpb/wire.proto\x12\vmobula.blob\x1a\x1finternal/blob/blobpb/blob.proto\"b\n" +
-	"\n" +
-	"PutRequest\x12$\n" +
+	"\x1finternal/blob/blobpb/wire.proto\x12\vmobula.blob\x1a\x1finternal/blob/blobpb/blob.proto\"a\n" +
+	"\tSmallCopy\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8f\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"<\n" +
+	"\n" +
+	"PutRequest\x12.\n" +
+	"\x06copies\x18\x01 \x03(\v2\x16.mobula.blob.SmallCopyR\x06copies\"\x8f\x01\n" +
 	"\fChunkRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1b\n" +
@@ -1140,11 +1151,12 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\";\n" +
 	"\rRangesRequest\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.mobula.blob.RangeR\x06ranges\"J\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.mobula.blob.RangeR\x06ranges\"l\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\">\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\">\n" +
 	"\rBatchResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.mobula.blob.ResultR\aresults\"\x82\x01\n" +
 	"\x0eComposeRequest\x12$\n" +
@@ -1158,9 +1170,7 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\"7\n" +
 	"\rDeleteRequest\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\"/\n" +
-	"\vPutResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"q\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\"q\n" +
 	"\fProbeRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x19\n" +
@@ -1189,48 +1199,49 @@ var file_internal_blob_blobpb_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 
 var file_internal_blob_blobpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_blob_blobpb_wire_proto_goTypes = []any{
 	(Presence)(0),            // 0: mobula.blob.Presence
-	(*PutRequest)(nil),       // 1: mobula.blob.PutRequest
-	(*ChunkRequest)(nil),     // 2: mobula.blob.ChunkRequest
-	(*ChunkResponse)(nil),    // 3: mobula.blob.ChunkResponse
-	(*CommitRequest)(nil),    // 4: mobula.blob.CommitRequest
-	(*LeaseRequest)(nil),     // 5: mobula.blob.LeaseRequest
-	(*ReadRequest)(nil),      // 6: mobula.blob.ReadRequest
-	(*ReadResponse)(nil),     // 7: mobula.blob.ReadResponse
-	(*Range)(nil),            // 8: mobula.blob.Range
-	(*RangesRequest)(nil),    // 9: mobula.blob.RangesRequest
-	(*Result)(nil),           // 10: mobula.blob.Result
-	(*BatchResponse)(nil),    // 11: mobula.blob.BatchResponse
-	(*ComposeRequest)(nil),   // 12: mobula.blob.ComposeRequest
-	(*ReplicateRequest)(nil), // 13: mobula.blob.ReplicateRequest
-	(*CheckRequest)(nil),     // 14: mobula.blob.CheckRequest
-	(*DeleteRequest)(nil),    // 15: mobula.blob.DeleteRequest
-	(*PutResponse)(nil),      // 16: mobula.blob.PutResponse
+	(*SmallCopy)(nil),        // 1: mobula.blob.SmallCopy
+	(*PutRequest)(nil),       // 2: mobula.blob.PutRequest
+	(*ChunkRequest)(nil),     // 3: mobula.blob.ChunkRequest
+	(*ChunkResponse)(nil),    // 4: mobula.blob.ChunkResponse
+	(*CommitRequest)(nil),    // 5: mobula.blob.CommitRequest
+	(*LeaseRequest)(nil),     // 6: mobula.blob.LeaseRequest
+	(*ReadRequest)(nil),      // 7: mobula.blob.ReadRequest
+	(*ReadResponse)(nil),     // 8: mobula.blob.ReadResponse
+	(*Range)(nil),            // 9: mobula.blob.Range
+	(*RangesRequest)(nil),    // 10: mobula.blob.RangesRequest
+	(*Result)(nil),           // 11: mobula.blob.Result
+	(*BatchResponse)(nil),    // 12: mobula.blob.BatchResponse
+	(*ComposeRequest)(nil),   // 13: mobula.blob.ComposeRequest
+	(*ReplicateRequest)(nil), // 14: mobula.blob.ReplicateRequest
+	(*CheckRequest)(nil),     // 15: mobula.blob.CheckRequest
+	(*DeleteRequest)(nil),    // 16: mobula.blob.DeleteRequest
 	(*ProbeRequest)(nil),     // 17: mobula.blob.ProbeRequest
 	(*ProbeResponse)(nil),    // 18: mobula.blob.ProbeResponse
 	(*WriteID)(nil),          // 19: mobula.blob.WriteID
 	(*Blob)(nil),             // 20: mobula.blob.Blob
 }
 var file_internal_blob_blobpb_wire_proto_depIdxs = []int32{
-	19, // 0: mobula.blob.PutRequest.id:type_name -> mobula.blob.WriteID
-	19, // 1: mobula.blob.CommitRequest.id:type_name -> mobula.blob.WriteID
-	19, // 2: mobula.blob.LeaseRequest.id:type_name -> mobula.blob.WriteID
-	19, // 3: mobula.blob.ReadRequest.id:type_name -> mobula.blob.WriteID
-	19, // 4: mobula.blob.Range.id:type_name -> mobula.blob.WriteID
-	8,  // 5: mobula.blob.RangesRequest.ranges:type_name -> mobula.blob.Range
-	10, // 6: mobula.blob.BatchResponse.results:type_name -> mobula.blob.Result
-	19, // 7: mobula.blob.ComposeRequest.id:type_name -> mobula.blob.WriteID
-	19, // 8: mobula.blob.ComposeRequest.sources:type_name -> mobula.blob.WriteID
-	19, // 9: mobula.blob.ReplicateRequest.id:type_name -> mobula.blob.WriteID
-	20, // 10: mobula.blob.ReplicateRequest.source:type_name -> mobula.blob.Blob
-	19, // 11: mobula.blob.CheckRequest.ids:type_name -> mobula.blob.WriteID
-	19, // 12: mobula.blob.DeleteRequest.ids:type_name -> mobula.blob.WriteID
-	19, // 13: mobula.blob.ProbeRequest.id:type_name -> mobula.blob.WriteID
-	0,  // 14: mobula.blob.ProbeResponse.presence:type_name -> mobula.blob.Presence
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 0: mobula.blob.SmallCopy.id:type_name -> mobula.blob.WriteID
+	1,  // 1: mobula.blob.PutRequest.copies:type_name -> mobula.blob.SmallCopy
+	19, // 2: mobula.blob.CommitRequest.id:type_name -> mobula.blob.WriteID
+	19, // 3: mobula.blob.LeaseRequest.id:type_name -> mobula.blob.WriteID
+	19, // 4: mobula.blob.ReadRequest.id:type_name -> mobula.blob.WriteID
+	19, // 5: mobula.blob.Range.id:type_name -> mobula.blob.WriteID
+	9,  // 6: mobula.blob.RangesRequest.ranges:type_name -> mobula.blob.Range
+	11, // 7: mobula.blob.BatchResponse.results:type_name -> mobula.blob.Result
+	19, // 8: mobula.blob.ComposeRequest.id:type_name -> mobula.blob.WriteID
+	19, // 9: mobula.blob.ComposeRequest.sources:type_name -> mobula.blob.WriteID
+	19, // 10: mobula.blob.ReplicateRequest.id:type_name -> mobula.blob.WriteID
+	20, // 11: mobula.blob.ReplicateRequest.source:type_name -> mobula.blob.Blob
+	19, // 12: mobula.blob.CheckRequest.ids:type_name -> mobula.blob.WriteID
+	19, // 13: mobula.blob.DeleteRequest.ids:type_name -> mobula.blob.WriteID
+	19, // 14: mobula.blob.ProbeRequest.id:type_name -> mobula.blob.WriteID
+	0,  // 15: mobula.blob.ProbeResponse.presence:type_name -> mobula.blob.Presence
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_blob_blobpb_wire_proto_init() }
