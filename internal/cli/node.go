@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
 )
@@ -38,6 +39,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, under which BUCKET.NAME addresses a bucket (may repeat)")
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
+	flags.DurationVar(&config.MaxQueueDelay, "max-queue-delay", credit.DefaultMaxQueueDelay, "queueing of writes past which a metadata node slows jobs and maintenance")
 	cacheSize := flags.String("metadata-cache", "0", "block cache of a metadata node, such as 4GiB (0: a sixteenth of the memory, from 512MiB to 2GiB)")
 	flags.BoolVar(&config.DisableParallelCommit, "no-parallel-commit", false, "commit a small PUT's record after its copies, in a second round trip")
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
@@ -72,6 +74,9 @@ func newNodeCommand() *cobra.Command {
 		}
 		if config.StorageCapacityBytes, err = humanize.ParseBytes(*capacity); err != nil {
 			return usageErrorf("--storage-capacity is %q, expected a size such as 8TB", *capacity)
+		}
+		if config.MaxQueueDelay <= 0 {
+			return usageErrorf("--max-queue-delay is %v, expected a positive duration", config.MaxQueueDelay)
 		}
 		if config.MetadataCacheBytes, err = humanize.ParseBytes(*cacheSize); err != nil || config.MetadataCacheBytes > math.MaxInt64 {
 			return usageErrorf("--metadata-cache is %q, expected a size such as 4GiB", *cacheSize)

@@ -118,7 +118,6 @@ func NewMember(config MemberConfig) (*Member, error) {
 	m.heartbeats.selector.responses = map[rpc.NodeID]heartbeatResponse{}
 	m.storeView(&view{clusterMap: &Map{}}, new(Map).applyRows(0, config.Cluster.buildTopologyRows()), nil)
 	m.router = consensus.NewRouter(m.transport, func(group consensus.GroupID) []rpc.NodeID { return m.GetTopology().GetReplicas(group) })
-	m.router.GetBackoffFactor = m.computeBackoffFactor
 	return m, m.prepareDiscovery(config.Seeds)
 }
 
@@ -242,13 +241,4 @@ func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID
 	if m.isIdentityRegistered(clusterMap) && !m.isIdentityRegistered(previous.clusterMap) {
 		wait.Notify(m.heartbeats.wake)
 	}
-}
-
-// computeBackoffFactor slows the hedges and retries of a storage-only node by 1 for each 100 storage nodes, up to 10.
-func (m *Member) computeBackoffFactor() int {
-	const nodesPerStep, maxFactor = 100, 10
-	if len(m.self.Roles) != 1 || !m.self.HasRole(clusterpb.Role_ROLE_STORAGE) {
-		return 1
-	}
-	return min(len(m.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))/nodesPerStep, maxFactor)
 }

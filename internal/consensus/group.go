@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -139,6 +140,8 @@ type Group struct {
 	openRead      *readBatch
 	// The totals of all unanswered proposals.
 	proposalBytes, proposalCount int
+
+	latencyBaseline credit.Baseline
 }
 
 func startGroup(host *Host, config GroupConfig) (*Group, error) {
@@ -193,12 +196,16 @@ func (g *Group) Propose(ctx context.Context, command []byte, durability Durabili
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	start := time.Now()
 	batch, position, err := g.enqueueCommand(command, durability)
 	if err != nil {
 		return nil, err
 	}
 	if err := batch.wait(ctx); err != nil {
 		return nil, err
+	}
+	if durability == AllSites {
+		g.host.gate.RecordWrite(&g.latencyBaseline, time.Since(start))
 	}
 	return batch.results[position], nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/consensus/wal"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	// RequireMarks makes a group whose replicas have all restarted wait for a storage node. See marks.go.
 	RequireMarks bool
 
+	// MaxQueueDelay is the argument of credit.NewGate.
+	MaxQueueDelay time.Duration
 	// CacheBytes is the memory for the block cache and memtables of all groups. The default is 512 MiB.
 	CacheBytes int64
 	// CheckpointBytes is the growth of the write-ahead log at which the databases
@@ -73,6 +76,7 @@ type Host struct {
 	cache         *pebble.Cache
 	loop          *eventLoop
 	snapshots     *snapshotService
+	gate          *credit.Gate
 
 	// lifecycle serializes starting and stopping groups, and the flushes of a checkpoint.
 	lifecycle sync.Mutex
@@ -102,7 +106,7 @@ func OpenHost(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
-	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, groups: map[GroupID]*Group{}}
+	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, gate: credit.NewGate(config.MaxQueueDelay), groups: map[GroupID]*Group{}}
 	h.loop = newEventLoop(h)
 	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {
@@ -119,6 +123,9 @@ func OpenHost(config Config) (*Host, error) {
 	MarksMethod.Handle(config.Transport, h.serveMarks)
 	return h, nil
 }
+
+// GetGate returns the gate that the latency of this host's writes controls.
+func (h *Host) GetGate() *credit.Gate { return h.gate }
 
 // Close hands over leadership, stops all groups and flushes their databases.
 // The transport should still be open.

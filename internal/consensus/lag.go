@@ -6,6 +6,7 @@ package consensus
 // majority or its site needs it. If every replica lags, all refuse requests until their backlogs have drained.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -60,11 +61,18 @@ func (r *replica) tickApplyLag() {
 func (r *replica) hasRecentlyLagged() bool { return r.loop.now < r.holdDownEnd }
 
 // checkApplyLag returns the error for a new request. Those that were already accepted continue.
+// It is Overloaded, which keeps a router from trying the others, unless this replica knows of one that keeps up.
 func (r *replica) checkApplyLag() error {
 	if !r.isLagging {
 		return nil
 	}
-	return rpc.Errorf(rpc.Overloaded, "replica of group %d on node %s has not applied %d committed entries",
+	code := rpc.Overloaded
+	for _, p := range r.peers {
+		if p.isLive() && p.canLead && slices.Contains(r.loop.dataSites, r.getSite(p.id)) {
+			code = rpc.NotReady
+		}
+	}
+	return rpc.Errorf(code, "replica of group %d on node %s has not applied %d committed entries",
 		r.log.group, r.group.host.self.Name, r.log.commit-min(r.log.appliedIndex, r.log.commit))
 }
 

@@ -62,9 +62,9 @@ func TestSlowReplicaShedsWorkBoundsItsBacklogAndCatchesUp(t *testing.T) {
 		return !hasLease && slow.getStatus().Leader != slow.id
 	})
 	_, err := slow.increment(t.Context(), "refused", AllSites)
-	require.Equal(t, rpc.Overloaded, rpc.GetCode(err), "%v", err)
+	require.Equal(t, rpc.NotReady, rpc.GetCode(err), "%v", err)
 	_, err = slow.readCounter(t.Context(), "key")
-	require.Equal(t, rpc.Overloaded, rpc.GetCode(err), "%v", err)
+	require.Equal(t, rpc.NotReady, rpc.GetCode(err), "%v", err)
 
 	slow.applyDelay.Store(0)
 	require.Equal(t, c.read(others[0], "key"), c.read(slow.name, "key"))
@@ -89,7 +89,10 @@ func TestOverloadOfAllDataReplicasKeepsTheLeader(t *testing.T) {
 	for range 8 {
 		writers.Go(func() { _, _ = leader.increment(ctx, "key="+strings.Repeat("x", applyBatchBytes), AllSites) })
 	}
-	c.waitUntil("the leader lags", leader.isLagging)
+	c.waitUntil("the leader knows that both lag", func() (isKnown bool) {
+		leader.inspect(func(r *replica) { isKnown = r.isLagging && !r.getPeer(follower.id).canLead })
+		return isKnown
+	})
 	_, err := leader.increment(ctx, "refused", AllSites)
 	require.Equal(t, rpc.Overloaded, rpc.GetCode(err), "%v", err)
 	time.Sleep(lossTimeout)

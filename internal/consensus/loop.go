@@ -137,6 +137,9 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 	if l.queuedPackets.Load() >= maxQueuedPackets {
 		return
 	}
+	if packet.Congested {
+		l.host.gate.RecordPeerCongestion()
+	}
 	l.queuedPackets.Add(1)
 	l.post(func() {
 		l.queuedPackets.Add(-1)
@@ -175,6 +178,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.envelope.RecoveryEpoch = p.replica.getEpoch()
 		p.sealEnvelope()
 	}
+	box.packet.Congested = l.host.gate.IsCongested()
 	// Raft, proposals, reads and surveys all recover from a lost packet.
 	packetCount.Add(1)
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)

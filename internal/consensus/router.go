@@ -8,16 +8,14 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/counter"
+	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
-	// hedgeDelay is the wait for an attempt before the next replica is tried as well.
-	// It doubles with each attempt in flight, so that hedging does not multiply an overload.
+	// hedgeDelay is the wait for an attempt before the next replica is tried as well. It doubles with each attempt in flight.
 	hedgeDelay = 300 * time.Millisecond
-	// The wait after every replica has failed doubles from minRetryDelay to maxRetryDelay.
-	minRetryDelay = 10 * time.Millisecond
-	maxRetryDelay = 250 * time.Millisecond
 	// preferenceLifetime is how long a fallback replica is tried first, before a nearer one is again.
 	preferenceLifetime = time.Second
 )
@@ -59,9 +57,7 @@ type Router struct {
 	preferences sync.Map
 	// holders maps a GroupID to the latest Status.LeaseHolder that a replica reported.
 	holders sync.Map
-	// GetBackoffFactor, if set before the first use, multiplies the hedge and retry delays. Clients that
-	// number hundreds set it, because their hedges and retries together would sustain an overload.
-	GetBackoffFactor func() int
+	budget  retry.Budget
 }
 
 type preference struct {
@@ -72,13 +68,6 @@ type preference struct {
 // NewRouter returns a Router over the replicas that getReplicas names.
 func NewRouter(transport *rpc.Transport, getReplicas func(GroupID) []rpc.NodeID) *Router {
 	return &Router{transport: transport, getReplicas: getReplicas}
-}
-
-func (r *Router) getBackoffFactor() time.Duration {
-	if r.GetBackoffFactor == nil {
-		return 1
-	}
-	return time.Duration(max(r.GetBackoffFactor(), 1))
 }
 
 // RecordLeaseHolder makes holder, a replica's Status.LeaseHolder, the first choice for group if it is in this site.
@@ -128,7 +117,7 @@ type attemptResult[Response any] struct {
 }
 
 // Route runs an idempotent attempt against the group's replicas, nearest first, until one returns
-// something other than a transient error or ctx ends. A slow attempt is hedged, so attempts may
+// something other than a transient error or ctx ends. It follows package retry. A slow attempt is hedged, so attempts may
 // overlap, and a losing one may still run after Route returns. An attempt must return when its
 // context ends. If ctx ends, the error is the one that best names the cause.
 func Route[Response any](ctx context.Context, router *Router, group GroupID, attempt func(ctx context.Context, replica rpc.NodeID) (Response, error)) (Response, error) {
@@ -143,13 +132,14 @@ func Route[Response any](ctx context.Context, router *Router, group GroupID, att
 	var final attemptResult[Response]
 	var finished sync.WaitGroup
 	finished.Add(1)
-	firstReplica := first.replica
-	runFallback := func(delay time.Duration) {
+	firstReplica, start := first.replica, time.Now()
+	runFallback := func() {
 		defer finished.Done()
-		final = routeFallback(ctx, router, group, attempt, firstReplica, results, delay)
+		final = routeFallback(ctx, router, group, attempt, firstReplica, start, results)
 		cancel()
 	}
-	hedge := time.AfterFunc(hedgeDelay*router.getBackoffFactor(), func() { runFallback(0) })
+	router.budget.RecordRequest()
+	hedge := time.AfterFunc(hedgeDelay, runFallback)
 	first.response, first.err = attempt(ctx, first.replica)
 	isOnlyAttempt := hedge.Stop()
 	if isOnlyAttempt && !rpc.IsTransient(first.err) {
@@ -160,7 +150,7 @@ func Route[Response any](ctx context.Context, router *Router, group GroupID, att
 	case <-ctx.Done():
 	}
 	if isOnlyAttempt {
-		runFallback(hedgeDelay * router.getBackoffFactor())
+		runFallback()
 	}
 	finished.Wait()
 	if rpc.IsTransient(final.err) && rpc.IsTransient(first.err) {
@@ -169,16 +159,16 @@ func Route[Response any](ctx context.Context, router *Router, group GroupID, att
 	return final.response, final.err
 }
 
-// routeFallback tries the replicas in rounds, with at most one attempt in flight on each.
-// The attempt on first is already in flight, and the next starts after delay.
+// routeFallback runs the attempts that a routePlan calls for. The attempt on first has been in flight since start.
 func routeFallback[Response any](ctx context.Context, router *Router, group GroupID, attempt func(context.Context, rpc.NodeID) (Response, error),
-	first rpc.NodeID, results chan attemptResult[Response], delay time.Duration,
+	first rpc.NodeID, start time.Time, results chan attemptResult[Response],
 ) attemptResult[Response] {
-	inFlight, tried := []rpc.NodeID{first}, []rpc.NodeID{first}
-	factor := router.getBackoffFactor()
-	retryDelay := minRetryDelay * factor
+	plan := routePlan{router: router, group: group, inFlight: []rpc.NodeID{first}, tried: []rpc.NodeID{first}}
+	if credit.GetWork(ctx).MayWait() {
+		plan.hedgeTime = start.Add(credit.MaxWait + hedgeDelay)
+	}
 	var cause error
-	next := time.NewTimer(delay)
+	next := time.NewTimer(hedgeDelay - time.Since(start))
 	defer next.Stop()
 	for {
 		select {
@@ -192,35 +182,20 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 				return result
 			}
 			cause = chooseError(cause, result.err)
-			inFlight = slices.DeleteFunc(inFlight, func(replica rpc.NodeID) bool { return replica == result.replica })
-			if factor > 1 && rpc.GetCode(result.err) != rpc.Unreachable {
-				// A replica that refuses is likely to speak for its group.
-				next.Reset(retryDelay)
-				retryDelay = min(2*retryDelay, maxRetryDelay*factor)
+			next.Reset(plan.recordFailure(result.replica, rpc.GetCode(result.err)))
+		case <-next.C:
+			replica, delay := plan.chooseAttempt()
+			if next.Reset(delay); replica == 0 {
 				continue
 			}
-		case <-next.C:
-		}
-		replica := router.chooseReplica(group, tried)
-		if replica == 0 {
-			tried = slices.Clone(inFlight)
-			next.Reset(retryDelay)
-			retryDelay = min(2*retryDelay, maxRetryDelay*factor)
-			continue
-		}
-		retryCount.Add(1)
-		inFlight, tried = append(inFlight, replica), append(tried, replica)
-		go func() {
-			response, err := attempt(ctx, replica)
-			select {
-			case results <- attemptResult[Response]{replica, response, err}:
-			case <-ctx.Done():
-			}
-		}()
-		if computeDistance(router.transport, replica) == distanceSuspect {
-			next.Reset(retryDelay)
-		} else {
-			next.Reset(hedgeDelay * factor << (len(inFlight) - 1))
+			retryCount.Add(1)
+			go func() {
+				response, err := attempt(ctx, replica)
+				select {
+				case results <- attemptResult[Response]{replica, response, err}:
+				case <-ctx.Done():
+				}
+			}()
 		}
 	}
 }

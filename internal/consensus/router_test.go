@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/rpc/rpctest"
 )
@@ -50,6 +51,77 @@ func TestRouteFallsBackAndReturnsToOwnSite(t *testing.T) {
 		time.Sleep(preferenceLifetime)
 		_, first, _ = routeByName(t.Context(), router, nil)
 		require.Equal(t, "west-1", first)
+	})
+}
+
+// countAttempts routes requestCount requests at once for duration, and counts the attempts on each node.
+func countAttempts(ctx context.Context, router *Router, requestCount int, duration time.Duration, attempt func(context.Context, string) error) map[string]int {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	counts := map[string]int{}
+	for range requestCount {
+		requests.Go(func() {
+			_, _ = Route(ctx, router, testGroup, func(ctx context.Context, replica rpc.NodeID) (struct{}, error) {
+				peer, _ := router.transport.GetPeer(replica)
+				mutex.Lock()
+				counts[peer.Name]++
+				mutex.Unlock()
+				return struct{}{}, attempt(ctx, peer.Name)
+			})
+		})
+	}
+	requests.Wait()
+	synctest.Wait()
+	return counts
+}
+
+func blockAttempt(ctx context.Context, _ string) error {
+	<-ctx.Done()
+	return errBlock
+}
+
+func TestHedgesStayWithinBudget(t *testing.T) {
+	router := newTestRouter(t)
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 5000
+		counts := countAttempts(t.Context(), router, requestCount, 5*time.Second, blockAttempt)
+		require.Equal(t, requestCount, counts["west-1"])
+		require.Positive(t, counts["east-1"]+counts["witness-1"])
+		require.Less(t, counts["east-1"]+counts["witness-1"], requestCount/10)
+	})
+}
+
+func TestFailoverNeedsNoBudget(t *testing.T) {
+	router := newTestRouter(t)
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 5000
+		counts := countAttempts(t.Context(), router, requestCount, time.Millisecond, func(_ context.Context, name string) error {
+			if name == "west-1" {
+				return rpc.Errorf(rpc.Unreachable, "connection refused")
+			}
+			return nil
+		})
+		require.Equal(t, requestCount, counts["east-1"]+counts["witness-1"])
+	})
+}
+
+func TestOverloadedReplicaIsRetriedAloneWithBackoff(t *testing.T) {
+	router := newTestRouter(t)
+	synctest.Test(t, func(t *testing.T) {
+		counts := countAttempts(t.Context(), router, 1, time.Second, func(context.Context, string) error { return rpc.Errorf(rpc.Overloaded, "lagging") })
+		require.Len(t, counts, 1)
+		require.InDelta(t, 10, counts["west-1"], 5)
+	})
+}
+
+func TestWaitForCreditIsNotHedged(t *testing.T) {
+	router := newTestRouter(t)
+	synctest.Test(t, func(t *testing.T) {
+		ctx := credit.WithWork(t.Context(), credit.Work{Class: credit.Job, Cost: 512})
+		require.Len(t, countAttempts(ctx, router, 1, credit.MaxWait, blockAttempt), 1)
+		require.Greater(t, len(countAttempts(ctx, router, 1, 2*credit.MaxWait, blockAttempt)), 1)
 	})
 }
 

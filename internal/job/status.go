@@ -11,13 +11,11 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
-	// schedulerRetryInterval separates attempts to reach a job's scheduler.
-	schedulerRetryInterval = 200 * time.Millisecond
 	// schedulerResponseTimeout is how long a scheduler may take to answer, beyond the requested wait.
 	schedulerResponseTimeout = 4 * time.Second
 	// maxConcurrentStatusCount bounds the calls to schedulers of one listing.
@@ -34,6 +32,7 @@ var stateNames = map[jobpb.State]api.JobState{
 // GetStatus returns as soon as the job has ended, or after waitMilliseconds.
 func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string, waitMilliseconds int) (*api.JobStatus, error) {
 	deadline := time.Now().Add(time.Duration(waitMilliseconds) * time.Millisecond)
+	var backoff retry.Backoff
 	for {
 		record, err := s.getVisibleRecord(ctx, user, id)
 		if err != nil {
@@ -50,7 +49,7 @@ func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string
 		if !time.Now().Before(deadline) {
 			return s.countProgress(ctx, user, id)
 		}
-		if err := wait.Sleep(ctx, schedulerRetryInterval); err != nil {
+		if err := backoff.Wait(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -207,6 +208,8 @@ func (c *Client) sendCommand(ctx context.Context, shardID uint32, mutations [][]
 	command.Writer, command.Progress = w.getProgress()
 	command.Resolutions = c.shards[shardID].resolutions.takeAll()
 	request := &metadatapb.ProposeRequest{Shard: shardID, Command: command, Majority: durability == consensus.Majority}
+	work := credit.GetWork(ctx)
+	request.WorkClass, request.WorkCost = uint32(work.Class), work.Cost
 	response, err := callShard(ctx, c, shardID, proposeMethod, request, recordFailure)
 	if err != nil {
 		if durability != consensus.Majority && len(command.Resolutions) > 0 {
@@ -317,7 +320,7 @@ func (c *Client) applyToAllShards(ctx context.Context, mutation *metadatapb.Muta
 }
 
 func (c *Client) runQuery(ctx context.Context, method *rpc.Method[metadatapb.Query, metadatapb.Answer], query *metadatapb.Query) (*metadatapb.Answer, error) {
-	answer, err := callShard(ctx, c, query.Shard, method, query, nil)
+	answer, err := callShard(credit.WithWork(ctx, classifyQuery(query)), c, query.Shard, method, query, nil)
 	if err != nil {
 		return nil, err
 	}

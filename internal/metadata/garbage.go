@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -59,7 +60,7 @@ func newGarbageQuery(nodes []rpc.NodeID) *metadatapb.Query {
 func (c *Client) AcknowledgeGarbage(ctx context.Context, shardID uint32, copies []*blobpb.Copy) error {
 	return forEachChunk(ctx, copies, maxAcknowledgedCopyCount, func(ctx context.Context, chunk []*blobpb.Copy) error {
 		acknowledgement := &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: &metadatapb.CopyList{Copies: chunk}}
-		_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: acknowledgement}, directMajority)
+		_, err := c.applyToShard(withRowCost(ctx, credit.Maintenance, len(chunk)), shardID, &metadatapb.Mutation{Operation: acknowledgement}, directMajority)
 		return err
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -141,16 +142,17 @@ func (c *Client) DeletePrefix(ctx context.Context, bucketID uint64, prefix strin
 	})
 }
 
-// applyInSteps repeats a bounded mutation in each shard until no rows remain.
+// applyInSteps repeats a bounded mutation in each shard until no rows remain. Only the first step waits for no credit.
 func (c *Client) applyInSteps(ctx context.Context, newStep func(cursor []byte) *metadatapb.Mutation) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
 		var cursor []byte
+		var work credit.Work
 		for {
-			outcome, err := c.applyToShard(ctx, shardID, newStep(cursor), direct)
+			outcome, err := c.applyToShard(credit.WithWork(ctx, work), shardID, newStep(cursor), direct)
 			if err != nil || !outcome.GetMore() {
 				return err
 			}
-			cursor = outcome.Cursor
+			cursor, work = outcome.Cursor, credit.Work{Class: credit.Maintenance, Cost: pageCost}
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 )
@@ -51,7 +52,7 @@ func (c *Client) FenceJob(ctx context.Context, jobID string, epoch uint64) error
 	return err
 }
 
-// CommitResults commits a batch of one shard's results in one entry, which is durable in both sites on success. Any part of
+// CommitResults waits for credit, and commits a batch of one shard's results in one entry, which is durable in both sites on success. Any part of
 // it may be sent again. The error of the whole is ErrJobRevision for a fenced epoch, ErrJobClosed or ErrStaleBucket.
 //
 // rejections is nil, or has an element for each result: nil, ErrResultExists or ErrKeyBusy; or ErrTicketExpired or
@@ -67,7 +68,8 @@ func (c *Client) CommitResults(ctx context.Context, shardID uint32, bucket *meta
 			}
 		}
 		mutation := &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: batch}}
-		outcome, err := c.applyToShard(ctx, shardID, mutation, direct)
+		work := credit.Work{Class: credit.Job, Cost: uint32(len(batch.Results))}
+		outcome, err := c.applyToShard(credit.WithWork(ctx, work), shardID, mutation, direct)
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -165,6 +166,11 @@ func (s *Server) handlePropose(ctx context.Context, _ rpc.NodeID, request *metad
 	} else if len(local.group.GetStatus().Voters) < minVoterCount {
 		return nil, rpc.Errorf(rpc.NotReady, "shard %d has one replica after a forced recovery, and a write needs %d", request.Shard, minVoterCount)
 	}
+	gate, work := s.host.GetGate(), credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
+	if err := gate.Acquire(ctx, work); err != nil {
+		return nil, err
+	}
+	defer gate.Release(work)
 	reply, err := local.proposeCommand(ctx, request.Command, durability)
 	if err != nil {
 		return nil, err
@@ -185,6 +191,11 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	if err != nil {
 		return nil, err
 	}
+	gate, work := s.host.GetGate(), classifyQuery(query)
+	if err := gate.Acquire(ctx, work); err != nil {
+		return nil, err
+	}
+	defer gate.Release(work)
 	var answer *metadatapb.Answer
 	var published shard.Published
 	var blockers []*shard.Pending

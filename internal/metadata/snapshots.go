@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -112,7 +113,7 @@ func (c *Client) addPinKeys(ctx context.Context, request SnapshotRequest) ([][]*
 		keysByShard[shardID] = nil
 		// The hold comes later in the log, and makes these entries durable in both sites.
 		return forEachChunk(ctx, keys, maxPinKeysPerEntry, func(ctx context.Context, chunk []*metadatapb.NamedKey) error {
-			_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_AddPinKeys{
+			_, err := c.applyToShard(withRowCost(ctx, credit.Job, len(chunk)), shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_AddPinKeys{
 				AddPinKeys: &metadatapb.AddPinKeys{SnapshotId: request.ID, Keys: chunk},
 			}}, directMajority)
 			return err

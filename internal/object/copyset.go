@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -72,9 +73,10 @@ func (c *copySet) chooseNodes(size int64, chosen []rpc.NodeID) ([]rpc.NodeID, er
 
 // waitForNodes is chooseNodes that waits out a short failover.
 func (c *copySet) waitForNodes(ctx context.Context, size int64, chosen []rpc.NodeID) ([]rpc.NodeID, error) {
+	var backoff retry.Backoff
 	for start := time.Now(); ; {
 		nodes, err := c.chooseNodes(size, chosen)
-		if err == nil || rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout || !waitForRetry(ctx) {
+		if err == nil || rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout || backoff.Wait(ctx) != nil {
 			return nodes, err
 		}
 	}
@@ -108,6 +110,7 @@ func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uin
 	defer func() { c.excluded = nil }() // A later attempt may use any node.
 	var replicationErr error
 	var exhaustedAt time.Time
+	var backoff retry.Backoff
 	for {
 		if complete := c.getCompleteBlob(size, checksum); complete != nil {
 			return complete, nil
@@ -117,7 +120,7 @@ func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uin
 			if exhaustedAt.IsZero() {
 				exhaustedAt = time.Now()
 			}
-			if time.Since(exhaustedAt) <= placementTimeout && waitForRetry(ctx) {
+			if time.Since(exhaustedAt) <= placementTimeout && backoff.Wait(ctx) == nil {
 				c.excluded = nil // A node that failed during the transfer may have restarted since.
 				continue
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -31,6 +32,7 @@ func (s *Service) OpenVersion(ctx context.Context, bucket *clusterpb.Bucket, key
 	defer timeout.Stop()
 	var previous *metadatapb.Object
 	var readErr error
+	var backoff retry.Backoff
 	for {
 		var object *metadatapb.Object
 		var offset, length int64
@@ -39,7 +41,7 @@ func (s *Service) OpenVersion(ctx context.Context, bucket *clusterpb.Bucket, key
 			return err
 		})
 		if err == nil && previous != nil && hasSameCopies(previous.Blob, object.Blob) {
-			if !rpc.IsTransient(readErr) || !waitForRetry(ctx) {
+			if !rpc.IsTransient(readErr) || backoff.Wait(ctx) != nil {
 				err = newUnreadableError(key, readErr)
 			}
 		}

@@ -25,14 +25,11 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
-	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
 	// requestTimeout bounds a request's wait for the cluster, and leaves time to answer within 10 s.
 	requestTimeout = 8 * time.Second
-	// retryInterval separates attempts that failed at once.
-	retryInterval = 50 * time.Millisecond
 )
 
 // Definitive errors, besides metadata.ErrNoSuchKey, ErrPreconditionFailed and ErrNoSuchUpload.
@@ -72,9 +69,4 @@ func (s *Service) RefreshMap(ctx context.Context) (*cluster.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return s.Member.RefreshMap(ctx)
-}
-
-// waitForRetry sleeps for retryInterval and reports whether ctx is still active.
-func waitForRetry(ctx context.Context) bool {
-	return wait.Sleep(ctx, retryInterval) == nil
 }

@@ -25,8 +25,10 @@ const (
 
 // Packet holds what all groups of a host have to send to one peer.
 type Packet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Envelopes     []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// The writes on the sender queue. See package credit.
+	Congested     bool `protobuf:"varint,50,opt,name=congested,proto3" json:"congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *Packet) GetEnvelopes() []*Envelope {
 		return x.Envelopes
 	}
 	return nil
+}
+
+func (x *Packet) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
 }
 
 // Envelope goes from one replica to another replica of the same group.
@@ -1622,9 +1631,10 @@ var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescrip
 
 const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"B\n" +
+	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"`\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\"\xed\a\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12\x1c\n" +
+	"\tcongested\x182 \x01(\bR\tcongested\"\xed\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +

@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -21,8 +22,6 @@ const (
 	// maxClockStep bounds the machine's time across a pause of this process, so that
 	// sessions whose answers are waiting in socket buffers do not time out.
 	maxClockStep = 500 * time.Millisecond
-	// transientRetryInterval separates attempts of a metadata request.
-	transientRetryInterval = 200 * time.Millisecond
 )
 
 var errSuperseded = errors.New("another scheduler has claimed the job")
@@ -223,11 +222,12 @@ func (r *runner) sendExchange(sent exchange, outputQuota *jobpb.OutputQuota) {
 
 // retryTransient repeats an idempotent request until it has a definitive result or the runner stops.
 func (r *runner) retryTransient(request func() error) error {
+	var backoff retry.Backoff
 	for {
 		if err := request(); !rpc.IsTransient(err) {
 			return err
 		}
-		if wait.Sleep(r.ctx, transientRetryInterval) != nil {
+		if backoff.Wait(r.ctx) != nil {
 			return context.Cause(r.ctx)
 		}
 	}

@@ -2637,7 +2637,10 @@ type ProposeRequest struct {
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Command *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// The command needs a Raft majority only, instead of both data sites.
-	Majority      bool `protobuf:"varint,3,opt,name=majority,proto3" json:"majority,omitempty"`
+	Majority bool `protobuf:"varint,3,opt,name=majority,proto3" json:"majority,omitempty"`
+	// A credit.Work.
+	WorkClass     uint32 `protobuf:"varint,60,opt,name=work_class,json=workClass,proto3" json:"work_class,omitempty"`
+	WorkCost      uint32 `protobuf:"varint,61,opt,name=work_cost,json=workCost,proto3" json:"work_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2691,6 +2694,20 @@ func (x *ProposeRequest) GetMajority() bool {
 		return x.Majority
 	}
 	return false
+}
+
+func (x *ProposeRequest) GetWorkClass() uint32 {
+	if x != nil {
+		return x.WorkClass
+	}
+	return 0
+}
+
+func (x *ProposeRequest) GetWorkCost() uint32 {
+	if x != nil {
+		return x.WorkCost
+	}
+	return 0
 }
 
 type ProposeResponse struct {
@@ -2952,11 +2969,14 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x05Reply\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\x124\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x18.mobula.metadata.OutcomeR\boutcomes\x12%\n" +
-	"\x0ewriter_expired\x18\x03 \x01(\bR\rwriterExpired\"v\n" +
+	"\x0ewriter_expired\x18\x03 \x01(\bR\rwriterExpired\"\xb2\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\acommand\x18\x02 \x01(\v2\x18.mobula.metadata.CommandR\acommand\x12\x1a\n" +
-	"\bmajority\x18\x03 \x01(\bR\bmajority\"c\n" +
+	"\bmajority\x18\x03 \x01(\bR\bmajority\x12\x1d\n" +
+	"\n" +
+	"work_class\x18< \x01(\rR\tworkClass\x12\x1b\n" +
+	"\twork_cost\x18= \x01(\rR\bworkCost\"c\n" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12!\n" +
 	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder\x12\x17\n" +

@@ -1,0 +1,84 @@
+package credit
+
+import "time"
+
+const (
+	// controlInterval is the time over which writes are counted.
+	controlInterval = 50 * time.Millisecond
+	// DefaultMaxQueueDelay is the default of the delay past which a write is slow.
+	DefaultMaxQueueDelay = 20 * time.Millisecond
+	// A host is congested if more than 1/slowDivisor of its writes are slow.
+	slowDivisor = 3
+	// minSampleCount keeps one slow write of a nearly idle host from counting as congestion.
+	minSampleCount = 3
+
+	// The rates are in cost per second. The first reduction starts from at least minFirstRate.
+	minRate      = 1000
+	minFirstRate = 20_000
+	maxRate      = 400_000
+	// Each congested interval multiplies the rate by decreaseFactor. As in CUBIC, it then returns quickly, by the inverse,
+	// to that fraction of the rate at which the congestion began. Beyond that, the nth clear interval adds n times probeStep of it.
+	decreaseFactor = 0.8
+	probeStep      = 0.002
+	// A congestion is a new one after minClearCount clear intervals.
+	minClearCount = 3
+	// usageSmoothing is the weight of one interval in the average usage.
+	usageSmoothing = 0.25
+)
+
+// controller derives the rate of credit from events. It reads no clock.
+type controller struct {
+	rate, usageRate, safeRate float64
+	// isCongested describes this host's own writes in the last interval.
+	isCongested bool
+	clearCount  int
+
+	// These cover the current interval.
+	sampleCount, slowCount int
+	isPeerCongested        bool
+	usedCost               float64
+}
+
+// endInterval follows each controlInterval.
+func (c *controller) endInterval() {
+	c.usageRate += usageSmoothing * (c.usedCost/controlInterval.Seconds() - c.usageRate)
+	c.isCongested = c.slowCount >= minSampleCount && c.slowCount*slowDivisor > c.sampleCount
+	c.clearCount++
+	switch {
+	case c.isCongested || c.isPeerCongested:
+		c.rate = max(decreaseFactor*min(c.rate, max(c.usageRate, minFirstRate)), minRate)
+		if c.clearCount > minClearCount {
+			c.safeRate = c.rate
+		}
+		c.clearCount = 0
+	case c.rate < c.safeRate:
+		c.rate = min(c.rate/decreaseFactor, c.safeRate)
+	case c.usageRate < c.rate/4: // The rate limits nothing.
+		c.rate = min(c.rate/decreaseFactor, maxRate)
+	default:
+		c.rate = min(c.rate*(1+probeStep*float64(c.clearCount)), maxRate)
+	}
+	c.sampleCount, c.slowCount, c.isPeerCongested, c.usedCost = 0, 0, false, 0
+}
+
+// baselineWindow is short, so that a longer path, as after the loss of a replica, soon stops counting as a queue.
+const baselineWindow = time.Second
+
+// Baseline is the lowest latency of one group's writes in the last two windows. The Gate that receives it guards it.
+type Baseline struct {
+	windowStart       time.Time
+	current, previous time.Duration
+}
+
+// addSample returns the new baseline. The last window before a stall remains the
+// previous one, so the backlog of a failover counts as queued.
+func (b *Baseline) addSample(now time.Time, latency time.Duration) time.Duration {
+	if b.windowStart.IsZero() {
+		b.current = latency
+	}
+	if now.Sub(b.windowStart) >= baselineWindow {
+		b.windowStart, b.previous, b.current = now, b.current, latency
+	}
+	b.current = min(b.current, latency)
+	return min(b.current, b.previous)
+}

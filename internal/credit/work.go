@@ -1,0 +1,45 @@
+// Package credit makes deferrable work yield to users' requests on a metadata host.
+//
+// Raft's messages and users' requests never wait here. The host measures how long its writes queue, and turns that
+// into a rate of credit for jobs and then maintenance. Their clients bound their requests in flight, so waiting for
+// credit slows the source of the work, and no queue grows. See journal/admission.md.
+package credit
+
+import "context"
+
+// Class orders work. It is part of the wire format.
+type Class uint32
+
+// The classes, most urgent first.
+const (
+	User Class = iota
+	Job
+	Maintenance
+
+	classCount
+)
+
+// Work describes a request. The unit of cost is the commit of one task's result, about 10 µs of CPU on each replica.
+type Work struct {
+	Class Class
+	Cost  uint32
+}
+
+// maxSmallCost bounds the work that is charged without waiting, so that a small job never queues behind a large one.
+const maxSmallCost = 32
+
+// MayWait reports whether a Gate can delay the work.
+func (w Work) MayWait() bool { return w.Class != User && w.Class < classCount && w.Cost > maxSmallCost }
+
+type contextKey struct{}
+
+// WithWork describes the metadata requests that are made with the returned context.
+func WithWork(ctx context.Context, work Work) context.Context {
+	return context.WithValue(ctx, contextKey{}, work)
+}
+
+// GetWork returns the argument of WithWork, or a user's request.
+func GetWork(ctx context.Context) Work {
+	work, _ := ctx.Value(contextKey{}).(Work)
+	return work
+}

@@ -1,0 +1,34 @@
+package metadata
+
+import (
+	"context"
+
+	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+)
+
+const (
+	// rowsPerCredit is the number of scanned or deleted rows that cost as much as one result.
+	rowsPerCredit = 4
+	// pageCost is that of a full page of a scan, or of a step of a deletion.
+	pageCost = shard.MaxPageRowCount / rowsPerCredit
+)
+
+func withRowCost(ctx context.Context, class credit.Class, rowCount int) context.Context {
+	return credit.WithWork(ctx, credit.Work{Class: class, Cost: uint32(rowCount / rowsPerCredit)})
+}
+
+// classifyQuery lets the first page of a scan pass, because it is usually the only one.
+func classifyQuery(query *metadatapb.Query) credit.Work {
+	if len(query.Cursor) == 0 {
+		return credit.Work{}
+	}
+	switch query.Operation.(type) {
+	case *metadatapb.Query_ScanPin, *metadatapb.Query_MatchSelectors, *metadatapb.Query_ScanResults:
+		return credit.Work{Class: credit.Job, Cost: pageCost}
+	case *metadatapb.Query_ScanCopies, *metadatapb.Query_ScanGarbage, *metadatapb.Query_ScanTable:
+		return credit.Work{Class: credit.Maintenance, Cost: pageCost}
+	}
+	return credit.Work{}
+}
