@@ -141,3 +141,21 @@ func testAbandonedBucketAttempts(t *testing.T, f *fixture) {
 	deletion.requireAttempt(1, 503)
 	require.Contains(t, f.requireStatus(http.StatusNotFound, "GET", "-new/key", "").body, "NoSuchKey")
 }
+
+// A 412 would make the client of a compare-and-swap apply its change a second time.
+func testConditionalRetryAfterAnotherWrite(t *testing.T, f *fixture) {
+	f.putObject("counter", []byte("0"))
+	increment := f.newCall("PUT", "/counter", "1", "If-Match", computeETag([]byte("0")))
+	increment.requireAttempt(1, 200)
+	f.requireStatus(200, "PUT", "/counter", "2", "If-Match", computeETag([]byte("1")))
+	require.Equal(t, computeETag([]byte("1")), increment.requireAttempt(2, 200).header.Get("ETag"))
+	f.requireObject("counter", []byte("2"))
+
+	creation := f.newCall("PUT", "/lock", "owner", "If-None-Match", "*")
+	creation.requireAttempt(1, 200)
+	deletion := f.newCall("DELETE", "/lock", "", "If-Match", computeETag([]byte("owner")))
+	deletion.requireAttempt(1, 204)
+	deletion.requireAttempt(2, 204)
+	creation.requireAttempt(2, 200)
+	f.requireAbsent("lock")
+}

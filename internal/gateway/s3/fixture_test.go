@@ -238,6 +238,7 @@ func TestAPI(t *testing.T) {
 		"abandoned bucket calls": testAbandonedBucketAttempts,
 		"applied attempts":       testRetryFindsEarlierAttempt,
 		"damaged retries":        testRetryAfterDamagedBody,
+		"conditional retries":    testConditionalRetryAfterAnotherWrite,
 		"one create-only winner": testOneCreateOnlyWinner,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, cluster)) })

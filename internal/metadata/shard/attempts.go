@@ -2,10 +2,11 @@ package shard
 
 // A client's write may be sent several times, through any gateways, and an abandoned attempt may arrive last. A retry
 // therefore stores a fence with its outcome, and the shard answers every other attempt from that fence. A first attempt
-// stores only its invocation ID, in the version that it writes, where a retry finds it.
+// stores only its invocation ID, in the version that it writes, where a retry finds it. A conditional one that succeeds
+// stores a fence too: once its version has been replaced, its retry would fail the condition and report that nothing was applied.
 //
 // A staged write is checked when it is staged, since its writer may confirm it from then on. A retry is never staged,
-// so it executes after the staged attempts of its key. Every other mutation meets the fences when it executes.
+// so it executes after the staged attempts of its key, and none is staged behind it. Every other mutation meets the fences when it executes.
 //
 // A fence is deleted after FenceLifetime of shard time. Header.expired_signed_unix_s then stands in for it: the attempts
 // that it fenced were signed no later than its retry, by the same clock.
@@ -82,6 +83,19 @@ func (m *Machine) checkFences(mutation *metadatapb.Mutation) (outcome *metadatap
 	return nil, false
 }
 
+// mayStageAttempt reports whether no other attempt of mutation's invocation has a fence, or will execute before mutation.
+func (m *Machine) mayStageAttempt(mutation *metadatapb.Mutation) bool {
+	invocationID := mutation.Attempt.GetInvocationId()
+	if invocationID == 0 {
+		return true
+	}
+	key, _ := getChangedKey(mutation)
+	_, isFenced := m.checkFences(mutation)
+	return !isFenced && !slices.ContainsFunc(m.pending.queues[key], func(write *pendingWrite) bool {
+		return write.Mutation.Attempt.GetInvocationId() == invocationID
+	})
+}
+
 // mayHaveLostFence reports whether a fence against attempt may have expired.
 func (m *Machine) mayHaveLostFence(attempt *metadatapb.Attempt) bool {
 	isRecentlyAdmitted := attempt.AdmittedMs != 0 && m.header.TimeMs < attempt.AdmittedMs+FenceLifetime.Milliseconds()
@@ -103,13 +117,14 @@ func (m *Machine) executeAttempt(mutation *metadatapb.Mutation) (outcome *metada
 	if !isDecided {
 		outcome = m.executeMutation(mutation)
 	}
-	if isRetry {
+	isConditional := mutation.GetPutObject().GetCondition() != nil || mutation.GetDeleteObject().GetCondition() != nil
+	if isRetry || isConditional && !isDecided && outcome.GetCode() == metadatapb.Code_CODE_OK {
 		m.fenceOutcome(mutation, outcome)
 	}
 	return outcome, !isDecided
 }
 
-// fenceOutcome makes a retry's outcome the answer to the other attempts.
+// fenceOutcome makes an attempt's outcome the answer to the other attempts.
 func (m *Machine) fenceOutcome(mutation *metadatapb.Mutation, outcome *metadatapb.Outcome) {
 	switch code := outcome.GetCode(); {
 	case code == metadatapb.Code_CODE_ATTEMPT_VOID, code == metadatapb.Code_CODE_UNVERIFIED, code == metadatapb.Code_CODE_PART_CHANGED:

@@ -149,3 +149,15 @@ func TestExpiredFenceStillVoidsItsAttempts(t *testing.T) {
 	fresh.InvocationId, fresh.SignedUnixS = 1, startUnixS-10*lifetimeS
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(fresh))
 }
+
+// A staged write is not checked when it executes, so it must not join a queue in which its retry waits.
+func TestAttemptIsNotStagedBehindItsQueuedRetry(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
+	require.Equal(t, metadatapb.Code_CODE_DEFERRED, f.sendPut(newAttempt(2)))
+	f.sendPut(newAttempt(1), 1, 1)
+	f.resolveStaged(1, metadatapb.Verdict_VERDICT_FINALIZE)
+	require.EqualValues(t, 2, f.getCurrentSequence())
+	f.resolveStaged(3, metadatapb.Verdict_VERDICT_FINALIZE)
+	require.EqualValues(t, 2, f.getCurrentSequence())
+}

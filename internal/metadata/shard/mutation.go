@@ -57,12 +57,10 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 	if m.isLate(mutation) {
 		return newOutcome(metadatapb.Code_CODE_LATE)
 	}
-	if isStaged(mutation) {
-		if _, isFenced := m.checkFences(mutation); isFenced {
-			// The writer fetches the fence's answer unstaged, once its copies are no longer in flight.
-			m.setSequenceState(mutation, sequenceAborted)
-			return newOutcome(metadatapb.Code_CODE_STAGING_ABORTED)
-		}
+	if isStaged(mutation) && !m.mayStageAttempt(mutation) {
+		// The writer fetches the fence's answer unstaged, once its copies are no longer in flight.
+		m.setSequenceState(mutation, sequenceAborted)
+		return newOutcome(metadatapb.Code_CODE_STAGING_ABORTED)
 	}
 	isHeld := m.findYoungestBlocker(mutation) != nil
 	switch {
