@@ -18,7 +18,7 @@ func (r *replica) handleReady() {
 				r.appendToLog(message)
 			case raft.LocalApplyThread:
 				if !r.needsSnapshot() {
-					r.group.applier.tasks.Push(applyTask{generation: r.generation, entries: message.Entries})
+					r.committedEntries = append(r.committedEntries, message.Entries...)
 				}
 			default:
 				r.sendMessage(message)
@@ -27,6 +27,16 @@ func (r *replica) handleReady() {
 		for _, state := range ready.ReadStates {
 			r.receiveReadIndex(state)
 		}
+	}
+}
+
+// submitCommitted passes the committed entries to the applier. A replica that nobody waits for does so once in
+// a tick, so that under load three replicas of five apply large batches and wake up rarely.
+func (r *replica) submitCommitted() {
+	isAwaited := r.isLeader() || r.isHolder() || len(r.sent) > 0 || len(r.reads) > 0 || r.log.countBytesAfter(r.log.appliedIndex) >= applyBatchBytes
+	if len(r.committedEntries) > 0 && (isAwaited || r.loop.now >= r.nextApplyTime) {
+		r.group.applier.tasks.Push(applyTask{generation: r.generation, entries: r.committedEntries})
+		r.committedEntries, r.nextApplyTime = nil, r.loop.now+tickInterval
 	}
 }
 

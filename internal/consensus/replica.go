@@ -44,6 +44,9 @@ type replica struct {
 	membership        *consensuspb.Membership
 	lastApplyProgress time.Duration
 	pendingWriteCount int
+	// committedEntries await submitCommitted, which holds them until nextApplyTime.
+	committedEntries []*raftpb.Entry
+	nextApplyTime    time.Duration
 	// acknowledged is the last entry that this incarnation acknowledged, with the leader's term.
 	acknowledged entryID
 	// leaderDeadline is the time at which requests stop waiting for a leader.
@@ -88,7 +91,7 @@ func startReplica(g *Group, state appliedState) {
 // restartNode builds the RawNode over a database that was just opened or replaced.
 func (r *replica) restartNode(state appliedState) {
 	log := r.log
-	log.appliedIndex, r.lastApplyProgress = state.index, r.loop.now
+	log.appliedIndex, r.lastApplyProgress, r.committedEntries = state.index, r.loop.now, nil
 	r.sampleIndex, r.sampleTime, r.isLagging = 0, r.loop.now, false
 	r.setMembership(state.membership)
 	r.status.HaltReason = state.haltReason
@@ -221,6 +224,7 @@ func (r *replica) advance() {
 	r.sendProposals()
 	r.sendReadRequest()
 	r.handleReady()
+	r.submitCommitted()
 	if r.isLeader() {
 		r.advanceSiteIndex()
 		r.notifyPeers()
