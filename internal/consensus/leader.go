@@ -97,32 +97,38 @@ func (r *replica) tickLeader() {
 	}
 	r.status.SilentSite = r.findSilentSite()
 	r.offerLeases()
-	r.deferWitness()
+	r.deferStandbys()
 	r.reconcileMembership(isCaughtUp)
 	r.balanceLeadership(isCaughtUp)
 	r.scheduleStateHash()
 	r.catchUpIndex = r.log.commit
 }
 
-// deferWitness lets appends to the witness wait for a tick while the voters of the data sites are a majority and all in good order.
-func (r *replica) deferWitness() {
-	var witnesses []*peer
-	isNeeded := false
+// deferStandbys lets appends wait for a tick if commits do not need their receiver. While all voters of the data sites are in
+// good order, those are the witness and, if a majority remains, each follower whose site has another one as its lease holder.
+func (r *replica) deferStandbys() {
+	var witnesses, standbys []*peer
+	isNeeded := !slices.Contains(r.loop.dataSites, r.getSite(r.self))
 	for _, id := range r.status.Voters {
 		if id == r.self {
-			isNeeded = isNeeded || !slices.Contains(r.loop.dataSites, r.getSite(id))
 			continue
 		}
-		p := r.getPeer(id)
+		p, site := r.getPeer(id), r.getSite(id)
 		p.isDeferred = false
-		if slices.Contains(r.loop.dataSites, r.getSite(id)) {
-			isNeeded = isNeeded || !p.isLive() || !p.canLead
-		} else {
+		if !slices.Contains(r.loop.dataSites, site) {
 			witnesses = append(witnesses, p)
+			continue
+		}
+		isNeeded = isNeeded || !p.isLive() || !p.canLead
+		if !p.isHolder && slices.ContainsFunc(r.holders, func(holder uint32) bool { return rpc.NodeID(holder) != r.self && r.getSite(rpc.NodeID(holder)) == site }) {
+			standbys = append(standbys, p)
+		} else if p.acknowledgedIndex < r.catchUpIndex {
+			// It is more than a heartbeat behind, and another follower has to complete the majority.
+			isNeeded = true
 		}
 	}
-	for _, p := range witnesses {
-		p.isDeferred = !isNeeded && 2*len(witnesses) < len(r.status.Voters)
+	for count, p := range slices.Concat(witnesses, standbys) {
+		p.isDeferred = !isNeeded && 2*(count+1) < len(r.status.Voters)
 	}
 }
 

@@ -130,7 +130,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 func (r *replica) getUrgency(p *peer, message *raftpb.Message) urgency {
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if len(message.Entries) == 0 || p.isDeferred {
+		if len(message.Entries) == 0 || p.isDeferred && p.awaitedIndex <= message.GetIndex() {
 			return sendAtTick
 		}
 	case raftpb.MsgAppResp:
