@@ -26,7 +26,8 @@ const (
 // spaceWaitingFS repeats the operations that fail for lack of space. A sync is never repeated.
 type spaceWaitingFS struct {
 	vfs.FS
-	logger *slog.Logger
+	logger     *slog.Logger
+	tableSlots tableSlots
 	// waiterCount is the number of operations that wait for space.
 	waiterCount       atomic.Int64
 	lastWarningUnixMs atomic.Int64
@@ -66,11 +67,13 @@ func (fs *spaceWaitingFS) openFile(open func() (vfs.File, error)) (vfs.File, err
 }
 
 func (fs *spaceWaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
-	if err != nil || !strings.HasSuffix(name, tableSuffix) {
-		return file, err
+	create := func() (vfs.File, error) {
+		return fs.openFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 	}
-	return newTableFile(file), nil
+	if strings.HasSuffix(name, tableSuffix) {
+		return fs.tableSlots.createTable(category, create)
+	}
+	return create()
 }
 
 func (fs *spaceWaitingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -95,7 +95,7 @@ func OpenHost(config Config) (*Host, error) {
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	config.StateHashInterval = cmp.Or(config.StateHashInterval, defaultStateHashInterval)
 
-	disk := &spaceWaitingFS{FS: config.FS, logger: config.Logger}
+	disk := &spaceWaitingFS{FS: config.FS, logger: config.Logger, tableSlots: newTableSlots()}
 	config.FS = disk
 
 	logDirectory := config.FS.PathJoin(config.Directory, "log")

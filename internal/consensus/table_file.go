@@ -1,8 +1,14 @@
 package consensus
 
+// Keys are spread evenly over the groups, so their databases fill together and would flush and compact together,
+// on every core of the host. So each table is written in one of a few slots, which the databases share in order of
+// arrival. Flushes have their own, as a write stall follows if they wait for long. See journal/compaction.md.
+
 import (
 	"bufio"
 	"errors"
+	"runtime"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -10,17 +16,42 @@ import (
 const (
 	tableSuffix      = ".sst"
 	tableBufferBytes = 128 << 10
+	// coresPerTableSlot gives flushes and compactions each up to a quarter of the cores, and at least one.
+	coresPerTableSlot = 4
+	// flushCategory is the category in which Pebble creates the tables of a flush.
+	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
+
+// tableSlots holds a semaphore for flushes and one for compactions.
+type tableSlots struct{ flushes, compactions chan struct{} }
+
+func newTableSlots() tableSlots {
+	count := max(runtime.GOMAXPROCS(0)/coresPerTableSlot, 1)
+	return tableSlots{flushes: make(chan struct{}, count), compactions: make(chan struct{}, count)}
+}
+
+// createTable calls create once a slot is free. Closing the file frees it.
+func (s tableSlots) createTable(category vfs.DiskWriteCategory, create func() (vfs.File, error)) (vfs.File, error) {
+	slots := s.compactions
+	if category == flushCategory {
+		slots = s.flushes
+	}
+	slots <- struct{}{}
+	release := sync.OnceFunc(func() { <-slots })
+	file, err := create()
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), releaseSlot: release}, nil
+}
 
 // tableFile buffers a new table, which Pebble writes in order and with a system call for each 4 KiB.
 // Pebble reads a table only after it has synced and closed it.
 type tableFile struct {
 	vfs.File
-	buffer *bufio.Writer
-}
-
-func newTableFile(file vfs.File) *tableFile {
-	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes)}
+	buffer      *bufio.Writer
+	releaseSlot func()
 }
 
 func (f *tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
@@ -36,4 +67,7 @@ func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {
 	return f.File.SyncTo(length)
 }
 
-func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f *tableFile) Close() error {
+	defer f.releaseSlot()
+	return errors.Join(f.buffer.Flush(), f.File.Close())
+}
