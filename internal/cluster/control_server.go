@@ -101,7 +101,8 @@ func (s *ControlServer) startReplica(host *consensus.Host) error {
 			}
 			return s.member.GetTopology().GetReplicas(ControlGroup)
 		},
-		StateMachine: s.machine,
+		GetPreferredLeader: func() rpc.NodeID { return s.member.GetTopology().GetPreferredLeader(ControlGroup) },
+		StateMachine:       s.machine,
 	})
 	if err != nil {
 		return fmt.Errorf("start the control group: %w", err)

@@ -36,12 +36,14 @@ type Map struct {
 	topologyVersion uint64
 	settings        *clusterpb.Settings
 	groups          map[consensus.GroupID]groupMembers
-	nodes           map[rpc.NodeID]*clusterpb.Node
-	nodesByRole     map[clusterpb.Role][]*clusterpb.Node
-	users           map[uint64]*clusterpb.User
-	accessKeys      map[string]*clusterpb.AccessKey
-	buckets         map[uint64]*clusterpb.Bucket
-	bucketsByName   map[string]*clusterpb.Bucket
+	// leaders is derived from the other topology rows.
+	leaders       map[consensus.GroupID]rpc.NodeID
+	nodes         map[rpc.NodeID]*clusterpb.Node
+	nodesByRole   map[clusterpb.Role][]*clusterpb.Node
+	users         map[uint64]*clusterpb.User
+	accessKeys    map[string]*clusterpb.AccessKey
+	buckets       map[uint64]*clusterpb.Bucket
+	bucketsByName map[string]*clusterpb.Bucket
 	accessTables
 }
 
@@ -171,6 +173,9 @@ func (m *Map) applyRows(version uint64, rows []*clusterpb.Row) *Map {
 	next.applyAccessRows(rows)
 	if nodes.modified {
 		next.nodesByRole = indexNodesByRole(next.nodes)
+	}
+	if slices.ContainsFunc(rows, isTopologyRow) {
+		next.leaders = next.assignLeaders()
 	}
 	return &next
 }

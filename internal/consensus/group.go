@@ -56,8 +56,10 @@ type GroupConfig struct {
 	InitialVoters []rpc.NodeID
 	// GetReplicas returns the membership according to the cluster map, or nil if that is
 	// unknown. The leader changes the voters to match. It must not block.
-	GetReplicas  func() []rpc.NodeID
-	StateMachine StateMachine
+	GetReplicas func() []rpc.NodeID
+	// GetPreferredLeader returns the voter that should lead, or 0 to let the group ID select one. It may be nil, and must not block.
+	GetPreferredLeader func() rpc.NodeID
+	StateMachine       StateMachine
 	// EncodeClockCommand, if set, returns a command that the leader appends ahead of proposals, so that the
 	// state machine knows the time of each to within clockInterval. It must not block.
 	EncodeClockCommand func() []byte

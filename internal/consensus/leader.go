@@ -165,8 +165,8 @@ func (r *replica) advanceSiteIndex() {
 	r.siteIndex = index
 }
 
-// rankVoters orders the voters by preference as leader. Those in data sites come first,
-// rotated by the group ID to spread the leaders. Those about to be removed come last.
+// rankVoters orders the voters by preference as leader. Those in data sites come first, and those about to be removed last.
+// The preferred leader's successors are in the other data site: with both replicas there, commit notices still save a round trip.
 func (r *replica) rankVoters() []rpc.NodeID {
 	var preferred, others, leaving []rpc.NodeID
 	desired := r.group.getDesiredVoters()
@@ -180,8 +180,24 @@ func (r *replica) rankVoters() []rpc.NodeID {
 			others = append(others, id)
 		}
 	}
-	rotation := int(r.log.group) % max(len(preferred), 1)
-	return slices.Concat(preferred[rotation:], preferred[:rotation], others, leaving)
+	if len(preferred) == 0 {
+		return slices.Concat(others, leaving)
+	}
+	first := int(r.log.group) % len(preferred)
+	if getLeader := r.group.config.GetPreferredLeader; getLeader != nil {
+		if position := slices.Index(preferred, getLeader()); position >= 0 {
+			first = position
+		}
+	}
+	ranking, firstSite := append(make([]rpc.NodeID, 0, len(r.status.Voters)), preferred[first]), r.getSite(preferred[first])
+	for _, isSameSite := range []bool{false, true} {
+		for offset := 1; offset < len(preferred); offset++ {
+			if id := preferred[(first+offset)%len(preferred)]; (r.getSite(id) == firstSite) == isSameSite {
+				ranking = append(ranking, id)
+			}
+		}
+	}
+	return slices.Concat(ranking, others, leaving)
 }
 
 // balanceLeadership transfers leadership to a preferred replica, or to any if this one is unfit.

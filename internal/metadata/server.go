@@ -124,6 +124,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 		ID:                 groupID,
 		InitialVoters:      s.member.GetMap().GetInitialVoters(groupID),
 		GetReplicas:        func() []rpc.NodeID { return s.member.GetAssignedReplicas(groupID) },
+		GetPreferredLeader: func() rpc.NodeID { return s.member.GetTopology().GetPreferredLeader(groupID) },
 		StateMachine:       machine,
 		EncodeClockCommand: machine.encodeClockCommand,
 	})
