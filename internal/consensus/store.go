@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	memtableBytes   = 8 << 20
-	bloomBitsPerKey = 10
+	// A memtable is a share of the host's cache, within bounds. Each group reserves two, so 16 groups leave a third of the cache.
+	cacheBytesPerMemtableByte          = 48
+	minMemtableBytes, maxMemtableBytes = 8 << 20, 32 << 20
+	bloomBitsPerKey                    = 10
 	// flushTimeout bounds the wait for a flush, which Pebble retries forever on a full disk.
 	flushTimeout = 30 * time.Second
 
@@ -99,11 +101,11 @@ func newStore(g *Group) *store {
 
 func (s *store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
 
-// NewDatabaseOptions returns the format and tuning of a group's database. See journal/scale.md and journal/sustained-writes.md.
+// NewDatabaseOptions returns the format and tuning of a group's database. See journal/compaction.md, scale.md and sustained-writes.md.
 func NewDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatVirtualSSTables,
-		MemTableSize: memtableBytes, MemTableStopWritesThreshold: 4,
+		MemTableSize: maxMemtableBytes, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
@@ -133,6 +135,7 @@ func (s *store) openDatabase(name string) (*database, error) {
 	d := &database{onDamage: func() { s.group.applier.tasks.Push(applyTask{}) }}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	options := NewDatabaseOptions()
+	options.MemTableSize = uint64(min(max(s.group.host.config.CacheBytes/cacheBytesPerMemtableByte, minMemtableBytes), maxMemtableBytes))
 	options.FS, options.Cache, options.Logger = s.fs, s.group.host.cache, databaseLogger{libraryLogger{s.group.logger}, s.group.host}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { d.reportDamage(info.Details) },

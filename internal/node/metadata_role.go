@@ -24,9 +24,9 @@ const (
 	metadataStartTimeout  = 3 * time.Second
 	metadataRetryInterval = 5 * time.Second
 	// The default cache is a share of the machine's memory, within bounds. See journal/scale.md.
-	memoryPerCacheByte    = 16
+	memoryPerCacheByte    = 12
 	minMetadataCacheBytes = 512 << 20
-	maxMetadataCacheBytes = 2 << 30
+	maxMetadataCacheBytes = 3 << 30
 	// metadataStopTimeout bounds a shutdown's wait for a full or failed disk. The log makes the final flush optional.
 	metadataStopTimeout = 8 * time.Second
 )
