@@ -143,6 +143,7 @@ func BenchmarkIdle(b *testing.B) {
 // BenchmarkFailover reports the time from the loss of a leader to the confirmation of a write sent just after it.
 func BenchmarkFailover(b *testing.B) {
 	c := startBenchmarkCluster(b, 64)
+	c.listHolders()
 	lost := c.groups[0][0]
 	var survivors []*Group
 	for _, replicas := range c.groups {

@@ -41,6 +41,20 @@ type leadership struct {
 	handedOver chan struct{}
 }
 
+// campaignByRank bounds the silence before an election, and gives the preferred successor the first turn.
+func (r *replica) campaignByRank() {
+	// The voters' own timeouts must have ended, and their ticks have other phases.
+	const baseTicks, ticksPerRank = electionTicks + 2, 2
+	silenceTicks := int((r.loop.now - r.leaderDeadline + leaderTimeout) / tickInterval)
+	if r.status.Leader == 0 || silenceTicks < baseTicks || !r.canLead() {
+		return
+	}
+	successors := slices.DeleteFunc(r.rankVoters(), func(id rpc.NodeID) bool { return id == r.status.Leader })
+	if rank := slices.Index(successors, r.self); rank >= 0 && silenceTicks >= baseTicks+ticksPerRank*rank {
+		_ = r.node.Campaign()
+	}
+}
+
 // retrySplitElection campaigns again without a second election timeout. The delay grows with the
 // rank, so the rivals do not collide again. It happens once, in case the votes are merely slow.
 func (r *replica) retrySplitElection() {

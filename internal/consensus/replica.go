@@ -15,8 +15,9 @@ import (
 const (
 	heartbeatTicks    = 2
 	heartbeatInterval = heartbeatTicks * tickInterval
-	// A follower campaigns after 1 to 2 times electionTicks without a leader.
-	electionTicks = 12
+	// A follower campaigns by its rank, and at the latest after 1 to 2 times electionTicks without a leader.
+	// A shorter timeout would gain nothing, as a new leader commits only after promiseDuration.
+	electionTicks = 15
 	// leaderTimeout is how long requests wait for an election; startupTimeout applies after a start.
 	leaderTimeout  = 1500 * time.Millisecond
 	startupTimeout = 3 * time.Second
@@ -186,6 +187,7 @@ func (r *replica) tick() {
 	case r.isIsolated:
 	case !r.isLeader():
 		r.node.Tick()
+		r.campaignByRank()
 		r.retrySplitElection()
 	case isHeartbeatTick:
 		// All leaders of the host tick together, so that their heartbeats share packets.
