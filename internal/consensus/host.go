@@ -56,15 +56,6 @@ type Config struct {
 	RetainedLogBytes int64
 	// StateHashInterval is the period at which replicas compare their state. The default is one hour.
 	StateHashInterval time.Duration
-
-	// DisableCommitNotices makes this host's leaders send no commit notices, so a write through the other
-	// data site takes two round trips instead of one. It saves no packet, and is off because it only serves
-	// to measure the step or to rule it out as a cause. Hosts may differ. See journal/commit-notice.md.
-	DisableCommitNotices bool
-	// DisableReadLeases makes this host neither hold nor grant read leases, so a read takes one or two round
-	// trips instead of none. In return the death of a follower stalls no write, where that of a holder stalls
-	// them for 0.9 s: set it if that matters more than reads. Hosts may differ. See journal/read-leases.md.
-	DisableReadLeases bool
 }
 
 // Host runs a node's replicas over one write-ahead log and one message stream for each peer.

@@ -80,7 +80,7 @@ type peerLease struct {
 func (r *replica) isHolder() bool { return slices.Contains(r.holders, uint32(r.self)) }
 
 func (r *replica) shouldHoldLease() bool {
-	return !r.group.host.config.DisableReadLeases && r.canLead() && r.isVoter(r.self)
+	return r.canLead() && r.isVoter(r.self)
 }
 
 // dropLease ends this replica's lease before any message can say so.
@@ -213,9 +213,6 @@ func (r *replica) renewOwnLease() {
 
 // offerLeases accompanies a leader's heartbeats.
 func (r *replica) offerLeases() {
-	if r.group.host.config.DisableReadLeases {
-		return
-	}
 	holders := []uint32{uint32(r.self)}
 	for _, site := range r.loop.dataSites {
 		if p := r.chooseHolder(site); p != nil {

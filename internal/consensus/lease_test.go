@@ -123,12 +123,9 @@ func TestCloseReturnsLease(t *testing.T) {
 	})
 }
 
-func TestMixedSettingsStayLinearizable(t *testing.T) {
+func TestLeadershipTransfersStayLinearizable(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, fiveVoters)
-	c.adjustConfig = func(node *testNode, config *Config) {
-		config.DisableReadLeases, config.DisableCommitNotices = node.name == "east-1" || node.name == "west-1", node.getSite() == "east"
-	}
 	c.start(fiveVoters...)
 	c.SetRoundTrip(10 * time.Millisecond)
 	stopLoad := c.startLoad(fiveVoters)
@@ -138,7 +135,6 @@ func TestMixedSettingsStayLinearizable(t *testing.T) {
 			return c.waitForLeader(fiveVoters...) == c.nodes[name]
 		})
 		time.Sleep(LeaseDuration)
-		require.False(t, c.nodes["east-1"].hasLease() || c.nodes["west-1"].hasLease())
 	}
 	stopLoad()
 }

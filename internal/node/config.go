@@ -91,9 +91,6 @@ type Config struct {
 	// Seeds are nodes from which to learn the topology, if none of the initial metadata nodes remains.
 	Seeds []cluster.MetadataNode
 
-	// These are the switches of consensus.Config, which says what they trade.
-	DisableCommitNotices, DisableReadLeases bool
-
 	// Logger defaults to text on stderr.
 	Logger *slog.Logger
 	// TaskSimulator, if set, replaces the sandboxes.

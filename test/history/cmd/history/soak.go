@@ -62,7 +62,7 @@ func newSoakCommand() *cobra.Command {
 	flags.IntVar(&config.GroupCount, "groups", 4, "groups of 10 clients")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", time.Minute, "how long the cluster may take to serve again or to heal")
 	flags.StringVar(&config.Binary, "binary", "", "mobula executable (default: a build in which a killed node loses its unsynced writes)")
-	flags.StringArrayVar(&config.NodeArguments, "node-argument", nil, "an argument for every node, such as --no-read-leases; may repeat")
+	flags.StringArrayVar(&config.NodeArguments, "node-argument", nil, "an argument for every node, such as --no-cgroups; may repeat")
 	flags.BoolVar(&config.IsVersioned, "versioning", false, "use a versioned bucket, and compare its versions with the writes")
 	flags.BoolVar(&options.WithTiming, "timing", false, "also run the checks that depend on speed")
 	return command
