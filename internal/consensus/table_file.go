@@ -56,15 +56,25 @@ type tableFile struct {
 
 func (f *tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
 
-func (f *tableFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+// checkSync frees the slot after a failure, because Pebble then never closes the file.
+func (f *tableFile) checkSync(err error) error {
+	if err != nil {
+		f.releaseSlot()
+	}
+	return err
+}
 
-func (f *tableFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *tableFile) Sync() error { return f.checkSync(errors.Join(f.buffer.Flush(), f.File.Sync())) }
+
+func (f *tableFile) SyncData() error {
+	return f.checkSync(errors.Join(f.buffer.Flush(), f.File.SyncData()))
+}
 
 func (f *tableFile) SyncTo(length int64) (fullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
+	if err = f.buffer.Flush(); err == nil {
+		fullSync, err = f.File.SyncTo(length)
 	}
-	return f.File.SyncTo(length)
+	return fullSync, f.checkSync(err)
 }
 
 func (f *tableFile) Close() error {
