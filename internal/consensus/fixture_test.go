@@ -86,6 +86,16 @@ func getCounter(reader pebble.Reader, key string) (uint64, error) {
 	return binary.BigEndian.Uint64(value), nil
 }
 
+// cloneSafeFS avoids MemFS.ReuseForWrite, which takes a read lock twice and so deadlocks with a concurrent CrashClone.
+type cloneSafeFS struct{ *vfs.MemFS }
+
+func (fs cloneSafeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(newName, category)
+}
+
 // testNode is one machine. Its name starts with its site.
 type testNode struct {
 	name      string
@@ -185,7 +195,7 @@ func (c *testCluster) start(names ...string) {
 			c.nodes[name] = node
 		}
 		node.transport = c.AddNode(name, node.getSite())
-		fs := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		fs := errorfs.Wrap(cloneSafeFS{node.disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if injector := node.injector.Load(); injector != nil {
 				return (*injector)(operation)
 			}
