@@ -2,10 +2,7 @@ package monitor
 
 import (
 	"context"
-	"fmt"
 	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -23,8 +20,6 @@ import (
 
 const (
 	countersTimeout = 5 * time.Second
-	// microsecondsPerTick follows from USER_HZ, which is 100 on every architecture that Go supports.
-	microsecondsPerTick = 10_000
 )
 
 var countersMethod = rpc.NewMethod[rpc.Empty, monitorpb.Counters]("monitor.Counters", rpc.Data).ForControlPlane()
@@ -39,29 +34,10 @@ func ServeCounters(transport *rpc.Transport, getAppliedIndexes func() map[uint32
 
 func readProcessCounters() map[string]int64 {
 	counts := counter.ReadAll()
-	var own, children syscall.Rusage
-	_, _ = syscall.Getrusage(syscall.RUSAGE_SELF, &own), syscall.Getrusage(syscall.RUSAGE_CHILDREN, &children) // They fail only for a bad pointer.
+	var own syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only for a bad pointer.
 	counts["cpu_us"], counts["context_switches"] = (own.Utime.Nano()+own.Stime.Nano())/1000, own.Nvcsw+own.Nivcsw
-	counts["program_cpu_us"] = (children.Utime.Nano() + children.Stime.Nano()) / 1000
-	addDescendantTimes(os.Getpid(), counts)
 	return counts
-}
-
-// addDescendantTimes attributes the CPU time of live descendants to the sandboxes, and that of reaped ones to the programs.
-func addDescendantTimes(pid int, counts map[string]int64) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, path := range paths {
-		children, _ := os.ReadFile(path)
-		for field := range strings.FieldsSeq(string(children)) {
-			childID, _ := strconv.Atoi(field)
-			if child, err := procfs.NewProc(childID); err == nil {
-				stat, _ := child.Stat()
-				counts["sandbox_cpu_us"] += int64(stat.UTime+stat.STime) * microsecondsPerTick
-				counts["program_cpu_us"] += int64(stat.CUTime+stat.CSTime) * microsecondsPerTick
-				addDescendantTimes(childID, counts)
-			}
-		}
-	}
 }
 
 func readMachineCounters() map[string]int64 {

@@ -30,7 +30,8 @@ var benchmarkWorkloads = []benchmarkWorkload{
 	{name: "gzip_awk", command: "gzip -cd | awk '/GATTACA/ {n++} END {print n+0}'", isCompressed: true},
 	{name: "zcat_grep_wc", command: "zcat | grep GATTACA | wc -l", isCompressed: true},
 	{name: "cut_sort", command: "cut -c1-60 | sort | grep -c GATTACA"},
-	{name: "bash", command: "grep GATTACA | wc -l; :"},
+	{name: "substitution", command: `n=$(zcat | grep -c GATTACA); echo "$n"`, isCompressed: true},
+	{name: "bash", command: "wc -l < <(grep GATTACA)"},
 }
 
 // BenchmarkTasks runs inputs of 4 to 64 KB on GOMAXPROCS workers, in sandboxes and under xargs. Use -benchtime=20000x.
@@ -78,30 +79,20 @@ func benchmarkXargs(b *testing.B, command string, inputs [][]byte) {
 	reportCPU(b, "task-cpu-µs/op", getCPUTime(unix.RUSAGE_CHILDREN)-before)
 }
 
-// benchmarkSandboxes includes the sandboxes' creation in the wall time and the node's CPU time.
+// benchmarkSandboxes includes the sandboxes' creation in the wall time and the CPU times.
 func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]byte, expected []string) {
 	f := newFixture(b, config)
 	if !config.DisableCgroups && !f.manager.UsesCgroups() {
 		b.Skip("this user cannot create cgroups")
 	}
-	var nextIndex, runnerTicks, taskTicks atomic.Int64
+	var nextIndex atomic.Int64
+	runnerBefore, programBefore := runnerCPUCounter.Load(), programCPUCounter.Load()
 	var group sync.WaitGroup
 	before := getCPUTime(unix.RUSAGE_SELF)
 	b.ResetTimer()
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			s := f.newSandbox(Spec{})
-			addTicks := func(sign int64) {
-				s.runTask(Task{Command: "kill -KILL -1; sleep 0.01"}) // A process counts once the runner has reaped it.
-				stat, _ := s.runTask(Task{Command: "cut -d ' ' -f 14-17 /proc/1/stat"})
-				var ticks [4]int64
-				_, err := fmt.Sscan(stat, &ticks[0], &ticks[1], &ticks[2], &ticks[3])
-				require.NoError(b, err)
-				runnerTicks.Add(sign * (ticks[0] + ticks[1]))
-				taskTicks.Add(sign * (ticks[2] + ticks[3]))
-			}
-			addTicks(-1)
-			defer addTicks(1)
 			var stdout bytes.Buffer
 			for index := int(nextIndex.Add(1)); index <= b.N; index = int(nextIndex.Add(1)) {
 				task := newTask(command, inputs[index%len(inputs)])
@@ -117,8 +108,8 @@ func benchmarkSandboxes(b *testing.B, config Config, command string, inputs [][]
 	group.Wait()
 	b.StopTimer()
 	reportCPU(b, "node-cpu-µs/op", getCPUTime(unix.RUSAGE_SELF)-before)
-	reportCPU(b, "runner-cpu-µs/op", time.Duration(runnerTicks.Load())*clockTick)
-	reportCPU(b, "task-cpu-µs/op", time.Duration(taskTicks.Load())*clockTick)
+	reportCPU(b, "runner-cpu-µs/op", time.Duration(runnerCPUCounter.Load()-runnerBefore)*time.Microsecond)
+	reportCPU(b, "task-cpu-µs/op", time.Duration(programCPUCounter.Load()-programBefore)*time.Microsecond)
 }
 
 func reportCPU(b *testing.B, unit string, total time.Duration) {

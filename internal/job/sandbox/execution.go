@@ -23,13 +23,13 @@ const (
 // execution is one task in the runner. An error ends the runner, so error paths release nothing.
 type execution struct {
 	*runner
-	request *sandboxpb.Request
-	stdin   int
+	request   *sandboxpb.Request
+	variables shell.Variables
+	// stdin is -1 until a stage needs it. isStdinConsumed means that the runner's own stage has read all of it.
+	stdin           int
+	isStdinConsumed bool
 	// shellDescriptors are the standard descriptors of request.Shell.
 	shellDescriptors []int
-	// The runner keeps the write ends open, so that a stage's exit does not wake it.
-	// stdoutPipe[0] is -1 once the node has taken it over.
-	stdoutPipe, stderrPipe [2]int
 
 	stages    []stage
 	processes []process
@@ -39,9 +39,11 @@ type execution struct {
 	watchdog watchdog
 	// hasSmallInput means that stdin is a file in memory.
 	hasSmallInput bool
-	// hasNewProcesses and isProvisional say whether any stage runs in a new process, and in a persistent one.
-	hasNewProcesses, isProvisional bool
-	// needsRerun voids a provisional execution. The rerun uses no persistent process.
+	// hasNewProcesses is set once a stage has run in a process that is not persistent.
+	hasNewProcesses bool
+	// isProvisional is set if the command is interpreted, or a stage is persistent.
+	isProvisional, isInterpreted bool
+	// needsRerun voids a provisional execution. The rerun takes neither shortcut.
 	needsRerun, isRerun bool
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
@@ -50,23 +52,32 @@ type execution struct {
 }
 
 func newExecution(r *runner, request *sandboxpb.Request) *execution {
-	return &execution{runner: r, request: request, stdin: -1, stdoutPipe: [2]int{-1, -1}, pidfd: -1, feeder: pipeFeeder{pipe: -1}}
+	variables := shell.Variables{Input: string(request.InputUrl), JobID: r.planner.jobID, HasInputTree: request.HasInputTree}
+	if len(request.InputName) > 0 {
+		variables.InputFile = inputPath + "/" + string(request.InputName)
+	}
+	return &execution{runner: r, request: request, variables: variables, stdin: -1, pidfd: -1, feeder: pipeFeeder{pipe: -1}}
 }
 
 func (e *execution) run() (*sandboxpb.Reply, error) {
 	e.stdout, e.stderr = e.stdout[:0], e.stderr[:0]
-	if err := e.startStages(); err != nil {
+	e.hasSmallInput, e.watchdog = len(e.request.Files) > 0 && e.stdin < 0, newWatchdog(e.runner)
+	if err := e.openPipes(); err != nil {
 		return nil, err
 	}
-	if err := e.waitForProcesses(); err != nil {
+	if err := e.runCommand(); err != nil {
 		return nil, err
 	}
+	closeAll(e.stdin)
 	if err := e.drainPipes(); err != nil {
 		return nil, err
 	}
 
 	e.clearLog()
-	failure := e.classifyStages()
+	var failure *sandboxpb.Failure
+	if !e.isInterpreted {
+		failure = e.classifyStages()
+	}
 	var left leftovers
 	// A persistent process can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.workspace.isOverlay {
@@ -101,10 +112,18 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		reply.PeakMemoryBytes = max(reply.PeakMemoryBytes, e.pool.getMemoryBytes()) // A persistent process is not reaped.
 	}
 	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
+	reply.RunnerCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF))
+	reply.ProgramCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_CHILDREN) + e.pool.getCPUTime())
 	if failure != nil {
 		failure.Stderr, reply.Stderr = reply.Stderr, nil
 	}
 	return reply, nil
+}
+
+// abortForRerun voids a provisional execution, and kills its processes.
+func (e *execution) abortForRerun() {
+	e.needsRerun = true
+	signalAll(unix.SIGKILL)
 }
 
 func openForReading(path string) (int, error) {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -22,6 +23,8 @@ const (
 	stdinPipeBytes      = 512 << 10
 	maxDiagnosticsBytes = 4 << 10
 )
+
+var runnerCPUCounter, programCPUCounter = counter.Get("sandbox_cpu_us"), counter.Get("program_cpu_us")
 
 var errRunnerLost = errors.New("the sandbox's runner process ended")
 
@@ -279,6 +282,8 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		if reply.Failure.GetCode() == string(api.MemoryLimitExceeded) {
 			h.hasNewOOMKills()
 		}
+		runnerCPUCounter.Add(reply.RunnerCpuNanoseconds/1000 - h.lastReply.GetRunnerCpuNanoseconds()/1000)
+		programCPUCounter.Add(reply.ProgramCpuNanoseconds/1000 - h.lastReply.GetProgramCpuNanoseconds()/1000)
 		h.lastReply = reply
 		return reply.Failure, nil
 	}

@@ -16,6 +16,9 @@ type inputStore struct {
 	// root and memory are writable views of inputRootPath and its memoryInputName.
 	root, memory int
 	selected     string
+	// The last task's input stays open and linked, since rewriting its inode and pages costs less than creating them. reusedName is "" without one.
+	reusedFile int
+	reusedName string
 }
 
 func (s *inputStore) open() (err error) {
@@ -29,8 +32,15 @@ func (s *inputStore) open() (err error) {
 
 // present writes the input before its sidecars, so no index is older than its data.
 func (s *inputStore) present(request *sandboxpb.Request) error {
-	for _, file := range request.Files {
-		if err := s.writeFile(file); err != nil {
+	if err := s.replaceInput(request.Files); err != nil {
+		return err
+	}
+	for _, sidecar := range getSidecars(request) {
+		descriptor, err := s.createFile(string(sidecar.Name))
+		if err == nil {
+			err = writeContent(descriptor, sidecar.Data)
+		}
+		if closeAll(descriptor); err != nil {
 			return err
 		}
 	}
@@ -48,27 +58,50 @@ func (s *inputStore) present(request *sandboxpb.Request) error {
 	return errors.Join(unix.Unlinkat(s.root, inputSelectorName, 0), unix.Symlinkat(location, s.root, inputSelectorName))
 }
 
-func (s *inputStore) writeFile(file *sandboxpb.File) error {
-	descriptor, err := unix.Openat(s.memory, string(file.Name), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o444)
+func getSidecars(request *sandboxpb.Request) []*sandboxpb.File {
+	return request.Files[min(1, len(request.Files)):]
+}
+
+// replaceInput replaces the last task's input with the first of files, or removes it.
+func (s *inputStore) replaceInput(files []*sandboxpb.File) (err error) {
+	previousName := s.reusedName
+	if len(files) == 0 {
+		if s.reusedName = ""; previousName == "" {
+			return nil
+		}
+		return errors.Join(unix.Close(s.reusedFile), unix.Unlinkat(s.memory, previousName, 0))
+	}
+	if s.reusedName = string(files[0].Name); previousName == "" {
+		s.reusedFile, err = s.createFile(s.reusedName)
+	} else {
+		err = unix.Renameat(s.memory, previousName, s.memory, s.reusedName)
+	}
 	if err != nil {
 		return err
 	}
-	defer unix.Close(descriptor)
-	for data := file.Data; len(data) > 0; {
-		count, err := unix.Write(descriptor, data)
+	return writeContent(s.reusedFile, files[0].Data)
+}
+
+func (s *inputStore) createFile(name string) (int, error) {
+	return unix.Openat(s.memory, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o444)
+}
+
+func writeContent(descriptor int, data []byte) error {
+	for offset := 0; offset < len(data); {
+		count, err := unix.Pwrite(descriptor, data[offset:], int64(offset))
 		if err != nil {
 			return err
 		}
-		data = data[count:]
+		offset += count
 	}
-	return nil
+	return unix.Ftruncate(descriptor, int64(len(data)))
 }
 
 func (s *inputStore) withdraw(request *sandboxpb.Request) error {
 	if s.selected == diskInputName {
 		return runPrivileged(func() error { return unix.Unmount(diskInputPath, unix.MNT_DETACH) })
 	}
-	for _, file := range request.Files {
+	for _, file := range getSidecars(request) {
 		if err := unix.Unlinkat(s.memory, string(file.Name), 0); err != nil {
 			return err
 		}

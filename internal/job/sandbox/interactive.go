@@ -107,7 +107,7 @@ func (h *runnerHandle) runShell(request *sandboxpb.Request, s *Shell) (*sandboxp
 
 // startShell starts bash in its own session, as the task's only stage.
 func (e *execution) startShell(variables shell.Variables) error {
-	defer closeAll(append(e.shellDescriptors, e.stdin)...)
+	defer closeAll(e.shellDescriptors...)
 	request := e.request.Shell
 	attributes := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Setsid: true, Setctty: len(request.TerminalType) > 0}}
 	for _, descriptor := range e.shellDescriptors {

@@ -23,11 +23,6 @@ const (
 	// stringsPaddingBytes is the room for arguments and variables to grow from one task to the next.
 	stringsPaddingBytes = 8 << 10
 
-	// A stage becomes persistent after it has run in a new process for less than maxPersistentCPUTime.
-	maxPersistentCPUTime = 20 * time.Millisecond
-	// Each process that ends before minPersistentRunCount tasks multiplies the number of such runs by persistenceBackoffFactor.
-	minPersistentRunCount    = 16
-	persistenceBackoffFactor = 8
 	// maxPersistentBytes bounds the memory of a sandbox's idle persistent processes, which is added to the memory limit.
 	maxPersistentBytes = 8 << 20
 )
@@ -80,9 +75,7 @@ type persistentStage struct {
 	pid, socket int
 	path        string
 	layout      stackLayout
-	runCount    int
-	// shortRunCount counts runs in new processes. A process is created when it exceeds backoff.
-	shortRunCount, backoff int
+	shortcutPolicy
 }
 
 // persistentPool holds the stages that have a process.
@@ -93,7 +86,7 @@ type persistentPool struct {
 
 // prepareStage creates the stage's process if one is due. No task may be running.
 func (p *persistentPool) prepareStage(s *persistentStage, call program) {
-	if !supportsPersistence || s.pid != 0 || s.shortRunCount <= s.backoff {
+	if !supportsPersistence || s.pid != 0 || !s.isDue() {
 		return
 	}
 	if !canPersist(call) || p.createProcess(s, call) != nil || p.getMemoryBytes() > maxPersistentBytes {
@@ -141,7 +134,7 @@ func (p *persistentPool) createProcess(s *persistentStage, call program) error {
 		closeAll(pair[0])
 		return err
 	}
-	s.pid, s.socket, s.path, s.runCount = child.pid, pair[0], call.path, 0
+	s.pid, s.socket, s.path = child.pid, pair[0], call.path
 	p.stages = append(p.stages, s)
 	if s.layout, err = installStub(child.pid, ignoresPID(call)); err != nil {
 		return err
@@ -166,7 +159,7 @@ func (p *persistentPool) startStage(s *persistentStage, call program, descriptor
 		p.killProcess(s)
 		return false
 	}
-	s.runCount++
+	s.useCount++
 	return true
 }
 
@@ -206,16 +199,6 @@ func (p *persistentPool) killProcesses() {
 	for len(p.stages) > 0 {
 		p.killProcess(p.stages[0])
 	}
-}
-
-// backOff delays the next process of a stage whose last one has ended.
-func (s *persistentStage) backOff() {
-	if s.shortRunCount = 0; s.runCount >= minPersistentRunCount {
-		s.backoff = 0
-	} else {
-		s.backoff = persistenceBackoffFactor * max(s.backoff, 1)
-	}
-	s.runCount = 0
 }
 
 func (p *persistentPool) getMemoryBytes() (totalBytes int64) {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +22,26 @@ func newIovec(buffer []byte) unix.Iovec {
 	return unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}
 }
 
+// openPipes reuses the pipes of a task that ran only in persistent processes, which can change nothing but their flags.
+func (r *runner) openPipes() (err error) {
+	if r.hasPipes {
+		_, stdoutErr := unix.FcntlInt(uintptr(r.stdoutPipe[1]), unix.F_SETFL, 0)
+		_, stderrErr := unix.FcntlInt(uintptr(r.stderrPipe[1]), unix.F_SETFL, 0)
+		return errors.Join(stdoutErr, stderrErr)
+	}
+	if r.stdoutPipe, err = newPipe(); err == nil {
+		r.stderrPipe, err = newPipe()
+	}
+	return err
+}
+
+// readStdout reads all that the pipe holds, or transfers it.
 func (e *execution) readStdout() error {
 	for {
-		if e.stdout = readPipe(e.stdoutPipe[0], e.stdout); len(e.stdout) < cap(e.stdout) {
-			return nil
+		if len(e.stdout) < cap(e.stdout) {
+			if e.stdout = readPipe(e.stdoutPipe[0], e.stdout); len(e.stdout) < cap(e.stdout) {
+				return nil
+			}
 		}
 		switch {
 		case !e.isProvisional:
@@ -32,8 +49,8 @@ func (e *execution) readStdout() error {
 		case len(e.stdout) < maxProvisionalOutputBytes:
 			e.stdout = slices.Grow(e.stdout, maxProvisionalOutputBytes-len(e.stdout))
 		default:
-			e.stdout, e.needsRerun = e.stdout[:0], true
-			signalAll(unix.SIGKILL)
+			e.stdout = e.stdout[:0]
+			e.abortForRerun()
 		}
 	}
 }
@@ -47,13 +64,15 @@ func (e *execution) transferStdout() error {
 	return err
 }
 
-// drainPipes reads what the ended processes have left, and closes the pipes.
+// drainPipes reads what the ended processes have left.
 func (e *execution) drainPipes() (err error) {
 	if e.stdoutPipe[0] >= 0 {
 		err = e.readStdout()
 	}
 	for e.readStderr() {
 	}
-	closeAll(e.stdoutPipe[0], e.stdoutPipe[1], e.stderrPipe[0], e.stderrPipe[1])
+	if e.hasPipes = e.isProvisional && !e.hasNewProcesses; !e.hasPipes {
+		closeAll(e.stdoutPipe[0], e.stdoutPipe[1], e.stderrPipe[0], e.stderrPipe[1])
+	}
 	return err
 }

@@ -46,8 +46,9 @@ type plan struct {
 	command *shell.Command
 	// executables is filled by program name as tasks need them. A nil one needs bash.
 	executables map[string]*executable
-	// histories is indexed by direct stage.
-	histories []persistentStage
+	// histories is indexed by shell.Stage.Offset.
+	histories      map[int]*persistentStage
+	interpretation shortcutPolicy
 }
 
 type executable struct {
@@ -130,7 +131,7 @@ func (p *planner) setCommand(text string) error {
 	if len(p.plans) == maxCachedCommands {
 		clear(p.plans)
 	}
-	p.current = &plan{command: command, executables: map[string]*executable{}}
+	p.current = &plan{command: command, executables: map[string]*executable{}, histories: map[int]*persistentStage{}}
 	p.plans[text] = p.current
 	return nil
 }
@@ -149,28 +150,21 @@ func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
 	return environment
 }
 
-// planStages returns the stages of a simple pipeline, or else bash as the only stage.
-func (p *planner) planStages(variables shell.Variables, isInit bool) []stage {
-	variables.JobID = p.jobID
-	environment := p.buildEnvironment(variables)
-	// Init changes the working directory's files, so what is found before it must not be cached.
-	if !isInit && !p.needsBash {
-		if stages := p.planDirectStages(variables, slices.Clip(environment)); stages != nil {
-			return stages
-		}
-	}
-	return []stage{{
-		program: program{path: p.bashPath, arguments: p.current.command.BashArguments(), environment: append(environment, nil)},
+// planBash returns the only stage of a command that runs in bash.
+func (p *planner) planBash(variables shell.Variables) stage {
+	return stage{
+		program: program{path: p.bashPath, arguments: p.current.command.BashArguments(), environment: append(p.buildEnvironment(variables), nil)},
 		streams: [3]shell.Stream{shell.StageStdin, shell.StageStdout, shell.StageStderr},
-	}}
+	}
 }
 
-func (p *planner) planDirectStages(variables shell.Variables, environment []*byte) (stages []stage) {
-	pipeline := p.current.command.ExpandPipeline(variables)
-	if p.current.histories == nil && pipeline != nil {
-		p.current.histories = make([]persistentStage, len(pipeline))
-	}
-	for index, expanded := range pipeline {
+// planStages returns nil if pipeline is, or if one of its programs needs bash.
+func (p *planner) planStages(pipeline []shell.Stage, variables shell.Variables) (stages []stage) {
+	environment := slices.Clip(p.buildEnvironment(variables))
+	for _, expanded := range pipeline {
+		if p.current.histories[expanded.Offset] == nil {
+			p.current.histories[expanded.Offset] = &persistentStage{}
+		}
 		name := expanded.Arguments[0]
 		found, isCached := p.current.executables[name]
 		if !isCached {
@@ -191,7 +185,7 @@ func (p *planner) planDirectStages(variables shell.Variables, environment []*byt
 		// These two are what bash adds.
 		call.environment = appendStrings(applyAssignments(environment, expanded.Assignments), "SHLVL=1", "_="+found.path)
 		call.environment = append(call.environment, nil)
-		stages = append(stages, stage{name: name, program: call, streams: expanded.Streams, builtin: builtin, history: &p.current.histories[index]})
+		stages = append(stages, stage{name: name, program: call, streams: expanded.Streams, builtin: builtin, history: p.current.histories[expanded.Offset]})
 	}
 	return stages
 }

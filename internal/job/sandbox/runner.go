@@ -42,6 +42,10 @@ type runner struct {
 	lastCheck time.Time
 	// stdout and stderr are reused by each task.
 	stdout, stderr []byte
+	// The runner keeps the write ends open, so that a stage's exit does not wake it.
+	// stdoutPipe[0] is -1 once the node has taken it over.
+	stdoutPipe, stderrPipe [2]int
+	hasPipes               bool
 }
 
 // serveTasks is the runner's main function. Its return kills everything in the sandbox.

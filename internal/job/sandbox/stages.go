@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"time"
@@ -17,43 +19,43 @@ const (
 	maxOrphanInterval = 100 * time.Millisecond
 )
 
-func (e *execution) startStages() (err error) {
-	variables := shell.Variables{Input: string(e.request.InputUrl), HasInputTree: e.request.HasInputTree}
-	stdinPath := os.DevNull
-	if len(e.request.InputName) > 0 {
-		variables.InputFile = inputPath + "/" + string(e.request.InputName)
-		stdinPath = variables.InputFile
+// runCommand returns when the task has no process left.
+func (e *execution) runCommand() error {
+	if e.request.Shell != nil {
+		if err := e.startShell(e.variables); err != nil {
+			return err
+		}
+		return e.waitForProcesses()
 	}
-	e.hasSmallInput = len(e.request.Files) > 0 && e.stdin < 0
-	var builtinOutput []byte
-	var hasBuiltin bool
-	if e.request.Shell == nil {
-		e.stages = e.planner.planStages(variables, e.request.IsInit)
-		builtinOutput, hasBuiltin = e.runBuiltin(variables.InputFile)
+	// Init changes the working directory's files, so what is found before it must not be cached.
+	plan, mayAvoidBash := e.planner.current, !e.request.IsInit && !e.planner.needsBash
+	if mayAvoidBash {
+		if stages := e.planner.planStages(plan.command.ExpandPipeline(e.variables), e.variables); stages != nil {
+			return e.runStages(stages)
+		}
 	}
-	for index, stage := range e.stages {
+	if mayAvoidBash && e.allowsShortcuts() && plan.interpretation.isDue() {
+		return e.interpretCommand()
+	}
+	return e.runStages([]stage{e.planner.planBash(e.variables)})
+}
+
+// allowsShortcuts reports whether the task may use the interpreter and persistent processes. Only a task with a small input is cheap to rerun.
+func (e *execution) allowsShortcuts() bool { return e.hasSmallInput && !e.isRerun }
+
+// runStages runs one pipeline, and sets e.stages and e.processes.
+func (e *execution) runStages(stages []stage) (err error) {
+	e.stages, e.processes = stages, e.processes[:0]
+	builtinOutput, hasBuiltin := e.runBuiltin()
+	for index, stage := range stages {
 		if e.allowsPersistence(stage) && (index > 0 || !hasBuiltin) {
 			e.pool.prepareStage(stage.history, stage.program)
 		}
 	}
-	e.watchdog = newWatchdog(e.runner)
-	if e.stdin < 0 && !hasBuiltin {
-		if e.stdin, err = openForReading(stdinPath); err != nil {
-			return err
-		}
-	}
-	if e.stdoutPipe, err = newPipe(); err != nil {
-		return err
-	}
-	if e.stderrPipe, err = newPipe(); err != nil {
-		return err
-	}
-	if e.request.Shell != nil {
-		return e.startShell(variables)
-	}
-	for index, stage := range e.stages {
+	previous := [2]int{-1, -1}
+	for index, stage := range stages {
 		link := [2]int{-1, -1}
-		if index < len(e.stages)-1 {
+		if index < len(stages)-1 {
 			if link, err = newPipe(); err != nil {
 				return err
 			}
@@ -61,50 +63,78 @@ func (e *execution) startStages() (err error) {
 		if index == 0 && hasBuiltin {
 			e.processes, err = append(e.processes, process{}), e.feeder.start(link[1], builtinOutput)
 		} else {
-			err = e.startStage(stage, link[1], variables.InputFile)
+			err = e.startStage(stage, previous[0], link[1])
 		}
 		if err != nil {
 			return err
 		}
-		e.stdin = link[0]
+		previous = link
 	}
-	return nil
+	return e.waitForProcesses()
+}
+
+// openStdin returns the task's stdin, whose offset its pipelines share.
+func (e *execution) openStdin() (_ int, err error) {
+	if e.stdin < 0 {
+		if e.stdin, err = openForReading(cmp.Or(e.variables.InputFile, os.DevNull)); err == nil && e.isStdinConsumed {
+			_, err = unix.Seek(e.stdin, 0, io.SeekEnd)
+		}
+	}
+	return e.stdin, err
 }
 
 // runBuiltin returns the output of the first stage, if the runner can play it.
-func (e *execution) runBuiltin(inputFile string) (output []byte, ok bool) {
+func (e *execution) runBuiltin() (output []byte, ok bool) {
 	first := e.stages[0]
 	readsInput := first.streams[0] == shell.StageStdin || first.streams[0] == shell.InputFile
 	if first.builtin == noBuiltin || len(e.stages) == 1 || !e.hasSmallInput || !readsInput || first.streams[1] != shell.StageStdout {
 		return nil, false
 	}
-	return e.builtins.computeOutput(first.builtin, first.program, inputFile, e.request.Files[0].Data)
+	readsStdin := first.streams[0] == shell.StageStdin && !slices.Contains(first.program.arguments, e.variables.InputFile)
+	if readsStdin && !e.isStdinUnread() {
+		return nil, false
+	}
+	if output, ok = e.builtins.computeOutput(first.builtin, first.program, e.variables.InputFile, e.request.Files[0].Data); ok && readsStdin {
+		closeAll(e.stdin)
+		e.stdin, e.isStdinConsumed = -1, true
+	}
+	return output, ok
 }
 
-// allowsPersistence reports whether the stage may use a persistent process. Only a task with a small input is cheap to rerun.
+func (e *execution) isStdinUnread() bool {
+	if e.stdin < 0 {
+		return !e.isStdinConsumed
+	}
+	offset, err := unix.Seek(e.stdin, 0, io.SeekCurrent)
+	return offset == 0 && err == nil
+}
+
 func (e *execution) allowsPersistence(stage stage) bool {
-	return stage.history != nil && e.hasSmallInput && !e.isRerun
+	return stage.history != nil && e.allowsShortcuts()
 }
 
-// startStage closes e.stdin and link, which is the pipe to the next stage or -1.
-func (e *execution) startStage(stage stage, link int, inputFile string) (err error) {
+// startStage closes input and output, which are the pipes to its neighbors or -1.
+func (e *execution) startStage(stage stage, input, output int) (err error) {
 	// The defaults are indexed by shell.Stream.
-	sources := [...]int{e.stdin, e.stdoutPipe[1], e.stderrPipe[1], e.nullDevice, -1}
-	if link >= 0 {
-		sources[shell.StageStdout] = link
+	sources := [...]int{input, e.stdoutPipe[1], e.stderrPipe[1], e.nullDevice, -1}
+	if output >= 0 {
+		sources[shell.StageStdout] = output
 	}
 	if stage.streams[0] == shell.InputFile {
-		if sources[shell.InputFile], err = openForReading(inputFile); err != nil {
-			return err
-		}
+		sources[shell.InputFile], err = openForReading(e.variables.InputFile)
+	} else if input < 0 {
+		sources[shell.StageStdin], err = e.openStdin()
 	}
-	defer closeAll(e.stdin, link, sources[shell.InputFile])
+	if err != nil {
+		return err
+	}
+	defer closeAll(input, output, sources[shell.InputFile])
 	descriptors := [3]int{sources[stage.streams[0]], sources[stage.streams[1]], sources[stage.streams[2]]}
 	if e.allowsPersistence(stage) && e.pool.startStage(stage.history, stage.program, descriptors) {
 		e.processes, e.isProvisional = append(e.processes, process{pid: stage.history.pid, status: -1, persistent: stage.history}), true
 		return nil
 	}
-	child, err := spawnProcess(stage.program, descriptors, spawnOptions{needsPidfd: link < 0})
+	child, err := spawnProcess(stage.program, descriptors, spawnOptions{needsPidfd: output < 0})
 	if err == nil {
 		e.processes, e.pidfd, e.hasNewProcesses = append(e.processes, child), int(child.request.pidfd), true
 	}
@@ -138,6 +168,9 @@ func (e *execution) waitForProcesses() error {
 			return err
 		}
 		timeout := time.Until(e.watchdog.nextCheck)
+		if awaited < 0 && e.isInterpreted {
+			e.abortForRerun() // Bash would go on to the next statement beside the orphans.
+		}
 		if awaited < 0 {
 			timeout = min(timeout, orphanInterval)
 			orphanInterval = min(orphanInterval+orphanInterval/4, maxOrphanInterval)
@@ -147,15 +180,16 @@ func (e *execution) waitForProcesses() error {
 			return err
 		}
 		isCheckDue := !time.Now().Before(e.watchdog.nextCheck)
+		var isEmpty bool
 		if hasEnded || awaited < 0 || isCheckDue {
-			if isEmpty, err := e.collectStatuses(); isEmpty || err != nil {
-				return err
-			}
+			isEmpty, err = e.collectStatuses()
 		}
-		if isCheckDue {
-			if err := e.enforceLimits(); err != nil {
-				return err
-			}
+		// Persistent processes outlast the task, so its end does not spare them a check.
+		if isCheckDue && err == nil && (!isEmpty || e.isProvisional) {
+			err = e.enforceLimits()
+		}
+		if isEmpty || err != nil {
+			return err
 		}
 	}
 }
@@ -244,8 +278,10 @@ func (e *execution) recordEnd(pid int, status unix.WaitStatus, cpuTime time.Dura
 	child.status = getShellStatus(status, child.getExecuteError())
 	switch {
 	case child.persistent == nil:
-		if e.allowsPersistence(stage) && cpuTime < maxPersistentCPUTime {
-			stage.history.shortRunCount++
+		if e.allowsPersistence(stage) {
+			stage.history.recordPlainRun(cpuTime)
+		} else if e.runsBash() && e.allowsShortcuts() {
+			e.planner.current.interpretation.recordPlainRun(cpuTime)
 		}
 	case status.Signal() != unix.SIGPIPE:
 		e.needsRerun = true

@@ -37,6 +37,8 @@ const (
 
 // Stage is one program of a simple pipeline.
 type Stage struct {
+	// Offset is the stage's position in the command, which identifies it.
+	Offset int
 	// Arguments starts with the program, which is the same for all values of the variables.
 	Arguments []string
 	// Assignments are NAME=VALUE pairs that override the environment.
@@ -46,20 +48,31 @@ type Stage struct {
 }
 
 type stageTemplate struct {
+	offset      int
 	words       []word
 	assignments []string
 	streams     [3]Stream
+	// hasExpansion is set if a word has a wordPart.expansion, and hasSubstitution if one runs a command.
+	hasExpansion, hasSubstitution bool
+}
+
+func (t *stageTemplate) newStage(arguments []string) Stage {
+	return Stage{Offset: t.offset, Arguments: arguments, Assignments: t.assignments, Streams: t.streams}
 }
 
 // word is the concatenation of its parts.
 type word []wordPart
 
 type wordPart struct {
-	// text is a literal, or a variable's name.
+	// text is a literal, or the name of one of Variables.
 	text       string
 	isVariable bool
-	isQuoted   bool
+	// expansion is any other parameter, a command substitution or arithmetic. Only the interpreter evaluates it.
+	expansion syntax.WordPart
+	isQuoted  bool
 }
+
+func (p wordPart) isExpanded() bool { return p.isVariable || p.expansion != nil }
 
 // builtins are bash's builtins, which differ from the programs of the same name.
 var builtins = strings.Fields(`. : [ alias bg bind break builtin caller cd command compgen complete compopt
@@ -90,11 +103,11 @@ func (c *Command) ExpandPipeline(variables Variables) []Stage {
 		arguments := make([]string, len(template.words))
 		for wordIndex, word := range template.words {
 			var ok bool
-			if arguments[wordIndex], ok = word.expand(variables); !ok {
+			if arguments[wordIndex], ok = word.expand(variables.expandPart); !ok {
 				return nil
 			}
 		}
-		stages[index] = Stage{Arguments: arguments, Assignments: template.assignments, Streams: template.streams}
+		stages[index] = template.newStage(arguments)
 	}
 	return stages
 }
@@ -104,35 +117,46 @@ func isSingleField(value string) bool {
 	return value != "" && !strings.ContainsAny(value, " \t\n*?[\\(")
 }
 
-func (w word) expand(variables Variables) (string, bool) {
+func (w word) expand(expandPart func(wordPart) string) (string, bool) {
 	var result string
 	for _, part := range w {
-		value := part.text
-		if part.isVariable {
-			switch part.text {
-			case InputFileVariable:
-				value = variables.InputFile
-			case InputVariable:
-				value = variables.Input
-			case JobIDVariable:
-				value = variables.JobID
-			}
-			if !part.isQuoted && !isSingleField(value) {
-				return "", false
-			}
+		value := expandPart(part)
+		if part.isExpanded() && !part.isQuoted && !isSingleField(value) {
+			return "", false
 		}
 		result += value
 	}
 	return result, true
 }
 
+func (v Variables) expandPart(part wordPart) string {
+	switch {
+	case !part.isVariable:
+		return part.text
+	case part.text == InputFileVariable:
+		return v.InputFile
+	case part.text == InputVariable:
+		return v.Input
+	case part.text == JobIDVariable:
+		return v.JobID
+	}
+	return ""
+}
+
 // compilePipeline returns nil unless the file is one pipeline of external programs with simple words.
 func compilePipeline(source string, file *syntax.File) []stageTemplate {
-	// The parser and bash treat a carriage return differently.
-	if len(file.Stmts) != 1 || strings.Contains(source, "\r") {
+	if len(file.Stmts) != 1 {
 		return nil
 	}
-	statement := file.Stmts[0]
+	templates := compileStages(source, file.Stmts[0])
+	if slices.ContainsFunc(templates, func(template stageTemplate) bool { return template.hasExpansion }) {
+		return nil
+	}
+	return templates
+}
+
+// compileStages returns nil unless the statement is a pipeline of external programs.
+func compileStages(source string, statement *syntax.Stmt) []stageTemplate {
 	stages, pipesStderr := flattenPipeline(statement)
 	if pipesStderr || statement.Negated || statement.Background || statement.Coprocess {
 		return nil
@@ -172,7 +196,13 @@ func compileStage(source string, stage *syntax.Stmt) (template stageTemplate, ok
 			return template, false
 		}
 		template.words = append(template.words, compiled)
+		for _, part := range compiled {
+			_, isParameter := part.expansion.(*syntax.ParamExp)
+			template.hasExpansion = template.hasExpansion || part.expansion != nil
+			template.hasSubstitution = template.hasSubstitution || part.expansion != nil && !isParameter
+		}
 	}
+	template.offset = int(stage.Pos().Offset())
 	template.streams = [3]Stream{StageStdin, StageStdout, StageStderr}
 	for _, redirect := range stage.Redirs {
 		if !applyRedirect(source, redirect, &template.streams) {
@@ -211,10 +241,10 @@ func applyRedirect(source string, redirect *syntax.Redirect, streams *[3]Stream)
 
 func compileLiteral(source string, node *syntax.Word) (string, bool) {
 	compiled, ok := compileWord(source, node)
-	if !ok || slices.ContainsFunc(compiled, func(part wordPart) bool { return part.isVariable }) {
+	if !ok || slices.ContainsFunc(compiled, wordPart.isExpanded) {
 		return "", false
 	}
-	return compiled.expand(Variables{})
+	return compiled.expand(Variables{}.expandPart)
 }
 
 func compileWord(source string, node *syntax.Word) (word, bool) {
@@ -245,13 +275,16 @@ func compileParts(source string, parts []syntax.WordPart, isQuoted bool) (compil
 			if !ok || part.Dollar {
 				return nil, false
 			}
-			compiled = append(compiled, inner...)
+			// Even an empty pair of quotes keeps the word from vanishing.
+			compiled = append(append(compiled, inner...), wordPart{})
 		case *syntax.ParamExp:
-			match := taskVariablePattern.FindStringSubmatch(getSource(source, part))
-			if match == nil {
-				return nil, false
+			if match := taskVariablePattern.FindStringSubmatch(getSource(source, part)); match != nil {
+				compiled = append(compiled, wordPart{text: match[1] + match[2], isVariable: true, isQuoted: isQuoted})
+			} else {
+				compiled = append(compiled, wordPart{expansion: part, isQuoted: isQuoted})
 			}
-			compiled = append(compiled, wordPart{text: match[1] + match[2], isVariable: true, isQuoted: isQuoted})
+		case *syntax.CmdSubst, *syntax.ArithmExp:
+			compiled = append(compiled, wordPart{expansion: part, isQuoted: isQuoted})
 		default:
 			return nil, false
 		}

@@ -3,6 +3,7 @@
 // A command behaves as under plain bash, and every pipeline in it is judged by stage (see StagePassed and
 // docs/sandbox.md). Parse yields two equivalent forms: a script for bash, which is the command with calls of
 // prelude.bash inserted, and, if the command is one simple pipeline, stages that can be executed without a shell.
+// Interpret runs some other commands without a shell, if they succeed.
 // Whatever this package cannot reproduce exactly is left to bash.
 //
 // A Command is immutable and safe for concurrent use. The package does no I/O.
@@ -31,6 +32,9 @@ type Command struct {
 	sites         []site
 	// pipeline is nil if the command needs bash.
 	pipeline []stageTemplate
+	// file is nil unless it is exactly the syntax of source, as bash parses it.
+	file   *syntax.File
+	source string
 }
 
 // Validate reports why command cannot run: it is empty, too long or not valid bash.
@@ -70,7 +74,7 @@ func Parse(command string) (*Command, error) {
 	}
 	result := &Command{bashArguments: buildBashArguments(script), sites: sites}
 	if parsed.masked == command {
-		result.pipeline = compilePipeline(command, parsed.file)
+		result.pipeline, result.file, result.source = compilePipeline(command, parsed.file), parsed.file, command
 	}
 	return result, nil
 }

@@ -30,7 +30,7 @@ func TestExpandPipeline(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Stage{
 		{Arguments: []string{"zcat"}, Assignments: []string{"TZ=UTC"}, Streams: [3]Stream{InputFile, StageStdout, StageStdout}},
-		{Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Streams: [3]Stream{StageStdin, NullDevice, StageStdout}},
+		{Offset: 41, Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Streams: [3]Stream{StageStdin, NullDevice, StageStdout}},
 	}, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", JobID: "job"}))
 }
 

@@ -433,9 +433,12 @@ type Reply struct {
 	// error is the system's. The runner exits after sending it.
 	Error []byte `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// stderr is the end of the task's stderr, unless failure holds it.
-	Stderr          []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	StderrSize      int64  `protobuf:"varint,31,opt,name=stderr_size,json=stderrSize,proto3" json:"stderr_size,omitempty"`
-	PeakMemoryBytes int64  `protobuf:"varint,32,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	Stderr []byte `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	// These are totals since the runner's start.
+	RunnerCpuNanoseconds  int64 `protobuf:"varint,5,opt,name=runner_cpu_nanoseconds,json=runnerCpuNanoseconds,proto3" json:"runner_cpu_nanoseconds,omitempty"`
+	ProgramCpuNanoseconds int64 `protobuf:"varint,6,opt,name=program_cpu_nanoseconds,json=programCpuNanoseconds,proto3" json:"program_cpu_nanoseconds,omitempty"`
+	StderrSize            int64 `protobuf:"varint,31,opt,name=stderr_size,json=stderrSize,proto3" json:"stderr_size,omitempty"`
+	PeakMemoryBytes       int64 `protobuf:"varint,32,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
 	// The task left files in its output directory, which the node must empty, or in its working directory.
 	HasOutputFiles bool `protobuf:"varint,33,opt,name=has_output_files,json=hasOutputFiles,proto3" json:"has_output_files,omitempty"`
 	LeftWorkFiles  bool `protobuf:"varint,34,opt,name=left_work_files,json=leftWorkFiles,proto3" json:"left_work_files,omitempty"`
@@ -499,6 +502,20 @@ func (x *Reply) GetStderr() []byte {
 		return x.Stderr
 	}
 	return nil
+}
+
+func (x *Reply) GetRunnerCpuNanoseconds() int64 {
+	if x != nil {
+		return x.RunnerCpuNanoseconds
+	}
+	return 0
+}
+
+func (x *Reply) GetProgramCpuNanoseconds() int64 {
+	if x != nil {
+		return x.ProgramCpuNanoseconds
+	}
+	return 0
 }
 
 func (x *Reply) GetStderrSize() int64 {
@@ -633,12 +650,14 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x9f\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8d\x03\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\fR\x05error\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\fR\x06stderr\x12\x1f\n" +
+	"\x06stderr\x18\x04 \x01(\fR\x06stderr\x124\n" +
+	"\x16runner_cpu_nanoseconds\x18\x05 \x01(\x03R\x14runnerCpuNanoseconds\x126\n" +
+	"\x17program_cpu_nanoseconds\x18\x06 \x01(\x03R\x15programCpuNanoseconds\x12\x1f\n" +
 	"\vstderr_size\x18\x1f \x01(\x03R\n" +
 	"stderrSize\x12*\n" +
 	"\x11peak_memory_bytes\x18  \x01(\x03R\x0fpeakMemoryBytes\x12(\n" +

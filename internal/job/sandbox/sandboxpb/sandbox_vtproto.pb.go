@@ -469,6 +469,16 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.ProgramCpuNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgramCpuNanoseconds))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RunnerCpuNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunnerCpuNanoseconds))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Stderr) > 0 {
 		i -= len(m.Stderr)
 		copy(dAtA[i:], m.Stderr)
@@ -736,6 +746,12 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.Stderr)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RunnerCpuNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunnerCpuNanoseconds))
+	}
+	if m.ProgramCpuNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProgramCpuNanoseconds))
 	}
 	if m.StderrSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StderrSize))
@@ -1955,6 +1971,44 @@ func (m *Reply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Stderr = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunnerCpuNanoseconds", wireType)
+			}
+			m.RunnerCpuNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunnerCpuNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgramCpuNanoseconds", wireType)
+			}
+			m.ProgramCpuNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgramCpuNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 31:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StderrSize", wireType)
@@ -3389,6 +3443,44 @@ func (m *Reply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Stderr = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunnerCpuNanoseconds", wireType)
+			}
+			m.RunnerCpuNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunnerCpuNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgramCpuNanoseconds", wireType)
+			}
+			m.ProgramCpuNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgramCpuNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 31:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StderrSize", wireType)

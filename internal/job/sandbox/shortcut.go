@@ -1,0 +1,77 @@
+package sandbox
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+const (
+	// A shortcut is tried after a run without it that took less than maxShortRunCPUTime.
+	maxShortRunCPUTime = 100 * time.Millisecond
+	// Each failure within minShortcutUseCount uses multiplies the number of such runs by shortcutBackoffFactor.
+	minShortcutUseCount   = 16
+	shortcutBackoffFactor = 8
+)
+
+// shortcutPolicy decides when to try a persistent process or the interpreter. Either may fail, which costs a rerun.
+type shortcutPolicy struct {
+	// Both counts start again at each failure.
+	shortRunCount, useCount int
+	backoff                 int
+}
+
+func (p *shortcutPolicy) isDue() bool { return p.shortRunCount > p.backoff }
+
+func (p *shortcutPolicy) recordPlainRun(cpuTime time.Duration) {
+	if cpuTime < maxShortRunCPUTime {
+		p.shortRunCount++
+	}
+}
+
+func (p *shortcutPolicy) backOff() {
+	backoff := shortcutBackoffFactor * max(p.backoff, 1)
+	if p.useCount >= minShortcutUseCount {
+		backoff = 0
+	}
+	*p = shortcutPolicy{backoff: backoff}
+}
+
+// interpreterHost implements shell.Host.
+type interpreterHost struct {
+	*execution
+	err error
+}
+
+// interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
+func (e *execution) interpretCommand() error {
+	plan, host := e.planner.current, &interpreterHost{execution: e}
+	e.isProvisional, e.isInterpreted = true, true
+	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, host) {
+		e.needsRerun = true
+		plan.interpretation.backOff()
+	}
+	return host.err
+}
+
+func (h *interpreterHost) RunPipeline(pipeline []shell.Stage) (statuses []int, ok bool) {
+	stages := h.planner.planStages(pipeline, h.variables)
+	if stages == nil {
+		return nil, false
+	}
+	if h.err = h.runStages(stages); h.err == nil {
+		h.err = h.readStdout()
+	}
+	for _, child := range h.processes {
+		statuses = append(statuses, child.status)
+	}
+	return statuses, h.err == nil && !h.needsRerun && h.limitFailure == nil
+}
+
+func (h *interpreterHost) GetOutput() *[]byte { return &h.stdout }
+
+func (h *interpreterHost) HasEnvironmentVariable(name string) bool {
+	return slices.ContainsFunc(h.planner.environment, func(entry *byte) bool { return strings.HasPrefix(viewCString(entry), name+"=") })
+}
