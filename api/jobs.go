@@ -3,13 +3,15 @@ package api
 
 import "time"
 
-// PhaseType is "map" or "reduce".
+// PhaseType is "map", "reduce" or "reduce-files".
 type PhaseType string
 
 // Phase types.
 const (
 	Map    PhaseType = "map"
 	Reduce PhaseType = "reduce"
+	// ReduceFiles has one task, which sees files below $MOBULA_INPUT_DIR.
+	ReduceFiles PhaseType = "reduce-files"
 )
 
 // Phase is one step of a job.
@@ -57,9 +59,22 @@ type JobSpec struct {
 	AllowPartial bool     `json:"allow_partial,omitempty"`
 	// Join defaults to JoinText.
 	Join JoinMode `json:"join,omitempty"`
+	// Environment holds NAME=VALUE pairs.
+	Environment []string `json:"env,omitempty"`
+	// Publish is the s3://BUCKET/PREFIX/ that receives the files of $MOBULA_OUTPUT_DIR. With Overwrite they may replace other objects.
+	Publish   string `json:"publish,omitempty"`
+	Overwrite bool   `json:"overwrite,omitempty"`
+	// Reuse is the ID of a job whose results are taken for unchanged inputs.
+	Reuse string `json:"reuse,omitempty"`
+	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 1.
+	SplitBytes  int64 `json:"split_bytes,omitempty"`
+	RecordLines int   `json:"record_lines,omitempty"`
 }
 
-// Asset is a stored object that tasks see, read-only and executable, under its key's base name.
+// MaxAssetFileCount bounds the files of all assets of a job.
+const MaxAssetFileCount = 10_000
+
+// Asset is a stored object, or a prefix that ends in "/", that tasks see read-only and executable under its last name.
 type Asset struct {
 	URL string `json:"url"`
 }
@@ -106,6 +121,8 @@ type JobStatus struct {
 	RunningCount     int64    `json:"running_count"`
 	RetryCount       int64    `json:"retry_count"`
 	RemoteInputCount int64    `json:"remote_input_count"`
+	// ReusedCount counts the inputs whose results come from a reused or retried job.
+	ReusedCount int64 `json:"reused_count"`
 	// Waiting says why a running job makes no progress.
 	Waiting string `json:"waiting,omitempty"`
 	// Stderr is unset if no successful task wrote to stderr.
@@ -120,6 +137,7 @@ type JobStatus struct {
 	CurrentPhase int `json:"current_phase"`
 	// Output is the URL of the prefix that holds the final outputs.
 	Output      string    `json:"output"`
+	Publish     string    `json:"publish,omitempty"`
 	Scheduler   string    `json:"scheduler,omitempty"`
 	SubmittedAt time.Time `json:"submitted_at"`
 	EndedAt     time.Time `json:"ended_at,omitzero"`
@@ -155,6 +173,7 @@ const (
 	QuotaExceeded       TaskErrorCode = "QuotaExceeded"
 	OutputKeyTooLong    TaskErrorCode = "OutputKeyTooLong"
 	OutputConflict      TaskErrorCode = "OutputConflict"
+	InvalidOutput       TaskErrorCode = "InvalidOutput"
 	LineTooLong         TaskErrorCode = "LineTooLong"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
 	Cancelled           TaskErrorCode = "Cancelled"
@@ -183,4 +202,30 @@ type TaskResult struct {
 	Error  *TaskError `json:"error,omitempty"`
 	// Stderr is the last 4 KiB of a successful task's standard error.
 	Stderr string `json:"stderr,omitempty"`
+	// StderrOffset counts the bytes of stderr before the part that is kept, here or in Error.
+	StderrOffset int64 `json:"stderr_offset,omitempty"`
+	// Files are the URLs of the files that the task left in $MOBULA_OUTPUT_DIR, unless only a reduce-files phase reads them.
+	Files []string `json:"files,omitempty"`
+	// Seconds and PeakMemoryBytes are those of the attempt that counts, and unset if no attempt ran.
+	Seconds         float64 `json:"seconds,omitempty"`
+	PeakMemoryBytes int64   `json:"peak_memory_bytes,omitempty"`
+	Reused          bool    `json:"reused,omitempty"`
+}
+
+// JobLogs holds the recent stderr of a job's running tasks.
+type JobLogs struct {
+	Logs     []TaskLog `json:"logs"`
+	HasEnded bool      `json:"has_ended,omitempty"`
+}
+
+// TaskLog is the stderr of one running attempt from Offset on. Its task is named as in TaskResult.
+type TaskLog struct {
+	Input   string `json:"input,omitempty"`
+	Phase   *int   `json:"phase,omitempty"`
+	Reducer *int   `json:"reducer,omitempty"`
+	Node    string `json:"node"`
+	// Attempt distinguishes the attempts and the pieces of a task.
+	Attempt uint32 `json:"attempt"`
+	Offset  int64  `json:"offset"`
+	Data    []byte `json:"data"`
 }

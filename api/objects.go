@@ -32,8 +32,24 @@ type Provenance struct {
 	Phase        int    `json:"phase"`
 	Input        string `json:"input,omitempty"`
 	InputVersion string `json:"input_version,omitempty"`
-	// Commands holds each phase's command, up to 1 KiB in all. Only the submitter and administrators receive it.
-	Commands []string `json:"commands,omitempty"`
+	// Commands holds each phase's command, up to 1 KiB in all. Only the submitter and administrators receive it and the fields below.
+	Commands    []string       `json:"commands,omitempty"`
+	Init        string         `json:"init,omitempty"`
+	Environment []string       `json:"env,omitempty"`
+	Assets      []AssetVersion `json:"assets,omitempty"`
+	Sidecars    []string       `json:"sidecars,omitempty"`
+	Limits      *Limits        `json:"limits,omitempty"`
+	SplitBytes  int64          `json:"split_bytes,omitempty"`
+	RecordLines int            `json:"record_lines,omitempty"`
+}
+
+// AssetVersion describes an asset as a job saw it.
+type AssetVersion struct {
+	URL string `json:"url"`
+	// Digest covers the bytes, and in a directory the relative paths.
+	Digest string `json:"digest"`
+	// Version is empty for a directory.
+	Version string `json:"version,omitempty"`
 }
 
 // UserBucket names the user's own bucket, which holds default job outputs and uploaded assets.

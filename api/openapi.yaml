@@ -285,6 +285,17 @@ paths:
           description: One value on each line. The stream is truncated unless its last line has end or error.
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}}
         default: {$ref: "#/components/responses/Error"}
+  /jobs/{id}/logs:
+    parameters: [{$ref: "#/components/parameters/JobID"}]
+    get:
+      summary: Read the recent stderr of a job's running tasks
+      parameters:
+        - {name: input, in: query, schema: {type: string}, description: Select the task of this input.}
+      responses:
+        "200":
+          description: The tasks that have written to stderr. A node that does not answer is left out.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobLogs"}}}
+        default: {$ref: "#/components/responses/Error"}
   /jobs/{id}/outputs:
     parameters: [{$ref: "#/components/parameters/JobID"}]
     get:
@@ -506,7 +517,20 @@ components:
         phase: {type: integer}
         input: {type: string}
         input_version: {type: string}
-        commands: {type: array, items: {type: string}, description: "Each phase's command, up to 1 KiB in all. For the submitter and administrators."}
+        commands: {type: array, items: {type: string}, description: "Each phase's command, up to 1 KiB in all. This and the fields below are for the submitter and administrators."}
+        init: {type: string}
+        env: {type: array, items: {type: string}}
+        assets: {type: array, items: {$ref: "#/components/schemas/AssetVersion"}}
+        sidecars: {type: array, items: {type: string}}
+        limits: {$ref: "#/components/schemas/Limits"}
+        split_bytes: {type: integer}
+        record_lines: {type: integer}
+    AssetVersion:
+      type: object
+      properties:
+        url: {type: string}
+        digest: {type: string, description: "Covers the bytes, and in a directory the relative paths."}
+        version: {type: string, description: Absent for a directory.}
     AccessKey:
       type: object
       properties:
@@ -592,11 +616,17 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean}
         join: {type: string, enum: [text, bytes], default: text, description: "With bytes, unterminated text gains no newline before a single reducer."}
+        env: {type: array, items: {type: string}, description: NAME=VALUE.}
+        publish: {type: string, description: The s3://BUCKET/PREFIX/ that receives the files of $MOBULA_OUTPUT_DIR.}
+        overwrite: {type: boolean, description: Published files may replace objects that the job did not write.}
+        reuse: {type: string, description: The ID of an ended job whose results are taken for unchanged inputs.}
+        split_bytes: {type: integer, description: Run the leading maps over pieces of about this size.}
+        record_lines: {type: integer, default: 1}
     Phase:
       type: object
       required: [type, command]
       properties:
-        type: {type: string, enum: [map, reduce]}
+        type: {type: string, enum: [map, reduce, reduce-files]}
         command: {type: string}
         reducer_count: {type: integer, default: 1}
     Asset:
@@ -656,6 +686,8 @@ components:
         assets: {type: array, items: {$ref: "#/components/schemas/Asset"}}
         init: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}
+        env: {type: array, items: {type: string}}
+        job: {type: string, description: "A job whose assets, sidecars, init, variables and limits apply unless overridden."}
         terminal_type: {type: string}
         window: {$ref: "#/components/schemas/WindowSize"}
     WindowSize:
@@ -712,6 +744,7 @@ components:
         running_count: {type: integer}
         retry_count: {type: integer}
         remote_input_count: {type: integer}
+        reused_count: {type: integer}
         waiting: {type: string, description: Why a running job makes no progress.}
         stderr: {$ref: "#/components/schemas/StderrSummary"}
         error: {type: string, description: "Why the job failed, if no task's result says so."}
@@ -720,6 +753,7 @@ components:
         phases: {type: array, items: {$ref: "#/components/schemas/Phase"}}
         current_phase: {type: integer, description: An index of phases.}
         output: {type: string, description: The prefix that holds the final outputs.}
+        publish: {type: string}
         scheduler: {type: string}
         submitted_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time}
@@ -754,13 +788,34 @@ components:
         node: {type: string}
         error: {$ref: "#/components/schemas/TaskError"}
         stderr: {type: string, description: The last 4 KiB of a successful task's stderr.}
+        stderr_offset: {type: integer, description: The bytes of stderr before the part that is kept.}
+        files: {type: array, items: {type: string}, description: The URLs of the files that the task left in $MOBULA_OUTPUT_DIR.}
+        seconds: {type: number}
+        peak_memory_bytes: {type: integer}
+        reused: {type: boolean}
+    JobLogs:
+      type: object
+      properties:
+        logs: {type: array, items: {$ref: "#/components/schemas/TaskLog"}}
+        has_ended: {type: boolean}
+    TaskLog:
+      type: object
+      description: The stderr of one running attempt or piece, from offset on.
+      properties:
+        input: {type: string}
+        phase: {type: integer}
+        reducer: {type: integer}
+        node: {type: string}
+        attempt: {type: integer}
+        offset: {type: integer}
+        data: {type: string, format: byte}
     TaskError:
       type: object
       properties:
         code:
           type: string
           enum: [NonZeroExit, MemoryLimitExceeded, DiskLimitExceeded, Timeout, InputNotFound,
-            InputUnavailable, AccessDenied, QuotaExceeded, OutputKeyTooLong, OutputConflict, LineTooLong, UpstreamFailed, Cancelled, Internal]
+            InputUnavailable, AccessDenied, QuotaExceeded, OutputKeyTooLong, OutputConflict, InvalidOutput, LineTooLong, UpstreamFailed, Cancelled, Internal]
         exit_code: {type: integer}
         message: {type: string}
         stderr: {type: string, description: The last 4 KiB.}

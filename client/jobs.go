@@ -36,14 +36,14 @@ func callJob[Reply any](ctx context.Context, c *Client, id string, r request, bo
 
 // checkEncoding rejects the text that JSON encoding would silently alter.
 func checkEncoding(spec *api.JobSpec) error {
-	others := []string{spec.Output, spec.OutputSuffix, spec.Init}
+	others := []string{spec.Output, spec.OutputSuffix, spec.Init, spec.Publish}
 	for _, phase := range spec.Phases {
 		others = append(others, phase.Command)
 	}
 	for _, asset := range spec.Assets {
 		others = append(others, asset.URL)
 	}
-	for _, texts := range [][]string{spec.Inputs, spec.LiteralInputs, spec.Sidecars, others} {
+	for _, texts := range [][]string{spec.Inputs, spec.LiteralInputs, spec.Sidecars, spec.Environment, others} {
 		if index := slices.IndexFunc(texts, func(text string) bool { return !utf8.ValidString(text) }); index >= 0 {
 			return fmt.Errorf("%q in the job spec is not valid UTF-8", texts[index])
 		}
@@ -151,4 +151,9 @@ func (c *Client) CancelJob(ctx context.Context, id string) error {
 func (c *Client) RemoveJob(ctx context.Context, id string) error {
 	_, err := callJob[struct{}](ctx, c, id, request{method: http.MethodDelete, holdTime: longHoldTime}, nil)
 	return ignoreResent(err, api.CodeNotFound)
+}
+
+// GetJobLogs returns the recent stderr of the job's running tasks, or of those of inputURL if that is set.
+func (c *Client) GetJobLogs(ctx context.Context, id, inputURL string) (*api.JobLogs, error) {
+	return callJob[api.JobLogs](ctx, c, id, request{method: http.MethodGet, path: "/logs", query: url.Values{"input": {inputURL}}}, nil)
 }

@@ -135,6 +135,7 @@ func TestJobsHaveTheirSubmittersRights(t *testing.T) {
 	statLine := "stat --json s3://runs/out/" + succeeded + "/runs/in/a"
 	input := decodeLines[api.ObjectStatus](t, runLine(t, "stat --json s3://runs/in/a"))[0]
 	expected := &api.Provenance{JobID: succeeded, Input: "s3://runs/in/a", InputVersion: input.Version, Commands: []string{"cat"}}
+	expected.Limits = &api.Limits{CPU: 1, MemoryBytes: 1 << 30, DiskBytes: 8 << 30, TimeoutSeconds: 24 * 3600}
 	require.Equal(t, expected, decodeLines[api.ObjectStatus](t, runLine(t, statLine))[0].Provenance)
 	running := submitMapJob(t, "sleep 600", "s3://runs/in/a", "s3://runs/in/b")
 	connection, err := client.NewFromEnvironment()
@@ -144,7 +145,7 @@ func TestJobsHaveTheirSubmittersRights(t *testing.T) {
 	require.NoError(t, err)
 
 	useKey(t, alice)
-	expected.Commands = nil
+	expected.Commands, expected.Limits = nil, nil
 	require.Equal(t, expected, decodeLines[api.ObjectStatus](t, runLine(t, statLine))[0].Provenance)
 	require.Empty(t, runLine(t, "job ls --json"))
 	for _, verb := range []string{"status", "results", "cat", "cancel", "retry", "rm"} {

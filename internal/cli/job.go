@@ -19,6 +19,7 @@ func newJobCommand() *cobra.Command {
 		newJobWaitCommand(),
 		newJobStatusCommand(),
 		newJobResultsCommand(),
+		newJobLogsCommand(),
 		newJobIDCommand("cat", "Wait for a job and print its final outputs in order", printOutputs),
 		newJobIDCommand("cancel", "Cancel a job; committed outputs remain", func(in *invocation, id string) error {
 			return in.client.CancelJob(in.ctx, id)
@@ -78,14 +79,14 @@ func printJobStatus(output io.Writer, status *api.JobStatus) error {
 	table := newTable(output)
 	printRow(table, "id", status.ID)
 	printRow(table, "state", status.State)
-	for _, optional := range [][2]string{{"waiting", status.Waiting}, {"error", status.Error}, {"retry of", status.RetryOf}} {
+	for _, optional := range [][2]string{{"waiting", status.Waiting}, {"error", status.Error}, {"retry of", status.RetryOf}, {"publish", status.Publish}} {
 		if optional[1] != "" {
 			printRow(table, optional[0], optional[1])
 		}
 	}
 	printRow(table, "owner", status.Owner)
 	printRow(table, "inputs", fmt.Sprintf("%d: %d succeeded, %d failed", status.InputCount, status.SucceededCount, status.FailedCount))
-	printRow(table, "tasks", fmt.Sprintf("%d running, %d retried, %d read a remote input", status.RunningCount, status.RetryCount, status.RemoteInputCount))
+	printRow(table, "tasks", fmt.Sprintf("%d running, %d retried, %d reused, %d read a remote input", status.RunningCount, status.RetryCount, status.ReusedCount, status.RemoteInputCount))
 	for _, phase := range status.Phases {
 		printRow(table, phase.Type, phase.Command)
 	}
@@ -105,7 +106,7 @@ func newJobResultsCommand() *cobra.Command {
 			if *asJSON {
 				return printJSON(output, result)
 			}
-			detail := result.Output
+			detail := strings.TrimSpace(strings.Join(append([]string{result.Output}, result.Files...), " "))
 			if failure := result.Error; failure != nil {
 				detail = strings.TrimSuffix(fmt.Sprintf("%s: %s: %s", failure.Code, failure.Message, strings.TrimSpace(failure.Stderr)), ": ")
 			}
@@ -114,7 +115,7 @@ func newJobResultsCommand() *cobra.Command {
 		})
 		return cmp.Or(err, output.Flush())
 	})
-	command.SuggestFor = []string{"log", "logs", "errors"}
+	command.SuggestFor = []string{"errors"}
 	command.Example = "  mobula job results --failed --json $id | jq -r .input"
 	asJSON = addJSONFlag(command)
 	failedOnly = command.Flags().Bool("failed", false, "print only the failures")

@@ -32,12 +32,21 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.Func("map", "add a phase that runs `CMD` on each input", func(text string) error { return f.addPhase(api.Map, text) })
 	flags.Func("reduce", "add a phase that runs `CMD` on the previous phase's outputs, concatenated", func(text string) error { return f.addPhase(api.Reduce, text) })
 	flags.Func("reducers", "run the preceding --reduce as `N` tasks, partitioned by each line's text before the first tab", f.setReducerCount)
-	markRepeatable(flags, "map", "reduce", "reducers")
+	flags.Func("reduce-files", "add a phase that runs `CMD` once over the previous phase's files, or the inputs, in $MOBULA_INPUT_DIR", func(text string) error { return f.addPhase(api.ReduceFiles, text) })
+	markRepeatable(flags, "map", "reduce", "reducers", "reduce-files")
 	flags.Func("join", "`MODE` bytes gives a single reducer its pieces exactly; text, the default, adds a newline to text that lacks its last one", f.setJoinMode)
 	flags.StringArrayVar(&f.inputLists, "inputs-from", nil, "read one literal object URL per line from `FILE`, or from stdin for -")
 	flags.StringVar(&f.spec.Output, "output", "", "store final outputs under `s3://BUCKET/PREFIX/`JOB_ID/ (default: your own bucket)")
 	flags.StringVar(&f.spec.OutputSuffix, "output-suffix", "", "append `SUFFIX` to each output's name")
-	f.assets = addSandboxFlags(command, &f.spec.Init, &f.spec.Sidecars, &f.spec.Limits)
+	flags.StringVar(&f.spec.Publish, "publish", "", "store the files of $MOBULA_OUTPUT_DIR under `s3://BUCKET/PREFIX/`, with no job ID")
+	flags.BoolVar(&f.spec.Overwrite, "overwrite", false, "let --publish replace objects that this job did not write")
+	flags.StringVar(&f.spec.Reuse, "reuse", "", "take the results of job `ID` for unchanged inputs, and run the rest")
+	flags.Func("split", "run the leading maps in parallel over pieces of about `SIZE` of each text, gzip or BGZF input", newSizeParser(&f.spec.SplitBytes))
+	flags.Func("record-lines", "cut pieces only between records of `N` lines, such as 4 for FASTQ (default 1)", func(text string) (err error) {
+		f.spec.RecordLines, err = parseCount(text)
+		return err
+	})
+	f.assets = addSandboxFlags(command, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "print the input count, bytes and missing objects, and run nothing")
 	flags.StringVar(&f.token, "token", "", "idempotency `TOKEN`: submissions with the same one start one job")
@@ -55,14 +64,25 @@ func (f *jobFlags) addPhase(phaseType api.PhaseType, command string) error {
 	return nil
 }
 
-func (f *jobFlags) setReducerCount(text string) error {
+func parseCount(text string) (int, error) {
 	count, err := strconv.Atoi(text)
 	if err != nil || count < 1 {
-		return errors.New("expected a positive integer")
+		return 0, errors.New("expected a positive integer")
+	}
+	return count, nil
+}
+
+func (f *jobFlags) setReducerCount(text string) error {
+	count, err := parseCount(text)
+	if err != nil {
+		return err
 	}
 	for index, phase := range slices.Backward(f.spec.Phases) {
-		if phase.Type != api.Reduce {
+		if phase.Type == api.Map {
 			continue
+		}
+		if phase.Type == api.ReduceFiles {
+			return errors.New("--reduce-files has one task, because files are not partitioned")
 		}
 		if phase.ReducerCount != 0 {
 			return errors.New("the preceding --reduce already has --reducers")
@@ -82,7 +102,7 @@ func (f *jobFlags) setJoinMode(text string) error {
 
 func (f *jobFlags) validate(inputs []string) error {
 	if len(f.spec.Phases) == 0 && !f.dryRun {
-		return usageErrorf("a job needs --map or --reduce")
+		return usageErrorf("a job needs --map or --reduce, or --reduce-files")
 	}
 	if len(inputs) == 0 && len(f.inputLists) == 0 {
 		return usageErrorf("a job needs an INPUT or --inputs-from")
@@ -92,22 +112,44 @@ func (f *jobFlags) validate(inputs []string) error {
 			return usageErrorf("input %w; upload local files first with 'mobula cp'", err)
 		}
 	}
-	if f.spec.Output != "" {
-		output, err := parseURL(f.spec.Output)
-		if err != nil {
-			return usageErrorf("--output %w", err)
+	for name, url := range map[string]*string{"output": &f.spec.Output, "publish": &f.spec.Publish} {
+		if *url == "" {
+			continue
 		}
-		f.spec.Output = output.asPrefix().String()
+		prefix, err := parseURL(*url)
+		if err != nil {
+			return usageErrorf("--%s %w", name, err)
+		}
+		*url = prefix.asPrefix().String()
+	}
+	return f.validateCombination()
+}
+
+func (f *jobFlags) validateCombination() error {
+	spec := &f.spec
+	startsWithReduce := len(spec.Phases) > 0 && spec.Phases[0].Type != api.Map
+	switch {
+	case spec.Overwrite && spec.Publish == "":
+		return usageErrorf("--overwrite requires --publish")
+	case spec.RecordLines > 0 && spec.SplitBytes == 0:
+		return usageErrorf("--record-lines requires --split")
+	case spec.SplitBytes > 0 && len(spec.Sidecars) > 0:
+		return usageErrorf("--split excludes --sidecar: an index or a mate file does not match a piece of its input")
+	case spec.SplitBytes > 0 && startsWithReduce:
+		return usageErrorf("--split requires a job whose first phase is a --map")
+	case spec.Reuse != "" && startsWithReduce:
+		return usageErrorf("--reuse requires a job whose first phase is a --map, because reduce phases always run")
 	}
 	return nil
 }
 
 // addSandboxFlags adds the flags that jobs and shells share, and returns the values of --asset.
-func addSandboxFlags(command *cobra.Command, init *string, sidecars *[]string, limits *api.Limits) *[]string {
+func addSandboxFlags(command *cobra.Command, init *string, sidecars, environment *[]string, limits *api.Limits) *[]string {
 	flags := command.Flags()
-	assets := flags.StringArray("asset", nil, "present `PATH_OR_URL` read-only in the working directory under its base name")
+	assets := flags.StringArray("asset", nil, "present the file or directory `PATH_OR_URL` read-only in the working directory under its last name")
 	flags.StringVar(init, "init", "", "run `CMD` once on each node; every task sees the files that it leaves")
 	flags.StringArrayVar(sidecars, "sidecar", nil, "also present KEY+`SUFFIX`, or for OLD=NEW the key with its suffix replaced")
+	flags.StringArrayVar(environment, "env", nil, "set `NAME=VALUE` in every task")
 	addLimitFlags(command, limits)
 	return assets
 }

@@ -2,8 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/api"
 )
 
 func newStatCommand() *cobra.Command {
@@ -33,16 +37,39 @@ func newStatCommand() *cobra.Command {
 		for _, stored := range status.Copies {
 			printRow(table, "copy", stored.Node+" in "+stored.Site)
 		}
-		if origin := status.Provenance; origin != nil {
-			printRow(table, "job", fmt.Sprintf("%s, phase %d", origin.JobID, origin.Phase))
-			for _, text := range origin.Commands {
-				printRow(table, "command", text)
-			}
-			if origin.Input != "" {
-				printRow(table, "input", origin.Input+", version "+origin.InputVersion)
-			}
+		if status.Provenance != nil {
+			printProvenance(table, status.Provenance)
 		}
 		return table.Flush()
 	})
 	return command
+}
+
+func printProvenance(table *tabwriter.Writer, origin *api.Provenance) {
+	printRow(table, "job", fmt.Sprintf("%s, phase %d", origin.JobID, origin.Phase))
+	for _, text := range origin.Commands {
+		printRow(table, "command", text)
+	}
+	if origin.Input != "" {
+		printRow(table, "input", origin.Input+", version "+origin.InputVersion)
+	}
+	for _, sidecar := range origin.Sidecars {
+		printRow(table, "sidecar", sidecar)
+	}
+	for _, asset := range origin.Assets {
+		printRow(table, "asset", asset.URL+", digest "+asset.Digest)
+	}
+	if origin.Init != "" {
+		printRow(table, "init", origin.Init)
+	}
+	for _, assignment := range origin.Environment {
+		printRow(table, "env", assignment)
+	}
+	if origin.SplitBytes > 0 {
+		printRow(table, "split", fmt.Sprintf("%s, records of %d lines", formatBytes(origin.SplitBytes), origin.RecordLines))
+	}
+	if limits := origin.Limits; limits != nil {
+		printRow(table, "limits", fmt.Sprintf("cpu %v, memory %s, disk %s, timeout %v",
+			limits.CPU, formatBytes(limits.MemoryBytes), formatBytes(limits.DiskBytes), time.Duration(limits.TimeoutSeconds*float64(time.Second))))
+	}
 }

@@ -19,7 +19,7 @@ func TestUsageErrors(t *testing.T) {
 	for line, expected := range map[string]string{
 		"jobs":                      `did you mean "job"`,
 		"job stats x":               `did you mean "status"`,
-		"job logs x":                `did you mean "ls" or "results"`,
+		"job errors x":              `did you mean "results"`,
 		"job wait":                  "accepts 1 arg",
 		"ls --absent":               "unknown flag",
 		"ls runs":                   "s3://BUCKET",
@@ -39,6 +39,9 @@ func TestUsageErrors(t *testing.T) {
 		"run --map cat":                                     "needs an INPUT",
 		"run --map cat a.txt":                               "upload local files",
 		"run --reducers 2 --reduce cat":                     "follow a --reduce",
+		"run --map cat --overwrite s3://b/":                 "requires --publish",
+		"run --map cat --record-lines 4 s3://b/":            "requires --split",
+		"run --reduce-files ls --reducers 2":                "has one task",
 		"run --reduce cat --reducers 0":                     "positive integer",
 		"run --map cat --cpu NaN s3://b/":                   "positive number",
 		"run --map cat --memory 1,5GiB":                     "positive size",

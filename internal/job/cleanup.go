@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 )
@@ -66,8 +65,8 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 		return nil
 	}
 	isChanged := !record.IntermediatesDeleted
-	if isChanged && len(record.Plan.Stages) > 1 {
-		if err := records.DeletePrefix(ctx, cluster.IntermediateBucketID, getIntermediateRoot(record.Plan)); err != nil {
+	if isChanged || record.Removed {
+		if err := deleteIntermediates(ctx, records, record, now); err != nil {
 			return err
 		}
 	}
@@ -95,7 +94,7 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 		return err
 	}
 	return PutRecord(ctx, records, &jobpb.Record{
-		Revision: record.Revision, Plan: &jobpb.Plan{Id: record.Plan.Id}, State: record.State, RequestDigest: record.RequestDigest,
+		Revision: record.Revision, Plan: getProvenancePlan(record.Plan), State: record.State, RequestDigest: record.RequestDigest,
 		Removed: record.Removed, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
 	})
 }

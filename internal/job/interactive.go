@@ -37,10 +37,17 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 	}
 	pinContext, cancelPin := context.WithTimeout(ctx, requestTimeout)
 	defer cancelPin()
-	resolved, err := s.resolveSpec(pinContext, user, id, &api.JobSpec{
+	jobSpec := &api.JobSpec{
 		Phases: []api.Phase{{Type: api.Map, Command: cmp.Or(spec.Command, "bash")}}, LiteralInputs: []string{spec.Input},
-		Sidecars: spec.Sidecars, Assets: spec.Assets, Init: spec.Init, Limits: spec.Limits,
-	})
+		Sidecars: spec.Sidecars, Assets: spec.Assets, Init: spec.Init, Limits: spec.Limits, Environment: spec.Environment,
+	}
+	var inherited []*jobpb.AssetSummary
+	if spec.Job != "" {
+		if inherited, err = s.inheritJobSettings(pinContext, user, spec.Job, jobSpec); err != nil {
+			return nil, err
+		}
+	}
+	resolved, err := s.resolveSpec(pinContext, user, id, jobSpec)
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +56,11 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 	}
 	// A started shell holds its files open, and needs no pin.
 	defer func() { go s.releaseSnapshot(ctx, resolved.snapshot.ID) }()
+	for index, summary := range inherited {
+		if summary.Digest != resolved.plan.AssetSummaries[index].Digest {
+			return nil, rpc.Errorf(rpc.Conflict, "asset %s has changed since job %s; name it as an asset to use the current version", summary.Url, spec.Job)
+		}
+	}
 	request := &jobpb.OpenShellRequest{
 		Plan: resolved.plan, Command: spec.Command, TerminalType: spec.TerminalType,
 		RowCount: uint32(spec.Window.RowCount), ColumnCount: uint32(spec.Window.ColumnCount),
@@ -57,6 +69,33 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 		return nil, err
 	}
 	return s.startShell(ctx, request)
+}
+
+// inheritJobSettings adds a job's settings to spec, except those that spec overrides. It returns the assets that it has put first.
+func (s *Service) inheritJobSettings(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (inherited []*jobpb.AssetSummary, err error) {
+	record, err := s.getVisibleRecord(ctx, user, id)
+	if err != nil {
+		return nil, err
+	}
+	plan := record.Plan
+	spec.Init, spec.Limits = cmp.Or(spec.Init, plan.Init), overrideLimits(formatLimits(plan.Limits), spec.Limits)
+	if len(spec.Sidecars) == 0 {
+		spec.Sidecars = listSidecars(plan)
+	}
+	for _, assignment := range plan.Environment {
+		prefix := assignment[:strings.IndexByte(assignment, '=')+1]
+		if !slices.ContainsFunc(spec.Environment, func(given string) bool { return strings.HasPrefix(given, prefix) }) {
+			spec.Environment = append(spec.Environment, assignment)
+		}
+	}
+	var assets []api.Asset
+	for _, summary := range plan.AssetSummaries {
+		if !slices.ContainsFunc(spec.Assets, func(given api.Asset) bool { return GetFileName(strings.TrimSuffix(given.URL, "/")) == summary.Name }) {
+			inherited, assets = append(inherited, summary), append(assets, api.Asset{URL: summary.Url})
+		}
+	}
+	spec.Assets = append(assets, spec.Assets...)
+	return inherited, nil
 }
 
 func (s *Service) getShellTask(ctx context.Context, resolved *resolvedSpec) (*jobpb.Task, error) {

@@ -55,6 +55,7 @@ func testMap(f *fixture) {
 	key := "out/" + id + "/" + f.bucket.Name + "/in/007.txt"
 	require.Equal(f, &api.TaskResult{
 		Input: f.getURL("in/007"), InputETag: fmt.Sprintf("%x", md5.Sum([]byte("007\n"))), Status: "succeeded", Output: f.getURL(key), Node: results[7].Node,
+		Seconds: results[7].Seconds, PeakMemoryBytes: results[7].PeakMemoryBytes,
 	}, results[7])
 	require.Len(f, f.listKeys(f.bucket, "out/"), 100)
 	output := f.getObject(key)

@@ -88,3 +88,23 @@ func checkLimitsFit(nodes []*clusterpb.Node, limits *jobpb.Limits) error {
 	return rpc.Errorf(rpc.Invalid, "the task limits fit on no node: nodes offer at most cpu %v, memory %s and disk %s",
 		float64(millicores)/1000, humanize.IBytes(memoryBytes), humanize.IBytes(diskBytes))
 }
+
+// formatLimits is the inverse of parseLimits.
+func formatLimits(limits *jobpb.Limits) api.Limits {
+	return api.Limits{
+		CPU: float64(limits.GetMillicores()) / 1000, MemoryBytes: int64(limits.GetMemoryBytes()),
+		DiskBytes: int64(limits.GetDiskBytes()), TimeoutSeconds: float64(limits.GetTimeoutMs()) / 1000,
+	}
+}
+
+// getEffectiveLimits returns limits with the defaults filled in.
+func getEffectiveLimits(limits *jobpb.Limits) api.Limits {
+	return overrideLimits(api.Limits{CPU: DefaultMillicores / 1000, MemoryBytes: DefaultMemoryBytes, DiskBytes: DefaultDiskBytes, TimeoutSeconds: DefaultTimeout.Seconds()}, formatLimits(limits))
+}
+
+func overrideLimits(base, given api.Limits) api.Limits {
+	return api.Limits{
+		CPU: cmp.Or(given.CPU, base.CPU), MemoryBytes: cmp.Or(given.MemoryBytes, base.MemoryBytes),
+		DiskBytes: cmp.Or(given.DiskBytes, base.DiskBytes), TimeoutSeconds: cmp.Or(given.TimeoutSeconds, base.TimeoutSeconds),
+	}
+}

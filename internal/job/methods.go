@@ -21,6 +21,10 @@ var (
 	ExchangeMethod = rpc.NewMethod[jobpb.ExchangeRequest, jobpb.ExchangeResponse]("job.Exchange", rpc.Control).ForControlPlane()
 	// EndMethod ends all attempts of a job.
 	EndMethod = rpc.NewMethod[jobpb.EndRequest, rpc.Empty]("job.End", rpc.Control).ForControlPlane()
+	// RunPieceMethod is called by the node of a split task. It fails with Overloaded if the agent has no idle slot.
+	RunPieceMethod = rpc.NewMethod[jobpb.PieceRequest, jobpb.PieceResponse]("job.RunPiece", rpc.Data)
+	// ReadLogsMethod returns nothing for a job that has no running task on the node.
+	ReadLogsMethod = rpc.NewMethod[jobpb.LogsRequest, jobpb.LogsResponse]("job.ReadLogs", rpc.Data).ForControlPlane()
 
 	// OpenShellMethod returns when the shell has been admitted and has its files.
 	OpenShellMethod = rpc.NewMethod[jobpb.OpenShellRequest, rpc.Empty]("job.OpenShell", rpc.Control).ForControlPlane()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -16,21 +17,62 @@ const (
 	truncationMarker   = " [truncated]"
 )
 
-// GetProvenanceCommands returns the commands of the job that wrote an object, also after the job has been removed.
-func (s *Service) GetProvenanceCommands(ctx context.Context, origin *metadatapb.Provenance) ([]string, error) {
-	if len(origin.Commands) > 0 {
-		return origin.Commands, nil
-	}
+// CompleteProvenance adds what the job that wrote an object ran, also after the job has been removed.
+func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Provenance, provenance *api.Provenance) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	provenance.Commands = origin.Commands
 	record, err := GetRecord(ctx, s.objects.Metadata, origin.JobId)
 	if errors.Is(err, metadata.ErrNoSuchJob) {
-		return nil, nil
+		return nil
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return listProvenanceCommands(record), nil
+	if len(origin.Commands) == 0 {
+		provenance.Commands = listProvenanceCommands(record)
+	}
+	plan := getProvenancePlan(record.Plan)
+	provenance.Init, provenance.Environment, provenance.Sidecars = plan.Init, plan.Environment, listSidecars(plan)
+	provenance.SplitBytes, provenance.RecordLines = plan.PieceSize, int(plan.RecordLineCount)
+	for _, summary := range plan.AssetSummaries {
+		provenance.Assets = append(provenance.Assets, api.AssetVersion{URL: summary.Url, Digest: summary.Digest, Version: summary.Version})
+	}
+	if plan.Limits != nil {
+		provenance.Limits = new(getEffectiveLimits(plan.Limits))
+	}
+	return nil
+}
+
+// getProvenancePlan returns the part of a plan that the record of a removed job keeps.
+func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
+	kept := &jobpb.Plan{
+		Id: plan.Id, Init: truncateText(plan.Init, maxProvenanceBytes), Limits: plan.Limits, Sidecars: plan.Sidecars,
+		AssetSummaries: plan.AssetSummaries, PieceSize: plan.PieceSize, RecordLineCount: plan.RecordLineCount,
+	}
+	for _, assignment := range plan.Environment {
+		kept.Environment = append(kept.Environment, truncateText(assignment, maxProvenanceBytes))
+	}
+	return kept
+}
+
+func truncateText(text string, size int) string {
+	if len(text) <= size {
+		return text
+	}
+	return strings.ToValidUTF8(text[:size], "") + truncationMarker
+}
+
+// listSidecars is the inverse of parseSidecars.
+func listSidecars(plan *jobpb.Plan) (sidecars []string) {
+	for _, rule := range plan.Sidecars {
+		if rule.OldSuffix == "" && !strings.Contains(rule.NewSuffix, "=") {
+			sidecars = append(sidecars, rule.NewSuffix)
+		} else {
+			sidecars = append(sidecars, rule.OldSuffix+"="+rule.NewSuffix)
+		}
+	}
+	return sidecars
 }
 
 // listProvenanceCommands returns the commands of all phases, in order, up to maxProvenanceBytes.
@@ -42,7 +84,7 @@ func listProvenanceCommands(record *jobpb.Record) (commands []string) {
 	for _, stage := range record.Plan.Stages {
 		for _, command := range stage.Commands {
 			if len(command) > remainingBytes {
-				return append(commands, strings.ToValidUTF8(command[:remainingBytes], "")+truncationMarker)
+				return append(commands, truncateText(command, remainingBytes))
 			}
 			commands, remainingBytes = append(commands, command), remainingBytes-len(command)
 		}

@@ -45,6 +45,7 @@ type resolvedSpec struct {
 	snapshot metadata.SnapshotRequest
 	// selectorURLs names the leading selectors of snapshot, which select inputs.
 	selectorURLs []string
+	assets       []asset
 }
 
 // resolver maps locations to buckets and checks the user's permissions.
@@ -96,7 +97,7 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	if err := s.expandPatterns(ctx, user, parsed); err != nil {
 		return nil, err
 	}
-	resolved := &resolvedSpec{plan: plan}
+	resolved := &resolvedSpec{plan: plan, assets: parsed.assets}
 	resolver := &resolver{service: s, user: user, plan: plan, references: map[string]*metadatapb.BucketRef{}}
 	if resolved.snapshot.Selectors, err = resolver.resolveSelectors(ctx, parsed.selectors); err != nil {
 		return nil, err
@@ -107,13 +108,25 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	for _, selector := range parsed.selectors {
 		resolved.selectorURLs = append(resolved.selectorURLs, selector.url)
 	}
-	if parsed.output.bucket != "" {
-		if plan.OutputBucket, err = s.resolveBucket(ctx, parsed.output.bucket); err != nil {
-			return nil, err
-		}
-		return resolved, s.objects.Authorize(ctx, user, plan.OutputBucket, plan.OutputPrefix, cluster.PermissionWrite)
+	if plan.OutputBucket, err = s.resolveWritable(ctx, user, parsed.output); err != nil {
+		return nil, err
 	}
-	return resolved, nil
+	if plan.PublishBucket, err = s.resolveWritable(ctx, user, parsed.publish); err != nil || plan.ReusedJobId == "" {
+		return resolved, err
+	}
+	return resolved, s.authorizeReuse(ctx, user, plan.ReusedJobId)
+}
+
+// resolveWritable returns the bucket of a prefix under which the user may write, or nil for the zero location.
+func (s *Service) resolveWritable(ctx context.Context, user *clusterpb.User, prefix location) (*clusterpb.Bucket, error) {
+	if prefix.bucket == "" {
+		return nil, nil
+	}
+	bucket, err := s.resolveBucket(ctx, prefix.bucket)
+	if err != nil {
+		return nil, err
+	}
+	return bucket, s.objects.Authorize(ctx, user, bucket, prefix.key, cluster.PermissionWrite)
 }
 
 func (s *Service) checkLimits(limits *jobpb.Limits) error {
@@ -149,12 +162,10 @@ func (r *resolver) resolveKeys(ctx context.Context, parsed *parsedSpec) ([]*meta
 		keys = append(keys, &metadatapb.NamedKey{Bucket: bucket, Key: source.key, LookupOnly: lookupOnly})
 		return err
 	}
-	for _, asset := range parsed.assets {
-		if err := addKey(asset, true); err != nil {
-			return nil, err
-		}
-		r.plan.Assets = append(r.plan.Assets, keys[len(keys)-1])
+	if err := r.resolveAssets(ctx, parsed.assets); err != nil {
+		return nil, err
 	}
+	keys = append(keys, r.plan.Assets...)
 	for _, input := range parsed.keys {
 		if err := addKey(input, false); err != nil {
 			return nil, err

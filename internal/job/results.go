@@ -64,16 +64,27 @@ func formatFailure(failure *jobpb.Failure) *api.TaskError {
 	return &api.TaskError{Code: api.TaskErrorCode(failure.Code), ExitCode: int(failure.ExitCode), Message: failure.Message, Stderr: failure.Stderr}
 }
 
+// describeTask returns the input's URL for stage 0, and otherwise the phase and the reducer.
+func describeTask(plan *jobpb.Plan, stage uint32, rowKey []byte) (inputURL string, phase, reducer *int) {
+	if stage == 0 {
+		return parseInputRowKey(rowKey).String(), nil, nil
+	}
+	return "", new(int(plan.Stages[stage].FirstPhase)), new(int(binary.BigEndian.Uint32(rowKey)))
+}
+
 func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult, error) {
 	body, err := DecodeResult(row)
 	if err != nil {
 		return nil, err
 	}
 	result := &api.TaskResult{InputETag: body.InputEtag, Node: body.NodeName, Status: string(api.JobSucceeded), Stderr: body.Stderr}
-	if row.Phase == 0 {
-		result.Input = parseInputRowKey(row.Task).String()
-	} else {
-		result.Phase, result.Reducer = new(int(plan.Stages[row.Phase].FirstPhase)), new(int(binary.BigEndian.Uint32(row.Task)))
+	result.Input, result.Phase, result.Reducer = describeTask(plan, row.Phase, row.Task)
+	result.Seconds, result.PeakMemoryBytes = float64(body.DurationUs)/1e6, body.PeakMemoryKib<<10
+	result.StderrOffset, result.Reused = body.StderrOffset, body.IsReused
+	for _, file := range body.Files {
+		if !keepsFilesHidden(plan, row.Phase) {
+			result.Files = append(result.Files, getFileLocation(plan, row.Phase, row.Task, file).String())
+		}
 	}
 	if result.Error = formatFailure(body.Failure); result.Error != nil {
 		result.Status = string(api.JobFailed)

@@ -65,6 +65,9 @@ func checkOwnerRights(clusterMap *cluster.Map, plan *jobpb.Plan) error {
 	if plan.OutputBucket != nil && !clusterMap.IsAllowedNow(owner, plan.OutputBucket, plan.OutputPrefix, cluster.PermissionWrite) {
 		return object.NewDenial(clusterMap, owner, plan.OutputBucket, plan.OutputPrefix, cluster.PermissionWrite)
 	}
+	if plan.PublishBucket != nil && !clusterMap.IsAllowedNow(owner, plan.PublishBucket, plan.PublishPrefix, cluster.PermissionWrite) {
+		return object.NewDenial(clusterMap, owner, plan.PublishBucket, plan.PublishPrefix, cluster.PermissionWrite)
+	}
 	return nil
 }
 

@@ -20,11 +20,9 @@ const (
 	maxSelectorCount  = 10_000
 	maxNamedKeyCount  = 2_000_000
 	maxBucketCount    = 1000
-	maxAssetCount     = 256
 	maxSidecarCount   = 16
 	maxTokenSize      = 256
 	maxKeySize        = 1024
-	maxFileNameSize   = 255
 	maxSuffixSize     = 128
 	maxOutputRootSize = 768
 )
@@ -48,9 +46,11 @@ type parsedSpec struct {
 	keys      []location
 	// patterns are the inputs with special characters. expandPatterns turns them into selectors and keys.
 	patterns []location
-	assets   []location
+	assets   []asset
 	// output.bucket is empty for the default.
 	output location
+	// publish.bucket is empty if the job publishes nothing.
+	publish location
 }
 
 func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
@@ -68,7 +68,10 @@ func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 	if plan.Limits, err = parseLimits(spec.Limits, nil); err != nil {
 		return nil, err
 	}
-	for _, parse := range []func(*api.JobSpec) error{parsed.parseJoin, parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput} {
+	for _, parse := range []func(*api.JobSpec) error{
+		parsed.parseJoin, parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput,
+		parsed.parseEnvironment, parsed.parsePublish, parsed.parseSplit, parsed.parseReuse,
+	} {
 		if err := parse(spec); err != nil {
 			return nil, err
 		}
@@ -86,14 +89,16 @@ func parsePhases(phases []api.Phase) ([]*jobpb.Stage, error) {
 			return nil, rpc.Errorf(rpc.Invalid, "phase %d: %w", index, err)
 		}
 		switch {
-		case phase.Type != api.Map && phase.Type != api.Reduce:
-			return nil, rpc.Errorf(rpc.Invalid, "phase %d: type %q is neither map nor reduce", index, phase.Type)
+		case phase.Type != api.Map && phase.Type != api.Reduce && phase.Type != api.ReduceFiles:
+			return nil, rpc.Errorf(rpc.Invalid, "phase %d: type %q is neither map nor reduce nor reduce-files", index, phase.Type)
+		case phase.Type == api.ReduceFiles && phase.ReducerCount > 1:
+			return nil, rpc.Errorf(rpc.Invalid, "phase %d: a reduce-files phase has one reducer, because files are not partitioned", index)
 		case phase.Type == api.Map && phase.ReducerCount != 0:
 			return nil, rpc.Errorf(rpc.Invalid, "phase %d: a map phase has no reducer count", index)
 		case phase.ReducerCount < 0 || phase.ReducerCount > maxReducerCount:
 			return nil, rpc.Errorf(rpc.Invalid, "phase %d: reducer count %d is outside 1 to %d", index, phase.ReducerCount, maxReducerCount)
-		case phase.Type == api.Reduce:
-			stages = append(stages, &jobpb.Stage{FirstPhase: uint32(index), ReducerCount: uint32(max(1, phase.ReducerCount))})
+		case phase.Type != api.Map:
+			stages = append(stages, &jobpb.Stage{FirstPhase: uint32(index), ReducerCount: uint32(max(1, phase.ReducerCount)), ReadsFiles: phase.Type == api.ReduceFiles})
 		}
 		stage := stages[len(stages)-1]
 		stage.Commands = append(stage.Commands, phase.Command)
@@ -121,6 +126,9 @@ func listPhases(stages []*jobpb.Stage) []api.Phase {
 			phase := api.Phase{Type: api.Map, Command: command}
 			if index == 0 && stage.ReducerCount > 0 {
 				phase.Type, phase.ReducerCount = api.Reduce, int(stage.ReducerCount)
+			}
+			if index == 0 && stage.ReadsFiles {
+				phase.Type = api.ReduceFiles
 			}
 			phases = append(phases, phase)
 		}
@@ -204,8 +212,8 @@ func (p *parsedSpec) parseSidecars(spec *api.JobSpec) error {
 	if len(spec.Sidecars) > maxSidecarCount {
 		return rpc.Errorf(rpc.Invalid, "the job has %d sidecars and the limit is %d", len(spec.Sidecars), maxSidecarCount)
 	}
-	if len(spec.Sidecars) > 0 && len(p.plan.Stages[0].Commands) == 0 {
-		return rpc.Errorf(rpc.Invalid, "sidecars require a job whose first phase is a map")
+	if len(spec.Sidecars) > 0 && !hasLeadingMap(p.plan) && !isReadAsFiles(p.plan, 0) {
+		return rpc.Errorf(rpc.Invalid, "sidecars require a job whose first phase is a map or reduce-files")
 	}
 	seen := map[string]bool{}
 	for _, sidecar := range spec.Sidecars {
@@ -231,29 +239,6 @@ func isValidSuffix(suffix string) bool {
 	return len(suffix) <= maxSuffixSize && !strings.ContainsAny(suffix, "/\x00") && utf8.ValidString(suffix)
 }
 
-func (p *parsedSpec) parseAssets(spec *api.JobSpec) error {
-	if len(spec.Assets) > maxAssetCount {
-		return rpc.Errorf(rpc.Invalid, "the job has %d assets and the limit is %d", len(spec.Assets), maxAssetCount)
-	}
-	urlByName := map[string]string{}
-	for _, asset := range spec.Assets {
-		parsed, err := parseObjectLocation(asset.URL)
-		if err != nil {
-			return err
-		}
-		name := GetFileName(parsed.key)
-		if name == "" || name == "." || name == ".." || len(name) > maxFileNameSize {
-			return rpc.Errorf(rpc.Invalid, "the base name of asset %s is not a valid file name", asset.URL)
-		}
-		if other, exists := urlByName[name]; exists {
-			return rpc.Errorf(rpc.Invalid, "assets %s and %s have the same base name", other, asset.URL)
-		}
-		urlByName[name] = asset.URL
-		p.assets = append(p.assets, parsed)
-	}
-	return nil
-}
-
 func (p *parsedSpec) parseOutput(spec *api.JobSpec) (err error) {
 	if !isValidSuffix(spec.OutputSuffix) {
 		return rpc.Errorf(rpc.Invalid, "output suffix %.200q: a suffix has at most %d bytes and no slash or NUL", spec.OutputSuffix, maxSuffixSize)
@@ -262,15 +247,7 @@ func (p *parsedSpec) parseOutput(spec *api.JobSpec) (err error) {
 		p.plan.OutputPrefix = "jobs/"
 		return nil
 	}
-	if p.output, err = parseLocation(spec.Output); err != nil {
-		return err
-	}
-	if len(p.output.key) > maxOutputRootSize {
-		return rpc.Errorf(rpc.Invalid, "the output prefix has %d bytes and the limit is %d", len(p.output.key), maxOutputRootSize)
-	}
+	p.output, err = parsePrefix("output", spec.Output)
 	p.plan.OutputPrefix = p.output.key
-	if p.output.key != "" && !strings.HasSuffix(p.output.key, "/") {
-		p.plan.OutputPrefix += "/"
-	}
-	return nil
+	return err
 }

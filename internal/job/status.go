@@ -105,6 +105,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		RunningCount:     progress.GetRunningCount(),
 		RetryCount:       progress.GetRetryCount(),
 		RemoteInputCount: progress.GetRemoteInputCount(),
+		ReusedCount:      progress.GetReusedCount(),
 		Waiting:          progress.GetWaiting(),
 		Stderr:           formatStderrSummary(progress.GetStderr()),
 		Error:            record.Error,
@@ -115,6 +116,9 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		Output:           location{plan.OutputBucket.Name, getOutputRoot(plan)}.String(),
 		Scheduler:        s.objects.Member.GetMap().GetNode(rpc.NodeID(record.Scheduler)).GetName(),
 		SubmittedAt:      time.UnixMilli(record.SubmittedUnixMs).UTC(),
+	}
+	if plan.PublishBucket != nil {
+		status.Publish = location{plan.PublishBucket.Name, plan.PublishPrefix}.String()
 	}
 	if HasEnded(record) {
 		status.EndedAt = time.UnixMilli(record.EndedUnixMs).UTC()

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxStderrSize bounds the stderr in a successful task's result.
-	maxStderrSize = 4 << 10
+	// MaxStderrSize bounds the stderr in a successful task's result.
+	MaxStderrSize = 4 << 10
 	// maxLastLineLength bounds a summarized line, in characters.
 	maxLastLineLength = 200
 	// A StderrCounter that holds more than maxCountedLineCount lines drops the rarer half.
@@ -23,7 +23,7 @@ const (
 
 // FormatStderr returns the end of stderr as valid UTF-8.
 func FormatStderr(stderr []byte) string {
-	return strings.ToValidUTF8(string(stderr[max(0, len(stderr)-maxStderrSize):]), "?")
+	return strings.ToValidUTF8(string(stderr[max(0, len(stderr)-MaxStderrSize):]), "?")
 }
 
 // getLastLine returns the start of the last line of stderr that is not blank. A carriage return ends a line too, as in progress meters.

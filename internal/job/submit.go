@@ -146,20 +146,11 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	if index := slices.Index(snapshot.SelectorMatched[:len(resolved.selectorURLs)], false); index >= 0 {
 		err = newNoMatchError(resolved.selectorURLs[index])
 	} else {
-		err = s.checkAssetsExist(ctx, plan)
+		err = s.summarizeAssets(ctx, plan, resolved.assets)
+		plan.MapDigest = computeMapDigest(plan)
 	}
 	if err != nil {
 		go s.releaseSnapshot(ctx, snapshot.ID)
-	}
-	return err
-}
-
-func (s *Service) checkAssetsExist(ctx context.Context, plan *jobpb.Plan) error {
-	assets, err := GetPinnedObjects(ctx, s.objects.Metadata, plan, plan.Assets...)
-	for _, asset := range assets {
-		if asset.Object == nil {
-			return rpc.Errorf(rpc.Invalid, "asset %s does not exist", FormatURL(plan, asset.BucketId, asset.Key))
-		}
 	}
 	return err
 }

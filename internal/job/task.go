@@ -42,6 +42,14 @@ func getBucket(plan *jobpb.Plan, id uint64) *clusterpb.Bucket {
 	return nil
 }
 
+func findBucketID(plan *jobpb.Plan, name string) uint64 {
+	return plan.Buckets[slices.IndexFunc(plan.Buckets, func(bucket *clusterpb.Bucket) bool { return bucket.Name == name })].Id
+}
+
+func getLastPhase(plan *jobpb.Plan, stage uint32) uint32 {
+	return plan.Stages[stage].FirstPhase + uint32(len(plan.Stages[stage].Commands)) - 1
+}
+
 // FormatURL returns the URL of a key in one of the plan's buckets.
 func FormatURL(plan *jobpb.Plan, bucketID uint64, key string) string {
 	return location{getBucket(plan, bucketID).GetName(), key}.String()
@@ -138,9 +146,8 @@ func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.R
 		batch.Naming = &metadatapb.OutputNaming{BucketId: intermediateBucket.Id, KeyPrefix: getIntermediateRoot(plan)}
 		return batch, intermediateBucket
 	}
-	lastPhase := plan.Stages[stage].FirstPhase + uint32(len(plan.Stages[stage].Commands)) - 1
 	batch.Naming = &metadatapb.OutputNaming{BucketId: plan.OutputBucket.Id, KeyPrefix: getOutputRoot(plan), KeySuffix: plan.OutputSuffix}
-	batch.Provenance = &metadatapb.Provenance{JobId: plan.Id, Phase: lastPhase, SubmitterId: plan.OwnerId}
+	batch.Provenance = &metadatapb.Provenance{JobId: plan.Id, Phase: getLastPhase(plan, stage), SubmitterId: plan.OwnerId}
 	batch.Provenance.KeyPrefixSize, batch.Provenance.KeySuffixSize = uint32(len(batch.Naming.KeyPrefix)), uint32(len(plan.OutputSuffix))
 	return batch, plan.OutputBucket
 }
@@ -149,7 +156,12 @@ func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.R
 func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result) (*jobpb.Outcome, error) {
 	result.FormatVersion = format.Current
 	if input := task.Input.GetObject(); input != nil {
-		result.InputEtag = input.FormatETag()
+		if result.InputEtag = input.FormatETag(); result.Failure == nil {
+			result.InputFingerprint = computeInputFingerprint(task)
+		}
+		if len(result.Files) > 0 {
+			result.InputVersion = input.FormatVersion()
+		}
 	}
 	body, err := result.MarshalVT()
 	outcome := summarizeResult(result)
@@ -194,7 +206,7 @@ func NewCommittedOutcome(row *metadatapb.TaskResult) (*jobpb.Outcome, error) {
 
 // summarizeResult returns an outcome with what the job's progress counts of result.
 func summarizeResult(result *jobpb.Result) *jobpb.Outcome {
-	outcome := &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, RemoteInput: result.RemoteInput}
+	outcome := &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, RemoteInput: result.RemoteInput, HasFiles: len(result.Files) > 0, IsReused: result.IsReused}
 	if result.Failure != nil {
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_FAILED
 	} else if result.Stderr != "" {

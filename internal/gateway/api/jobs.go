@@ -37,6 +37,10 @@ func (h *handler) getJobStatus(c *call) (*api.JobStatus, error) {
 	return h.jobs.GetStatus(c.Context(), c.user, c.PathValue("id"), int(wait))
 }
 
+func (h *handler) getJobLogs(c *call) (*api.JobLogs, error) {
+	return h.jobs.GetLogs(c.Context(), c.user, c.PathValue("id"), c.URL.Query().Get("input"))
+}
+
 func (h *handler) listJobs(c *call) (*api.JobList, error) {
 	jobs, err := h.jobs.ListJobs(c.Context(), c.user)
 	return &api.JobList{Jobs: append([]*api.JobStatus{}, jobs...)}, err

@@ -43,7 +43,7 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 		status.Provenance = &api.Provenance{JobID: origin.JobId, Phase: int(origin.Phase)}
 		status.Provenance.Input, status.Provenance.InputVersion = record.DescribeInput()
 		if c.user.Administrator || c.user.Id == origin.SubmitterId {
-			if status.Provenance.Commands, err = h.jobs.GetProvenanceCommands(c.Context(), origin); err != nil {
+			if err := h.jobs.CompleteProvenance(c.Context(), origin, status.Provenance); err != nil {
 				return nil, err
 			}
 		}

@@ -99,6 +99,8 @@ func New(config Config) (*Agent, error) {
 	a.assets = &assetCache{maxIdleSize: int64(config.Resources.DiskBytes / 4), entries: map[string]*assetEntry{}, trees: map[string]*assetTree{}}
 	job.ExchangeMethod.HandleInline(member.GetTransport(), a.handleExchange)
 	job.EndMethod.HandleInline(member.GetTransport(), a.handleEnd)
+	job.RunPieceMethod.Handle(member.GetTransport(), a.handleRunPiece)
+	job.ReadLogsMethod.Handle(member.GetTransport(), a.handleReadLogs)
 	a.registerShellMethods(member.GetTransport())
 	a.assets.registerMethods(member.GetTransport())
 	member.AddStatusSource(a.FillStatus)
@@ -216,7 +218,7 @@ func (a *Agent) runExpiry() {
 		a.expireShells(now)
 		a.mutex.Lock()
 		for _, j := range a.jobs {
-			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.retained)+len(j.orphans) > 0
+			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.retained)+len(j.orphans)+j.runningCount > 0
 			switch {
 			case j.shell != nil:
 			case !hasAttempts && silence > jobIdleTimeout:

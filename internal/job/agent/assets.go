@@ -18,7 +18,7 @@ import (
 
 const (
 	assetIdleTimeout   = time.Hour
-	maxAssetFetchCount = 4
+	maxAssetFetchCount = 8
 )
 
 // assetEntry is one version of an asset in the node's cache.
@@ -111,6 +111,7 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 	for index, asset := range assets {
 		group.Go(func() (err error) {
 			files[index], err = a.fetchAsset(j, asset)
+			files[index].Name = job.GetAssetName(j.plan, index)
 			return err
 		})
 	}
@@ -150,5 +151,5 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 		}
 		entry.file = file
 	}
-	return entry.file.getFile(job.GetFileName(asset.Key)), nil
+	return entry.file.getFile(""), nil
 }

@@ -62,6 +62,9 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 		return nil, err
 	}
 	t.duration = max(1, time.Since(t.startedAt)-t.setupDuration)
+	if !result.IsReused {
+		result.DurationUs = t.duration.Microseconds()
+	}
 	outcome, err := job.NewOutcome(t.job.plan, &t.task, result)
 	if err != nil || result.Failure != nil || job.IsPassThrough(t.job.plan, t.task.Stage) {
 		return outcome, err
@@ -86,13 +89,8 @@ func (a *Agent) checkInputLocation(t *attempt) error {
 
 // produceResult writes the task's output, and returns the body of its row.
 func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
-	if reused := t.task.Reused; reused != nil {
-		if err := a.copyReusedOutput(t.ctx, reused, output); err != nil {
-			replacement := proto.CloneOf(&t.task)
-			replacement.Reused = nil
-			return nil, replacementError{replacement}
-		}
-		return proto.CloneOf(reused.Result), nil
+	if t.task.Reused != nil {
+		return a.reuseResult(t, output)
 	}
 	result, err := (&execution{agent: a, attempt: t, plan: t.job.plan, ctx: t.ctx}).produceOutput(output)
 	if errors.Is(err, job.ErrUnavailable) {

@@ -11,20 +11,17 @@ import (
 
 const awkWarning = "mobula: awk on this task's node is not gawk, and may print integers above 2147483647 wrongly; ask an administrator to install gawk\n"
 
-// addAwkWarning appends a line to the task's stderr if the node lacks gawk, and a command or a small asset names awk.
+// getAwkWarning returns a line for the task's stderr if the node lacks gawk, and a command or a small asset names awk.
 // The line is added after the task has ended, so no redirection hides it or mixes it into the output.
-func (e *execution) addAwkWarning(stderr string) string {
+func (e *execution) getAwkWarning() string {
 	commands := e.plan.Stages[e.attempt.task.Stage].Commands
-	if manager := e.agent.config.Sandboxes; manager == nil || manager.HasGawk() || len(commands) == 0 {
-		return stderr
+	if manager := e.agent.config.Sandboxes; manager == nil || manager.HasGawk() || len(commands) == 0 || e.piece != nil {
+		return ""
 	}
 	if !namesAwk([]byte(e.plan.Init+"\n"+strings.Join(commands, "\n"))) && !e.attempt.job.hasAwkAsset.Load() {
-		return stderr
+		return ""
 	}
-	if stderr != "" && !strings.HasSuffix(stderr, "\n") {
-		stderr += "\n"
-	}
-	return stderr + awkWarning
+	return awkWarning
 }
 
 // isAwkAsset reports whether asset is small enough to be a script, and names awk.

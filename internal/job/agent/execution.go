@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,8 +25,22 @@ type execution struct {
 	plan     *jobpb.Plan
 	ctx      context.Context
 	cleanups []func()
+	// piece is set if the execution is a part of a split task.
+	piece *sandbox.File
 	// stderr collects the ends of the stderr of the commands that succeeded.
 	stderr bytes.Buffer
+	// stderrSize counts all stderr of the commands that have ended. notes are lines that follow the kept part.
+	stderrSize int64
+	notes      string
+	// logID is guarded by the job's runningCommands.
+	logID           uint32
+	peakMemoryBytes int64
+	// files are the commands' output files on this node, and stagedFiles those that pieces of the task have staged.
+	files       []sandbox.File
+	stagedFiles []*jobpb.OutputFile
+	// stdout counts what the task prints.
+	stdout        countingWriter
+	leftWorkFiles bool
 
 	// The fields below exist once startInput has been called.
 	abort        context.CancelCauseFunc
@@ -58,11 +73,12 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	result = &jobpb.Result{NodeName: e.agent.self.Name}
 	var partitions *partitioner
 	stageOutput := output
-	if count := job.GetPartitionCount(e.plan, e.attempt.task.Stage); count > 1 {
+	if count := job.GetPartitionCount(e.plan, e.attempt.task.Stage); count > 1 && e.piece == nil {
 		partitions = newPartitioner(count, e.newSpool())
 		stageOutput = partitions
 	}
-	result.Failure, err = e.runStage(stageOutput)
+	e.stdout.output = stageOutput
+	result.Failure, err = e.runStage(&e.stdout)
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
 		result.Failure, err = job.NewFailure(api.LineTooLong, "%v", partitions.err), nil
 	}
@@ -79,21 +95,59 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		result.PartitionSizes, err = partitions.writePartitions(output)
 		result.PartitionChecksums = partitions.computeChecksums()
 	}
-	if result.Failure == nil {
-		result.Stderr = e.addAwkWarning(job.FormatStderr(e.stderr.Bytes()))
-	} else {
-		result.Failure.Stderr = e.addAwkWarning(result.Failure.Stderr)
+	if err == nil && result.Failure == nil && len(e.files)+len(e.stagedFiles) > 0 {
+		err = e.stageFiles(result)
 	}
+	e.describeRun(result)
 	for _, cleanup := range e.cleanups {
 		cleanup()
 	}
 	return result, err
 }
 
+// describeRun sets the stderr and the peak memory of result.
+func (e *execution) describeRun(result *jobpb.Result) {
+	kept := &result.Stderr
+	if result.Failure != nil {
+		kept = &result.Failure.Stderr
+	} else {
+		*kept = job.FormatStderr(e.stderr.Bytes())
+		if e.leftWorkFiles && e.stdout.size == 0 && len(result.Files) == 0 {
+			e.notes += workFilesNote
+		}
+	}
+	result.PeakMemoryKib, result.StderrOffset = e.peakMemoryBytes>>10, max(0, e.stderrSize-int64(len(*kept)))
+	if notes := e.notes + e.getAwkWarning(); notes != "" {
+		if *kept != "" && !strings.HasSuffix(*kept, "\n") {
+			*kept += "\n"
+		}
+		*kept += notes
+	}
+}
+
+type countingWriter struct {
+	output io.Writer
+	size   int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.size += int64(len(data))
+	return w.output.Write(data)
+}
+
 func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 	task := &e.attempt.task
 	if e.agent.config.Simulator != nil {
 		return nil, e.simulateStage(output)
+	}
+	if e.piece != nil {
+		return e.runPieceCommands(output)
+	}
+	if e.plan.PieceSize > 0 && task.Stage == 0 {
+		return e.runSplit(output)
+	}
+	if e.plan.Stages[task.Stage].ReadsFiles {
+		return e.runFileReducer(output)
 	}
 	if task.Stage > 0 {
 		return e.runCommands(sandbox.Task{Stdin: e.startReduceInput()}, output)
@@ -192,6 +246,9 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 		}
 	}()
 	inputName := cmp.Or(job.GetFileName(e.attempt.task.Input.GetKey()), "input")
+	if e.piece != nil {
+		inputName = e.piece.Name
+	}
 	for index, command := range stage.Commands {
 		var intermediate *spool
 		next.Command, next.Stdout, next.Stderr = command, output, &e.stderr
@@ -202,7 +259,12 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			intermediate = e.newSpool()
 			next.Stdout = intermediate
 		}
-		taskError, err := box.RunTask(e.ctx, next)
+		var report sandbox.Report
+		if next.Report = &report; j.shell == nil {
+			next.FileDirectory = e.agent.config.Directory
+		}
+		taskError, err := j.commands.runTask(e, box, next)
+		e.addReport(&report)
 		if err != nil {
 			return nil, err
 		}
@@ -216,7 +278,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			if err := intermediate.finish(0o444); err != nil {
 				return nil, err
 			}
-			next.Input, next.Stdin = new(intermediate.getFile(inputName)), nil
+			next.Input, next.Stdin, next.InputTree = new(intermediate.getFile(inputName)), nil, nil
 		}
 	}
 	return nil, nil

@@ -92,13 +92,17 @@ func (a *Agent) attachOutput(t *attempt, result *metadatapb.NewResult) (err erro
 		if code := rpc.GetCode(err); code == rpc.SiteUnreachable || code == rpc.NoMajority {
 			lastOutage = time.Now()
 		}
-		a.mutex.Lock()
-		t.job.waiting, t.job.waitingSince = fmt.Sprintf("node %s cannot commit an output: %v", a.self.Name, err), time.Now()
-		a.mutex.Unlock()
+		a.reportWaiting(t.job, err)
 		if time.Since(lastOutage) > storeTimeout || wait.Sleep(t.ctx, storeRetryInterval) != nil {
 			return err
 		}
 	}
+}
+
+func (a *Agent) reportWaiting(j *jobState, cause error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	j.waiting, j.waitingSince = fmt.Sprintf("node %s cannot commit an output: %v", a.self.Name, cause), time.Now()
 }
 
 // joinStoreBatch moves a running attempt, which buffers bufferedSize bytes, to the storing state. It returns a

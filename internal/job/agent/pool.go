@@ -87,7 +87,7 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 	defer a.startTurn(j, time.Now())
 	limits := j.plan.Limits
 	return a.config.Sandboxes.NewSandbox(ctx, sandbox.Spec{
-		JobID: j.plan.Id, JobFiles: a.getJobFiles(j), Assets: assets, Init: j.plan.Init, HasTerminal: j.shell != nil,
+		JobID: j.plan.Id, JobFiles: a.getJobFiles(j), Assets: assets, Init: j.plan.Init, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
 		Limits: sandbox.Limits{
 			CPU:         float64(cmp.Or(limits.GetMillicores(), job.DefaultMillicores)) / 1000,
 			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), job.DefaultMemoryBytes)),

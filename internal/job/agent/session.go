@@ -98,6 +98,7 @@ type jobState struct {
 	waitingSince     time.Time
 
 	outputQuota outputQuota
+	commands    runningCommands
 	// turnEnd is when the job has had the use of its newest sandbox for long enough. See acquireSandbox.
 	turnEnd time.Time
 	// opensInputFile is set once a task has opened the placeholder of a streamed input.

@@ -160,8 +160,10 @@ type Stage struct {
 	// The index of commands[0] among the job's phases.
 	FirstPhase uint32 `protobuf:"varint,1,opt,name=first_phase,json=firstPhase,proto3" json:"first_phase,omitempty"`
 	// Zero in stage 0.
-	ReducerCount  uint32   `protobuf:"varint,2,opt,name=reducer_count,json=reducerCount,proto3" json:"reducer_count,omitempty"`
-	Commands      []string `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	ReducerCount uint32   `protobuf:"varint,2,opt,name=reducer_count,json=reducerCount,proto3" json:"reducer_count,omitempty"`
+	Commands     []string `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The reducer sees the files of the previous stage, or the inputs.
+	ReadsFiles    bool `protobuf:"varint,4,opt,name=reads_files,json=readsFiles,proto3" json:"reads_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Stage) GetCommands() []string {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Stage) GetReadsFiles() bool {
+	if x != nil {
+		return x.ReadsFiles
+	}
+	return false
 }
 
 // Limits holds the limits that the user gave. Zero selects the default.
@@ -476,9 +485,24 @@ type Plan struct {
 	// Cover every key that the job reads.
 	ReadScopes []*ReadScope `protobuf:"bytes,30,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`
 	// A single reducer reads its pieces exactly, and unterminated text gains no newline.
-	JoinsBytes    bool `protobuf:"varint,15,opt,name=joins_bytes,json=joinsBytes,proto3" json:"joins_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinsBytes bool `protobuf:"varint,15,opt,name=joins_bytes,json=joinsBytes,proto3" json:"joins_bytes,omitempty"`
+	// NAME=VALUE, sorted.
+	Environment []string `protobuf:"bytes,40,rep,name=environment,proto3" json:"environment,omitempty"`
+	// The path of each element of assets in the working directory.
+	AssetNames     []string        `protobuf:"bytes,41,rep,name=asset_names,json=assetNames,proto3" json:"asset_names,omitempty"`
+	AssetSummaries []*AssetSummary `protobuf:"bytes,42,rep,name=asset_summaries,json=assetSummaries,proto3" json:"asset_summaries,omitempty"`
+	// Unset if named files lie below their task's output key.
+	PublishBucket *clusterpb.Bucket `protobuf:"bytes,43,opt,name=publish_bucket,json=publishBucket,proto3" json:"publish_bucket,omitempty"`
+	PublishPrefix string            `protobuf:"bytes,44,opt,name=publish_prefix,json=publishPrefix,proto3" json:"publish_prefix,omitempty"`
+	Overwrites    bool              `protobuf:"varint,45,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
+	ReusedJobId   string            `protobuf:"bytes,46,opt,name=reused_job_id,json=reusedJobId,proto3" json:"reused_job_id,omitempty"`
+	// Equal in two plans whose leading maps make the same of one input.
+	MapDigest []byte `protobuf:"bytes,47,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
+	// Zero unless inputs are split.
+	PieceSize       int64 `protobuf:"varint,48,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
+	RecordLineCount int64 `protobuf:"varint,49,opt,name=record_line_count,json=recordLineCount,proto3" json:"record_line_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -623,6 +647,147 @@ func (x *Plan) GetJoinsBytes() bool {
 	return false
 }
 
+func (x *Plan) GetEnvironment() []string {
+	if x != nil {
+		return x.Environment
+	}
+	return nil
+}
+
+func (x *Plan) GetAssetNames() []string {
+	if x != nil {
+		return x.AssetNames
+	}
+	return nil
+}
+
+func (x *Plan) GetAssetSummaries() []*AssetSummary {
+	if x != nil {
+		return x.AssetSummaries
+	}
+	return nil
+}
+
+func (x *Plan) GetPublishBucket() *clusterpb.Bucket {
+	if x != nil {
+		return x.PublishBucket
+	}
+	return nil
+}
+
+func (x *Plan) GetPublishPrefix() string {
+	if x != nil {
+		return x.PublishPrefix
+	}
+	return ""
+}
+
+func (x *Plan) GetOverwrites() bool {
+	if x != nil {
+		return x.Overwrites
+	}
+	return false
+}
+
+func (x *Plan) GetReusedJobId() string {
+	if x != nil {
+		return x.ReusedJobId
+	}
+	return ""
+}
+
+func (x *Plan) GetMapDigest() []byte {
+	if x != nil {
+		return x.MapDigest
+	}
+	return nil
+}
+
+func (x *Plan) GetPieceSize() int64 {
+	if x != nil {
+		return x.PieceSize
+	}
+	return 0
+}
+
+func (x *Plan) GetRecordLineCount() int64 {
+	if x != nil {
+		return x.RecordLineCount
+	}
+	return 0
+}
+
+// AssetSummary describes an object or a directory that the user named as an asset.
+type AssetSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Covers the files' relative paths and bytes.
+	Digest string `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Empty for a directory.
+	Version       string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssetSummary) Reset() {
+	*x = AssetSummary{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssetSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssetSummary) ProtoMessage() {}
+
+func (x *AssetSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssetSummary.ProtoReflect.Descriptor instead.
+func (*AssetSummary) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AssetSummary) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *AssetSummary) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AssetSummary) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *AssetSummary) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero until the inputs have been listed.
@@ -636,13 +801,14 @@ type Progress struct {
 	Waiting          string `protobuf:"bytes,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Unset if no successful task wrote to stderr, and in a checkpoint.
 	Stderr        *StderrSummary `protobuf:"bytes,9,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	ReusedCount   int64          `protobuf:"varint,30,opt,name=reused_count,json=reusedCount,proto3" json:"reused_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +820,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +833,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetInputCount() int64 {
@@ -733,6 +899,13 @@ func (x *Progress) GetStderr() *StderrSummary {
 	return nil
 }
 
+func (x *Progress) GetReusedCount() int64 {
+	if x != nil {
+		return x.ReusedCount
+	}
+	return 0
+}
+
 // StderrSummary describes the successful tasks, of all stages, that wrote to stderr.
 type StderrSummary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -747,7 +920,7 @@ type StderrSummary struct {
 
 func (x *StderrSummary) Reset() {
 	*x = StderrSummary{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +932,7 @@ func (x *StderrSummary) String() string {
 func (*StderrSummary) ProtoMessage() {}
 
 func (x *StderrSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +945,7 @@ func (x *StderrSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrSummary.ProtoReflect.Descriptor instead.
 func (*StderrSummary) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StderrSummary) GetTaskCount() int64 {
@@ -806,7 +979,7 @@ type StderrLine struct {
 
 func (x *StderrLine) Reset() {
 	*x = StderrLine{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +991,7 @@ func (x *StderrLine) String() string {
 func (*StderrLine) ProtoMessage() {}
 
 func (x *StderrLine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1004,7 @@ func (x *StderrLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrLine.ProtoReflect.Descriptor instead.
 func (*StderrLine) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StderrLine) GetText() string {
@@ -888,7 +1061,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1073,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1086,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1075,7 +1248,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1260,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1273,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Failure) GetCode() string {
@@ -1146,13 +1319,25 @@ type Result struct {
 	PartitionChecksums []uint32 `protobuf:"fixed32,7,rep,packed,name=partition_checksums,json=partitionChecksums,proto3" json:"partition_checksums,omitempty"`
 	// The end of a successful task's stderr.
 	Stderr        string `protobuf:"bytes,8,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	DurationUs    int64  `protobuf:"varint,9,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
+	PeakMemoryKib int64  `protobuf:"varint,10,opt,name=peak_memory_kib,json=peakMemoryKib,proto3" json:"peak_memory_kib,omitempty"`
+	// Of a successful task of stage 0. See computeInputFingerprint.
+	InputFingerprint uint64 `protobuf:"fixed64,11,opt,name=input_fingerprint,json=inputFingerprint,proto3" json:"input_fingerprint,omitempty"`
+	// The result was taken from an earlier job.
+	IsReused bool `protobuf:"varint,12,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
+	// Sorted by name.
+	Files []*OutputFile `protobuf:"bytes,13,rep,name=files,proto3" json:"files,omitempty"`
+	// The bytes of stderr before the part that the result has.
+	StderrOffset int64 `protobuf:"varint,14,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
+	// Set only with files, for their provenance.
+	InputVersion  string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1349,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1362,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -1236,18 +1421,140 @@ func (x *Result) GetStderr() string {
 	return ""
 }
 
+func (x *Result) GetDurationUs() int64 {
+	if x != nil {
+		return x.DurationUs
+	}
+	return 0
+}
+
+func (x *Result) GetPeakMemoryKib() int64 {
+	if x != nil {
+		return x.PeakMemoryKib
+	}
+	return 0
+}
+
+func (x *Result) GetInputFingerprint() uint64 {
+	if x != nil {
+		return x.InputFingerprint
+	}
+	return 0
+}
+
+func (x *Result) GetIsReused() bool {
+	if x != nil {
+		return x.IsReused
+	}
+	return false
+}
+
+func (x *Result) GetFiles() []*OutputFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Result) GetStderrOffset() int64 {
+	if x != nil {
+		return x.StderrOffset
+	}
+	return 0
+}
+
+func (x *Result) GetInputVersion() string {
+	if x != nil {
+		return x.InputVersion
+	}
+	return ""
+}
+
+// OutputFile is a file that a task left in its output directory.
+type OutputFile struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size     int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Names the hidden object that holds the file until it is published. Empty for a reused file that was published already.
+	StagedId      string `protobuf:"bytes,4,opt,name=staged_id,json=stagedId,proto3" json:"staged_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputFile) Reset() {
+	*x = OutputFile{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputFile) ProtoMessage() {}
+
+func (x *OutputFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
+func (*OutputFile) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OutputFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OutputFile) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *OutputFile) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *OutputFile) GetStagedId() string {
+	if x != nil {
+		return x.StagedId
+	}
+	return ""
+}
+
 // ReusedOutput is an earlier job's committed output, which a retry copies instead of running the task.
 type ReusedOutput struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blob          *blobpb.Blob           `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
-	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Blob   *blobpb.Blob           `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// Where each of the result's files lies.
+	FileBucket    *clusterpb.Bucket `protobuf:"bytes,3,opt,name=file_bucket,json=fileBucket,proto3" json:"file_bucket,omitempty"`
+	FileKeys      []string          `protobuf:"bytes,4,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1566,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1579,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -1285,6 +1592,20 @@ func (x *ReusedOutput) GetBlob() *blobpb.Blob {
 func (x *ReusedOutput) GetResult() *Result {
 	if x != nil {
 		return x.Result
+	}
+	return nil
+}
+
+func (x *ReusedOutput) GetFileBucket() *clusterpb.Bucket {
+	if x != nil {
+		return x.FileBucket
+	}
+	return nil
+}
+
+func (x *ReusedOutput) GetFileKeys() []string {
+	if x != nil {
+		return x.FileKeys
 	}
 	return nil
 }
@@ -1311,7 +1632,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1644,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1657,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -1417,7 +1738,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1750,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1763,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -1491,7 +1812,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1824,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1837,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -1579,6 +1900,8 @@ type Outcome struct {
 	// Of the result.
 	HasStderr      bool                  `protobuf:"varint,7,opt,name=has_stderr,json=hasStderr,proto3" json:"has_stderr,omitempty"`
 	StderrLastLine string                `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
+	HasFiles       bool                  `protobuf:"varint,30,opt,name=has_files,json=hasFiles,proto3" json:"has_files,omitempty"`
+	IsReused       bool                  `protobuf:"varint,31,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
 	Result         *metadatapb.NewResult `protobuf:"bytes,20,opt,name=result,proto3" json:"result,omitempty"`
 	// The agent keeps the result, and the ticket of its output, until the attempt is revoked.
 	IsRetained    bool `protobuf:"varint,21,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
@@ -1588,7 +1911,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1923,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1936,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -1672,6 +1995,20 @@ func (x *Outcome) GetStderrLastLine() string {
 	return ""
 }
 
+func (x *Outcome) GetHasFiles() bool {
+	if x != nil {
+		return x.HasFiles
+	}
+	return false
+}
+
+func (x *Outcome) GetIsReused() bool {
+	if x != nil {
+		return x.IsReused
+	}
+	return false
+}
+
 func (x *Outcome) GetResult() *metadatapb.NewResult {
 	if x != nil {
 		return x.Result
@@ -1702,7 +2039,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +2051,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +2064,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -1774,7 +2111,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +2123,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +2136,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -1819,7 +2156,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2168,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2181,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -1878,7 +2215,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2227,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2240,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -1966,7 +2303,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2315,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2328,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -2060,7 +2397,7 @@ type ShellResponse struct {
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2409,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2422,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -2141,7 +2478,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2490,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2503,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -2194,7 +2531,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2543,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2556,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -2236,17 +2573,382 @@ func (x *AssetResponse) GetData() []byte {
 	return nil
 }
 
+type LogsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Selects one input, unless empty.
+	RowKey        []byte `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	MaxSize       int64  `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogsRequest) Reset() {
+	*x = LogsRequest{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogsRequest) ProtoMessage() {}
+
+func (x *LogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
+func (*LogsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LogsRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *LogsRequest) GetRowKey() []byte {
+	if x != nil {
+		return x.RowKey
+	}
+	return nil
+}
+
+func (x *LogsRequest) GetMaxSize() int64 {
+	if x != nil {
+		return x.MaxSize
+	}
+	return 0
+}
+
+type LogsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Logs          []*TaskLog             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogsResponse) Reset() {
+	*x = LogsResponse{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogsResponse) ProtoMessage() {}
+
+func (x *LogsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
+func (*LogsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *LogsResponse) GetLogs() []*TaskLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+// TaskLog is the recent stderr of a running task.
+type TaskLog struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stage  uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	RowKey []byte                 `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	// Distinguishes the task's attempts and pieces.
+	Attempt       uint32 `protobuf:"fixed32,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Offset        int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskLog) Reset() {
+	*x = TaskLog{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskLog) ProtoMessage() {}
+
+func (x *TaskLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskLog.ProtoReflect.Descriptor instead.
+func (*TaskLog) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TaskLog) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *TaskLog) GetRowKey() []byte {
+	if x != nil {
+		return x.RowKey
+	}
+	return nil
+}
+
+func (x *TaskLog) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *TaskLog) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *TaskLog) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// PieceRequest asks the second holder of a split input to run a piece. The numbers are those of split.Piece.
+type PieceRequest struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	JobId         string                   `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Input         *metadatapb.PinnedObject `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
+	Offset        int64                    `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          int64                    `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	IsCompressed  bool                     `protobuf:"varint,5,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	HeadLineCount int64                    `protobuf:"varint,6,opt,name=head_line_count,json=headLineCount,proto3" json:"head_line_count,omitempty"`
+	TailLineCount int64                    `protobuf:"varint,7,opt,name=tail_line_count,json=tailLineCount,proto3" json:"tail_line_count,omitempty"`
+	IsFirst       bool                     `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// Count the chunk's newlines, and run nothing.
+	CountsLines   bool `protobuf:"varint,9,opt,name=counts_lines,json=countsLines,proto3" json:"counts_lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PieceRequest) Reset() {
+	*x = PieceRequest{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PieceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PieceRequest) ProtoMessage() {}
+
+func (x *PieceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
+func (*PieceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PieceRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *PieceRequest) GetInput() *metadatapb.PinnedObject {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *PieceRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PieceRequest) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *PieceRequest) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
+	}
+	return false
+}
+
+func (x *PieceRequest) GetHeadLineCount() int64 {
+	if x != nil {
+		return x.HeadLineCount
+	}
+	return 0
+}
+
+func (x *PieceRequest) GetTailLineCount() int64 {
+	if x != nil {
+		return x.TailLineCount
+	}
+	return 0
+}
+
+func (x *PieceRequest) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+func (x *PieceRequest) GetCountsLines() bool {
+	if x != nil {
+		return x.CountsLines
+	}
+	return false
+}
+
+type PieceResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LineCount int64                  `protobuf:"varint,1,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	// Unset if the piece is empty.
+	Result *Result `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// The piece's stdout, unless it is so large that it has been staged.
+	Output        []byte      `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
+	StagedOutput  *OutputFile `protobuf:"bytes,4,opt,name=staged_output,json=stagedOutput,proto3" json:"staged_output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PieceResponse) Reset() {
+	*x = PieceResponse{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PieceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PieceResponse) ProtoMessage() {}
+
+func (x *PieceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PieceResponse.ProtoReflect.Descriptor instead.
+func (*PieceResponse) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *PieceResponse) GetLineCount() int64 {
+	if x != nil {
+		return x.LineCount
+	}
+	return 0
+}
+
+func (x *PieceResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *PieceResponse) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *PieceResponse) GetStagedOutput() *OutputFile {
+	if x != nil {
+		return x.StagedOutput
+	}
+	return nil
+}
+
 var File_internal_job_jobpb_job_proto protoreflect.FileDescriptor
 
 const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/job/jobpb/job.proto\x12\n" +
-	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a*internal/metadata/metadatapb/command.proto\x1a*internal/metadata/metadatapb/records.proto\"i\n" +
+	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a*internal/metadata/metadatapb/command.proto\x1a*internal/metadata/metadatapb/records.proto\"\x8a\x01\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vfirst_phase\x18\x01 \x01(\rR\n" +
 	"firstPhase\x12#\n" +
 	"\rreducer_count\x18\x02 \x01(\rR\freducerCount\x12\x1a\n" +
-	"\bcommands\x18\x03 \x03(\tR\bcommands\"\x89\x01\n" +
+	"\bcommands\x18\x03 \x03(\tR\bcommands\x12\x1f\n" +
+	"\vreads_files\x18\x04 \x01(\bR\n" +
+	"readsFiles\"\x89\x01\n" +
 	"\x06Limits\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x01 \x01(\x04R\n" +
@@ -2267,7 +2969,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x87\x05\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xa1\b\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -2288,7 +2990,27 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vread_scopes\x18\x1e \x03(\v2\x15.mobula.job.ReadScopeR\n" +
 	"readScopes\x12\x1f\n" +
 	"\vjoins_bytes\x18\x0f \x01(\bR\n" +
-	"joinsBytes\"\xce\x02\n" +
+	"joinsBytes\x12 \n" +
+	"\venvironment\x18( \x03(\tR\venvironment\x12\x1f\n" +
+	"\vasset_names\x18) \x03(\tR\n" +
+	"assetNames\x12A\n" +
+	"\x0fasset_summaries\x18* \x03(\v2\x18.mobula.job.AssetSummaryR\x0eassetSummaries\x12=\n" +
+	"\x0epublish_bucket\x18+ \x01(\v2\x16.mobula.cluster.BucketR\rpublishBucket\x12%\n" +
+	"\x0epublish_prefix\x18, \x01(\tR\rpublishPrefix\x12\x1e\n" +
+	"\n" +
+	"overwrites\x18- \x01(\bR\n" +
+	"overwrites\x12\"\n" +
+	"\rreused_job_id\x18. \x01(\tR\vreusedJobId\x12\x1d\n" +
+	"\n" +
+	"map_digest\x18/ \x01(\fR\tmapDigest\x12\x1d\n" +
+	"\n" +
+	"piece_size\x180 \x01(\x03R\tpieceSize\x12*\n" +
+	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\"f\n" +
+	"\fAssetSummary\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"\xf1\x02\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -2300,7 +3022,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x12remote_input_count\x18\x06 \x01(\x03R\x10remoteInputCount\x12\x14\n" +
 	"\x05stage\x18\a \x01(\rR\x05stage\x12\x18\n" +
 	"\awaiting\x18\b \x01(\tR\awaiting\x121\n" +
-	"\x06stderr\x18\t \x01(\v2\x19.mobula.job.StderrSummaryR\x06stderr\"\x8f\x01\n" +
+	"\x06stderr\x18\t \x01(\v2\x19.mobula.job.StderrSummaryR\x06stderr\x12!\n" +
+	"\freused_count\x18\x1e \x01(\x03R\vreusedCount\"\x8f\x01\n" +
 	"\rStderrSummary\x12\x1d\n" +
 	"\n" +
 	"task_count\x18\x01 \x01(\x03R\ttaskCount\x125\n" +
@@ -2343,7 +3066,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xaf\x02\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xba\x04\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2353,10 +3076,28 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x13.mobula.job.FailureR\afailure\x12'\n" +
 	"\x0fpartition_sizes\x18\x06 \x03(\x03R\x0epartitionSizes\x12/\n" +
 	"\x13partition_checksums\x18\a \x03(\aR\x12partitionChecksums\x12\x16\n" +
-	"\x06stderr\x18\b \x01(\tR\x06stderr\"a\n" +
+	"\x06stderr\x18\b \x01(\tR\x06stderr\x12\x1f\n" +
+	"\vduration_us\x18\t \x01(\x03R\n" +
+	"durationUs\x12&\n" +
+	"\x0fpeak_memory_kib\x18\n" +
+	" \x01(\x03R\rpeakMemoryKib\x12+\n" +
+	"\x11input_fingerprint\x18\v \x01(\x06R\x10inputFingerprint\x12\x1b\n" +
+	"\tis_reused\x18\f \x01(\bR\bisReused\x12,\n" +
+	"\x05files\x18\r \x03(\v2\x16.mobula.job.OutputFileR\x05files\x12#\n" +
+	"\rstderr_offset\x18\x0e \x01(\x03R\fstderrOffset\x12#\n" +
+	"\rinput_version\x18\x0f \x01(\tR\finputVersion\"m\n" +
+	"\n" +
+	"OutputFile\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1b\n" +
+	"\tstaged_id\x18\x04 \x01(\tR\bstagedId\"\xb7\x01\n" +
 	"\fReusedOutput\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12*\n" +
-	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\"\xde\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x127\n" +
+	"\vfile_bucket\x18\x03 \x01(\v2\x16.mobula.cluster.BucketR\n" +
+	"fileBucket\x12\x1b\n" +
+	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\"\xde\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -2380,7 +3121,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04plan\x18\x04 \x01(\v2\x10.mobula.job.PlanR\x04plan\x128\n" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12:\n" +
-	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\x80\x03\n" +
+	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\xba\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -2391,7 +3132,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vreplacement\x18\x06 \x01(\v2\x10.mobula.job.TaskR\vreplacement\x12\x1d\n" +
 	"\n" +
 	"has_stderr\x18\a \x01(\bR\thasStderr\x12(\n" +
-	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\x122\n" +
+	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\x12\x1b\n" +
+	"\thas_files\x18\x1e \x01(\bR\bhasFiles\x12\x1b\n" +
+	"\tis_reused\x18\x1f \x01(\bR\bisReused\x122\n" +
 	"\x06result\x18\x14 \x01(\v2\x1a.mobula.metadata.NewResultR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\"\xc5\x01\n" +
@@ -2435,7 +3178,35 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\";\n" +
 	"\rAssetResponse\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\aR\x06parent\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data*\x80\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"X\n" +
+	"\vLogsRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x17\n" +
+	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x19\n" +
+	"\bmax_size\x18\x03 \x01(\x03R\amaxSize\"7\n" +
+	"\fLogsResponse\x12'\n" +
+	"\x04logs\x18\x01 \x03(\v2\x13.mobula.job.TaskLogR\x04logs\"~\n" +
+	"\aTaskLog\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
+	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\aR\aattempt\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xb9\x02\n" +
+	"\fPieceRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
+	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x12#\n" +
+	"\ris_compressed\x18\x05 \x01(\bR\fisCompressed\x12&\n" +
+	"\x0fhead_line_count\x18\x06 \x01(\x03R\rheadLineCount\x12&\n" +
+	"\x0ftail_line_count\x18\a \x01(\x03R\rtailLineCount\x12\x19\n" +
+	"\bis_first\x18\b \x01(\bR\aisFirst\x12!\n" +
+	"\fcounts_lines\x18\t \x01(\bR\vcountsLines\"\xaf\x01\n" +
+	"\rPieceResponse\x12\x1d\n" +
+	"\n" +
+	"line_count\x18\x01 \x01(\x03R\tlineCount\x12*\n" +
+	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x12\x16\n" +
+	"\x06output\x18\x03 \x01(\fR\x06output\x12;\n" +
+	"\rstaged_output\x18\x04 \x01(\v2\x16.mobula.job.OutputFileR\fstagedOutput*\x80\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x10STATE_SUBMITTING\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x01\x12\x11\n" +
@@ -2465,7 +3236,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -2475,67 +3246,82 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*ReadScope)(nil),               // 5: mobula.job.ReadScope
 	(*OutputQuota)(nil),             // 6: mobula.job.OutputQuota
 	(*Plan)(nil),                    // 7: mobula.job.Plan
-	(*Progress)(nil),                // 8: mobula.job.Progress
-	(*StderrSummary)(nil),           // 9: mobula.job.StderrSummary
-	(*StderrLine)(nil),              // 10: mobula.job.StderrLine
-	(*Record)(nil),                  // 11: mobula.job.Record
-	(*Failure)(nil),                 // 12: mobula.job.Failure
-	(*Result)(nil),                  // 13: mobula.job.Result
-	(*ReusedOutput)(nil),            // 14: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 15: mobula.job.Task
-	(*Assignment)(nil),              // 16: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 17: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 18: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 19: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 20: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 21: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 22: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 23: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 24: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 25: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 26: mobula.job.AssetResponse
-	(*metadatapb.NamedKey)(nil),     // 27: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 28: mobula.cluster.Bucket
-	(*blobpb.Blob)(nil),             // 29: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 30: mobula.metadata.PinnedObject
-	(*metadatapb.NewResult)(nil),    // 31: mobula.metadata.NewResult
+	(*AssetSummary)(nil),            // 8: mobula.job.AssetSummary
+	(*Progress)(nil),                // 9: mobula.job.Progress
+	(*StderrSummary)(nil),           // 10: mobula.job.StderrSummary
+	(*StderrLine)(nil),              // 11: mobula.job.StderrLine
+	(*Record)(nil),                  // 12: mobula.job.Record
+	(*Failure)(nil),                 // 13: mobula.job.Failure
+	(*Result)(nil),                  // 14: mobula.job.Result
+	(*OutputFile)(nil),              // 15: mobula.job.OutputFile
+	(*ReusedOutput)(nil),            // 16: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 17: mobula.job.Task
+	(*Assignment)(nil),              // 18: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 19: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 20: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 21: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 22: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 23: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 24: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 25: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 26: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 27: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 28: mobula.job.AssetResponse
+	(*LogsRequest)(nil),             // 29: mobula.job.LogsRequest
+	(*LogsResponse)(nil),            // 30: mobula.job.LogsResponse
+	(*TaskLog)(nil),                 // 31: mobula.job.TaskLog
+	(*PieceRequest)(nil),            // 32: mobula.job.PieceRequest
+	(*PieceResponse)(nil),           // 33: mobula.job.PieceResponse
+	(*metadatapb.NamedKey)(nil),     // 34: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 35: mobula.cluster.Bucket
+	(*blobpb.Blob)(nil),             // 36: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 37: mobula.metadata.PinnedObject
+	(*metadatapb.NewResult)(nil),    // 38: mobula.metadata.NewResult
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	27, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	28, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	28, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	34, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	35, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	35, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
-	9,  // 7: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	10, // 8: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	7,  // 9: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 10: mobula.job.Record.state:type_name -> mobula.job.State
-	8,  // 11: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	12, // 12: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	29, // 13: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	13, // 14: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	30, // 15: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	30, // 16: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	14, // 17: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	12, // 18: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 19: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	16, // 20: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 21: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	1,  // 22: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	15, // 23: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	31, // 24: mobula.job.Outcome.result:type_name -> mobula.metadata.NewResult
-	18, // 25: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 26: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	15, // 27: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	12, // 28: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 29: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	8,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
+	35, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	10, // 9: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	11, // 10: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	7,  // 11: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 12: mobula.job.Record.state:type_name -> mobula.job.State
+	9,  // 13: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	13, // 14: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	15, // 15: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	36, // 16: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	14, // 17: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	35, // 18: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	37, // 19: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	37, // 20: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	16, // 21: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	13, // 22: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 23: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	18, // 24: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 25: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	1,  // 26: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	17, // 27: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	38, // 28: mobula.job.Outcome.result:type_name -> mobula.metadata.NewResult
+	20, // 29: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 30: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	17, // 31: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	13, // 32: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 33: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	31, // 34: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	37, // 35: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	14, // 36: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	15, // 37: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -2549,7 +3335,7 @@ func file_internal_job_jobpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

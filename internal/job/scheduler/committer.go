@@ -21,12 +21,14 @@ var batchCounter = counter.Get("result_batches")
 // sendBatch commits a batch of the stage's results, however long that takes, and returns it to the machine.
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
-	err := r.retryTransient(func() error {
-		err := r.commitResults(stage, batch)
-		if rpc.IsTransient(err) {
-			r.post(func() { r.machine.recordWaiting(fmt.Sprintf("the scheduler cannot commit an output: %v", err)) })
-		}
-		return err
+	err := r.commitWithFiles(stage, batch, func() error {
+		return r.retryTransient(func() error {
+			err := r.commitResults(stage, batch)
+			if rpc.IsTransient(err) {
+				r.post(func() { r.machine.recordWaiting(fmt.Sprintf("the scheduler cannot commit an output: %v", err)) })
+			}
+			return err
+		})
 	})
 	switch {
 	case errors.Is(err, metadata.ErrJobRevision):

@@ -29,8 +29,9 @@ var errSuperseded = errors.New("another scheduler has claimed the job")
 // runner connects one job's machine to the network. The machine and the fields after it belong
 // to the goroutine of runLoop; other goroutines reach them through post and query.
 type runner struct {
-	objects *object.Service
-	quotas  *taskQuotas
+	objects   *object.Service
+	quotas    *taskQuotas
+	publisher *job.Publisher
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
 	ctx     context.Context
@@ -64,6 +65,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
+	r.publisher = job.NewPublisher(objects, claim.Plan, r.retryTransient)
 	r.machine.retryCount = claim.Progress.GetRetryCount()
 	if claim.CancelRequested {
 		r.cancelTasks()
@@ -269,7 +271,7 @@ func (r *runner) getProgress() *jobpb.Progress {
 	}
 	return &jobpb.Progress{
 		InputCount: r.inputCount, SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
-		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage,
+		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
 		Waiting: cmp.Or(r.machine.describeWaiting(), r.describeQuotaWait()), Stderr: r.machine.stderr.Summarize(),
 	}
 }

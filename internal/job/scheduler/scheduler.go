@@ -32,6 +32,7 @@ const (
 	scanInterval       = 5 * time.Second
 	scanTimeout        = 10 * time.Second
 	orphanScanInterval = time.Minute
+	sweepInterval      = 10 * time.Minute
 	// maxCleanupCount bounds the jobs that one scan cleans up at once.
 	maxCleanupCount = 16
 	// listingTimeout bounds the wait of a status request for the input count.
@@ -47,6 +48,7 @@ type Scheduler struct {
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
 	// lastOrphanScan belongs to the goroutine of runScans.
+	lastSweep      time.Time
 	lastOrphanScan time.Time
 	quotas         *taskQuotas
 
@@ -251,6 +253,14 @@ func (s *Scheduler) scanJobs() error {
 		group.Go(func() error {
 			return job.ReleaseOrphanSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
 				return !isReferenced[snapshotID] && job.ChooseScheduler(s.objects.Member, snapshotID, "") == s.self
+			})
+		})
+	}
+	if time.Since(s.lastSweep) > sweepInterval {
+		s.lastSweep = time.Now()
+		group.Go(func() error {
+			return job.SweepIntermediates(ctx, s.objects.Metadata, time.Now(), func(jobID string) bool {
+				return job.ChooseScheduler(s.objects.Member, jobID, "") == s.self
 			})
 		})
 	}

@@ -157,6 +157,7 @@ func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 	var counts stageCounts
 	if r.initial.Epoch > 1 {
 		err := r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
+			var rowsWithFiles []*metadatapb.TaskResult
 			for _, row := range rows {
 				outcome, err := job.NewCommittedOutcome(row)
 				if err != nil {
@@ -167,8 +168,11 @@ func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 				if outcome.HasStderr {
 					r.post(func() { r.machine.stderr.Add(outcome) })
 				}
+				if outcome.HasFiles {
+					rowsWithFiles = append(rowsWithFiles, row)
+				}
 			}
-			return nil
+			return r.finishPublications(stage, rowsWithFiles)
 		})
 		if err != nil {
 			return nil, err
@@ -187,7 +191,7 @@ func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 // addInputTasks streams the inputs without a row to the machine, while the shards are being scanned.
 func (r *runner) addInputTasks(finished map[string]struct{}) error {
 	plan := r.initial.Plan
-	reusable, err := r.listReusableOutputs()
+	reusable, err := job.ListReusableOutputs(r.ctx, r.objects.Metadata, r.initial)
 	if err != nil {
 		return err
 	}
@@ -200,11 +204,8 @@ func (r *runner) addInputTasks(finished map[string]struct{}) error {
 				if _, isFinished := finished[string(rowKey)]; isFinished {
 					continue
 				}
-				if encoded := reusable[string(rowKey)]; encoded != nil {
-					task.Reused = &jobpb.ReusedOutput{}
-					if err := task.Reused.UnmarshalVT(encoded); err != nil {
-						return err
-					}
+				if err := reusable.Attach(rowKey, task); err != nil {
+					return err
 				}
 			}
 			specs = append(specs, newTaskSpec(task))
@@ -226,33 +227,6 @@ func (r *runner) addInputTasks(finished map[string]struct{}) error {
 		markListed()
 	}
 	return err
-}
-
-// listReusableOutputs returns, by row key, each intact output of the job that this one retries as an encoded jobpb.ReusedOutput.
-func (r *runner) listReusableOutputs() (map[string][]byte, error) {
-	if r.initial.RetryOfId == "" {
-		return nil, nil
-	}
-	reusable := map[string][]byte{}
-	err := r.objects.Metadata.ScanResults(r.ctx, r.initial.RetryOfId, 0, true, func(rows []*metadatapb.TaskResult) error {
-		for _, row := range rows {
-			if row.Output == nil {
-				continue
-			}
-			result, err := job.DecodeResult(row)
-			if err != nil {
-				return err
-			}
-			if reusable[string(row.Task)], err = (&jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result}).MarshalVT(); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if errors.Is(err, metadata.ErrNoSuchJob) {
-		return nil, nil
-	}
-	return reusable, err
 }
 
 func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upstream stageCounts, upstreamFailure *jobpb.Failure) {
@@ -289,6 +263,7 @@ func (r *runner) endJob() error {
 		return err
 	}
 	final, err := r.updateRecord(func(record *jobpb.Record) {
+		record.Error = r.publisher.GetFailure()
 		markEnded(record, progress, counts)
 		record.EndedUnixMs = time.Now().UnixMilli()
 	})
@@ -305,6 +280,7 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 	record.Progress = &jobpb.Progress{
 		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
 		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
+		ReusedCount: progress.ReusedCount,
 	}
 	hasFailure := false
 	for stage := range uint32(len(record.Plan.Stages)) {

@@ -115,7 +115,7 @@ type exchange struct {
 }
 
 // stageCounts counts the rows of a stage.
-type stageCounts struct{ succeeded, failed, remote int64 }
+type stageCounts struct{ succeeded, failed, remote, reused int64 }
 
 func (c *stageCounts) add(outcome *jobpb.Outcome) {
 	if outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_FAILED {
@@ -125,5 +125,8 @@ func (c *stageCounts) add(outcome *jobpb.Outcome) {
 	}
 	if outcome.RemoteInput {
 		c.remote++
+	}
+	if outcome.IsReused {
+		c.reused++
 	}
 }

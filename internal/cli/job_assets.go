@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/minio/crc64nvme"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+)
+
+const maxAssetUploadCount = 16
+
+// assetFile is a local file of an asset.
+type assetFile struct {
+	path string
+	// name is the path at which tasks see the file.
+	name string
+	info os.FileInfo
+
+	digest   []byte
+	checksum uint64
+}
+
+// resolveAssets uploads the local ones among assets, unless dryRun is set, and returns the stored ones.
+func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, error) {
+	var resolved []api.Asset
+	getBucket := sync.OnceValues(func() (string, error) { return in.client.EnsureUserBucket(in.ctx) })
+	for _, asset := range assets {
+		if isURL(asset) {
+			if !strings.HasSuffix(asset, "/") {
+				warnAboutAssetText(in, asset)
+			}
+			resolved = append(resolved, api.Asset{URL: asset})
+			continue
+		}
+		path, err := filepath.Abs(asset)
+		if err != nil {
+			return nil, err
+		}
+		files, err := listAssetFiles(asset, filepath.Base(path), nil)
+		if err != nil {
+			return nil, fmt.Errorf("--asset: %w", err)
+		} else if len(files) == 0 {
+			return nil, fmt.Errorf("--asset %s has no files", asset)
+		}
+		for _, file := range files {
+			warnAboutAssetText(in, file.path)
+		}
+		if dryRun {
+			continue
+		}
+		bucket, err := getBucket()
+		if err != nil {
+			return nil, err
+		}
+		stored, err := uploadAsset(in, files, bucket)
+		if err != nil {
+			return nil, prefixError("--asset "+asset, err)
+		}
+		resolved = append(resolved, api.Asset{URL: stored.String()})
+	}
+	return resolved, nil
+}
+
+// listAssetFiles returns the file at path, or those below it in the order of their names. It follows symbolic links.
+func listAssetFiles(path, name string, ancestors []os.FileInfo) (files []*assetFile, err error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case info.Mode().IsRegular():
+		return []*assetFile{{path: path, name: name, info: info}}, nil
+	case !info.IsDir():
+		return nil, fmt.Errorf("%s is not a regular file or a directory", path)
+	case slices.ContainsFunc(ancestors, func(ancestor os.FileInfo) bool { return os.SameFile(ancestor, info) }):
+		return nil, fmt.Errorf("%s is a link to a directory that contains it", path)
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		inner, err := listAssetFiles(filepath.Join(path, entry.Name()), name+"/"+entry.Name(), append(ancestors, info))
+		if err != nil {
+			return nil, err
+		}
+		if files = append(files, inner...); len(files) > api.MaxAssetFileCount {
+			return nil, fmt.Errorf("%s has more than the limit of %d files; pack it with tar and unpack it with --init", path, api.MaxAssetFileCount)
+		}
+	}
+	return files, err
+}
+
+func visitAssetFiles(files []*assetFile, visit func(file *assetFile, content *os.File) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxAssetUploadCount)
+	for _, file := range files {
+		group.Go(func() error {
+			content, err := os.Open(file.path)
+			if err != nil {
+				return err
+			}
+			defer content.Close()
+			return visit(file, content)
+		})
+	}
+	return group.Wait()
+}
+
+// uploadAsset stores a file or a directory under the hash of its content, so it is uploaded once and no other job's asset is replaced.
+func uploadAsset(in *invocation, files []*assetFile, bucket string) (objectName, error) {
+	err := visitAssetFiles(files, func(file *assetFile, content *os.File) error {
+		hash, sum := sha256.New(), crc64nvme.New()
+		_, err := io.Copy(io.MultiWriter(hash, sum), content)
+		file.digest, file.checksum = hash.Sum(nil), sum.Sum64()
+		return err
+	})
+	if err != nil {
+		return objectName{}, err
+	}
+	digest := files[0].digest
+	name, _, isDirectory := strings.Cut(files[0].name, "/")
+	if isDirectory {
+		hash := sha256.New()
+		for _, file := range files {
+			fmt.Fprintf(hash, "%x %q\n", file.digest, file.name)
+		}
+		digest, name = hash.Sum(nil), name+"/"
+	}
+	root := fmt.Sprintf("assets/%x/", digest)
+	progress := newProgressBar(in.stderr, formatBytes)
+	defer progress.close()
+	return objectName{bucket, root + name}, visitAssetFiles(files, func(file *assetFile, content *os.File) error {
+		key, size := root+file.name, file.info.Size()
+		if stored, err := in.client.StatRecord(in.ctx, bucket, key); err == nil && stored.Size == size && stored.Checksum == api.FormatChecksum(file.checksum) {
+			return nil
+		}
+		progress.addTotal(size)
+		options := client.UploadOptions{OnProgress: progress.addProgress, BeforeCommit: func() error { return checkUnchanged(content, file.info) }}
+		_, err := in.client.Upload(in.ctx, bucket, key, content, size, options)
+		return err
+	})
+}

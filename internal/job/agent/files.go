@@ -1,0 +1,155 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+// maxFileTransferCount bounds the files that one task stores or fetches at once.
+const maxFileTransferCount = 16
+
+const workFilesNote = "mobula: the task printed nothing and left files only in its working directory, which is discarded; write them to $MOBULA_OUTPUT_DIR\n"
+
+func transferFiles(ctx context.Context, count int, transfer func(ctx context.Context, index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxFileTransferCount)
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return transfer(groupContext, index) })
+	}
+	return cmp.Or(group.Wait(), context.Cause(ctx))
+}
+
+// addReport takes over the report of one of the task's commands.
+func (e *execution) addReport(report *sandbox.Report) {
+	e.peakMemoryBytes, e.stderrSize = max(e.peakMemoryBytes, report.PeakMemoryBytes), e.stderrSize+report.StderrSize
+	e.leftWorkFiles = report.LeftWorkFiles
+	for _, file := range report.Files {
+		e.files = append(e.files, file)
+		e.cleanups = append(e.cleanups, func() { _ = os.Remove(file.Path) })
+	}
+	if report.SkippedFile != "" {
+		e.notes += fmt.Sprintf("mobula: %q in $MOBULA_OUTPUT_DIR is not a regular file, and is not stored\n", report.SkippedFile)
+	}
+}
+
+// stageFiles stores the files of a successful task, and lists them in result, or fails it.
+func (e *execution) stageFiles(result *jobpb.Result) error {
+	t := e.attempt
+	var names []string
+	for _, file := range e.stagedFiles {
+		names = append(names, file.Name)
+	}
+	for _, file := range e.files {
+		names = append(names, file.Name)
+	}
+	if result.Failure = job.CheckFileNames(e.plan, &t.task, names); result.Failure != nil {
+		return nil
+	}
+	files := make([]*jobpb.OutputFile, len(e.files))
+	err := transferFiles(t.ctx, len(files), func(ctx context.Context, index int) (err error) {
+		files[index], err = e.agent.stageFile(ctx, t, e.files[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	result.Files = append(files, e.stagedFiles...)
+	slices.SortFunc(result.Files, func(first, second *jobpb.OutputFile) int { return cmp.Compare(first.Name, second.Name) })
+	return nil
+}
+
+// stageFile outlasts the outage of a site, so that finished work is not repeated.
+func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File) (*jobpb.OutputFile, error) {
+	content, err := os.Open(file.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	info, err := content.Stat()
+	if err != nil {
+		return nil, err
+	}
+	for lastOutage := time.Now(); ; {
+		staged, err := job.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, io.NewSectionReader(content, 0, info.Size()), info.Size())
+		if !rpc.IsTransient(err) {
+			return staged, err
+		}
+		if code := rpc.GetCode(err); code == rpc.SiteUnreachable || code == rpc.NoMajority {
+			lastOutage = time.Now()
+		}
+		a.reportWaiting(t.job, err)
+		if time.Since(lastOutage) > storeTimeout || wait.Sleep(ctx, storeRetryInterval) != nil {
+			return nil, err
+		}
+	}
+}
+
+// reuseResult returns the result of t.task.Reused as this task's. If it fails, it has written nothing that counts.
+func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
+	reused := t.task.Reused
+	result := proto.CloneOf(reused.Result)
+	result.IsReused, result.RemoteInput = true, false
+	names := make([]string, len(result.Files))
+	err := transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
+		names[index] = result.Files[index].Name
+		result.Files[index], err = job.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
+		return err
+	})
+	if err == nil {
+		err = a.copyReusedOutput(t.ctx, reused, output)
+	}
+	switch {
+	case rpc.IsTransient(err) && len(names) > 0 && t.job.plan.PublishBucket != nil:
+		// To run instead would make the task's files conflict with the ones that it could have reused.
+		return nil, err
+	case err != nil || job.CheckFileNames(t.job.plan, &t.task, names) != nil:
+		replacement := proto.CloneOf(&t.task)
+		replacement.Reused = nil
+		return nil, replacementError{replacement}
+	}
+	return result, nil
+}
+
+// runFileReducer runs a reduce task that reads files. Its stdin has the previous commands' outputs, as any reducer's.
+func (e *execution) runFileReducer(output io.Writer) (*jobpb.Failure, error) {
+	sources, err := job.ListReduceFiles(e.ctx, e.agent.config.Objects, e.plan, &e.attempt.task)
+	if err != nil {
+		return nil, err
+	}
+	task := sandbox.Task{InputTree: make([]sandbox.File, len(sources))}
+	spools := make([]*spool, len(sources))
+	for index := range sources {
+		spools[index] = e.newSpool()
+	}
+	err = transferFiles(e.ctx, len(sources), func(ctx context.Context, index int) error {
+		file := spools[index]
+		// The files go to disk, because all small ones together may exceed the node's memory.
+		if err := file.moveToDisk(); err != nil {
+			return err
+		}
+		task.InputTree[index] = file.getFile(sources[index].Name)
+		return errors.Join(sources[index].CopyTo(ctx, file), file.finish(0o444))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !job.IsPassThrough(e.plan, e.attempt.task.Stage-1) {
+		task.Stdin = e.startReduceInput()
+	}
+	return e.runCommands(task, output)
+}

@@ -1,0 +1,195 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/split"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// acquireIdleSlot takes a slot for a piece if no task waits for it, and returns its release or nil.
+func (a *Agent) acquireIdleSlot(j *jobState) (release func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, other := range a.jobs {
+		if len(other.queue) > 0 {
+			return nil
+		}
+	}
+	if j.ctx.Err() != nil || !a.ledger.used.add(j.getCharge(a.ledger.capacity)).fitsIn(a.ledger.capacity) {
+		return nil
+	}
+	charge := a.ledger.acquire(j)
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.ledger.release(j, charge)
+		a.startAttempts()
+	}
+}
+
+// getPieceName returns the input's base name without the suffix of its compression.
+func getPieceName(key string) string {
+	name := job.GetFileName(key)
+	for _, suffix := range []string{".gz", ".bgz", ".bgzf"} {
+		if stem, hasSuffix := strings.CutSuffix(name, suffix); hasSuffix {
+			return stem
+		}
+	}
+	return name
+}
+
+// runPiece serves request from file, or from input if the piece has been cut already, and removes input. The caller holds a slot.
+func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceRequest, file *io.SectionReader, input *spool) (response *jobpb.PieceResponse, output *spool, err error) {
+	response = &jobpb.PieceResponse{}
+	piece := split.Piece{
+		Chunk:         split.Chunk{Offset: request.Offset, Size: request.Size, IsCompressed: request.IsCompressed},
+		HeadLineCount: request.HeadLineCount, TailLineCount: request.TailLineCount,
+	}
+	if request.CountsLines {
+		response.LineCount, err = split.CountLines(file, piece.Chunk)
+		return response, nil, err
+	}
+	if input == nil {
+		input = a.newSpool()
+		err = split.CopyPiece(contextWriter{ctx, input}, file, piece)
+	}
+	defer input.remove()
+	if err = errors.Join(err, input.finish(0o444)); err != nil {
+		return nil, nil, err
+	}
+	output = a.newSpool()
+	// An empty input runs once, as it does unsplit.
+	if content := input.getFile(getPieceName(request.Input.Key)); request.IsFirst || content.Path != "" || len(content.Data) > 0 {
+		t := &attempt{job: j, task: jobpb.Task{Input: request.Input}, ctx: ctx}
+		response.Result, err = (&execution{agent: a, attempt: t, plan: j.plan, ctx: ctx, piece: &content}).produceOutput(output)
+	}
+	if err = errors.Join(err, output.finish(0o444)); err != nil {
+		output.remove()
+		return nil, nil, err
+	}
+	return response, output, nil
+}
+
+// joinJob returns the job's state on this node. Any storage node may ask for a piece, so the plan comes from the job's record.
+func (a *Agent) joinJob(ctx context.Context, id string) (*jobState, error) {
+	var plan *jobpb.Plan
+	for {
+		a.mutex.Lock()
+		j := a.jobs[id]
+		if j == nil && plan != nil && a.ctx.Err() == nil {
+			j = a.addJob(plan)
+			j.closeSession()
+		}
+		if j != nil && j.session == 0 {
+			j.lastContact = time.Now()
+		}
+		a.mutex.Unlock()
+		if j != nil && j.plan.PieceSize > 0 {
+			return j, nil
+		}
+		if j != nil || plan != nil {
+			return nil, rpc.Errorf(rpc.NotReady, "node %s runs no pieces of job %s", a.self.Name, id)
+		}
+		record, err := job.GetRecord(ctx, a.config.Objects.Metadata, id)
+		if err != nil {
+			return nil, err
+		}
+		if plan = record.Plan; record.State != jobpb.State_STATE_RUNNING {
+			return nil, rpc.Errorf(rpc.Absent, "job %s is not running", id)
+		}
+	}
+}
+
+// handleRunPiece runs a piece of another node's task on this node's copy. After any error that node runs the piece itself.
+func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb.PieceRequest) (*jobpb.PieceResponse, error) {
+	j, err := a.joinJob(ctx, request.JobId)
+	if err != nil {
+		return nil, err
+	}
+	release := a.acquireIdleSlot(j)
+	if release == nil {
+		return nil, rpc.Errorf(rpc.Overloaded, "node %s has no idle slot", a.self.Name)
+	}
+	defer release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(j.ctx, cancel)()
+
+	source := request.Input.GetObject().GetBlob()
+	id := a.findLocalCopy(source)
+	if id == nil {
+		return nil, rpc.Errorf(rpc.Absent, "node %s has no copy of the input", a.self.Name)
+	}
+	var response *jobpb.PieceResponse
+	var output *spool
+	run := func(content io.ReaderAt) (err error) {
+		response, output, err = a.runPiece(ctx, j, request, io.NewSectionReader(content, 0, source.Size), nil)
+		return err
+	}
+	if source.Size > blob.MaxSmallSize {
+		err = a.readVerified(ctx, id, run)
+	} else if data, readErr := a.config.Store.ReadSmall(id); readErr != nil || int64(len(data)) != source.Size {
+		err = errors.Join(errUnreadable, readErr)
+	} else {
+		err = run(bytes.NewReader(data))
+	}
+	if output == nil {
+		return response, err
+	}
+	defer output.remove()
+	if file := output.getFile("stdout"); err == nil && file.Path != "" {
+		response.StagedOutput, err = a.stageFile(ctx, &attempt{job: j}, file)
+	} else {
+		response.Output = file.Data
+	}
+	return response, err
+}
+
+// readVerified calls read with a large copy, and then verifies the range that it has read.
+func (a *Agent) readVerified(ctx context.Context, id *blobpb.WriteID, read func(io.ReaderAt) error) error {
+	file, err := a.config.Store.OpenFile(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	handle, err := os.Open(file.Path)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	recorder := &rangeRecorder{file: handle, start: math.MaxInt64}
+	if err := read(recorder); err != nil || recorder.end == 0 {
+		return err
+	}
+	return file.Verify(ctx, recorder.start, recorder.end-recorder.start)
+}
+
+// rangeRecorder notes the range that covers all reads. A short read is a damaged copy, since the caller knows the size.
+type rangeRecorder struct {
+	file       *os.File
+	start, end int64
+}
+
+func (r *rangeRecorder) ReadAt(data []byte, offset int64) (int, error) {
+	r.start, r.end = min(r.start, offset), max(r.end, offset+int64(len(data)))
+	return r.file.ReadAt(data, offset)
+}
+
+// runPieceCommands runs the leading maps over e.piece.
+func (e *execution) runPieceCommands(output io.Writer) (*jobpb.Failure, error) {
+	input := e.attempt.task.Input
+	return e.runCommands(sandbox.Task{Input: e.piece, InputURL: job.FormatURL(e.plan, input.BucketId, input.Key)}, output)
+}

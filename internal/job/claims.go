@@ -1,0 +1,109 @@
+package job
+
+// Jobs that publish without overwriting exclude each other with claims. A claim is a hidden object that holds its job's ID, and
+// that exists from before a result's commit until its files are published. One that a crash has left is void once its job has ended.
+
+import (
+	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	claimPrefix = "claims/"
+	// Up to maxOrderedClaimCount files are claimed one by one, in the order of their names, so that one of two equal tasks wins all.
+	maxOrderedClaimCount = 32
+)
+
+func getClaimKey(target fileLocation) string {
+	return fmt.Sprintf("%s%.16x", claimPrefix, sha256.Sum256(fmt.Appendf(nil, "%d/%s", target.bucket.Id, target.key)))
+}
+
+func (p *Publication) needsClaims() bool { return p.plan.PublishBucket != nil && !p.plan.Overwrites }
+
+func (p *Publication) claimKeys(ctx context.Context) error {
+	if !p.needsClaims() {
+		return nil
+	}
+	limit := 1
+	if len(p.files) > maxOrderedClaimCount {
+		limit = maxConcurrentFileCount
+	}
+	return p.visitFiles(ctx, limit, func(file *jobpb.OutputFile, target fileLocation) error {
+		if file.StagedId == "" {
+			return nil
+		}
+		return p.claimKey(ctx, target)
+	})
+}
+
+func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
+	for condition := (&metadatapb.Condition{MustNotExist: true}); ; {
+		err := p.putClaim(ctx, getClaimKey(target), condition)
+		if !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey) {
+			return err
+		}
+		claim, err := findObject(ctx, p.objects, fileLocation{intermediateBucket, getClaimKey(target)})
+		holderID := string(claim.GetBlob().GetData())
+		if err != nil || holderID == p.plan.Id {
+			return err
+		}
+		if condition = (&metadatapb.Condition{MustNotExist: true}); claim == nil {
+			continue
+		}
+		holder, err := GetRecord(ctx, p.objects.Metadata, holderID)
+		if err == nil && !HasEnded(holder) {
+			return newConflictError("%s is being published by another job; --overwrite allows replacing it", target)
+		}
+		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
+			return err
+		}
+		condition = &metadatapb.Condition{Etag: claim.FormatETag()}
+	}
+}
+
+func (p *Publication) putClaim(ctx context.Context, key string, condition *metadatapb.Condition) error {
+	records, data := p.objects.Metadata, []byte(p.plan.Id)
+	ticket := records.OpenTicket(records.ComputeShard(intermediateBucket.Id, key))
+	defer ticket.Close()
+	digest := md5.Sum(data)
+	claim := &metadatapb.Object{Key: key, Md5: digest[:], Blob: &blobpb.Blob{Id: ticket.ID, Size: int64(len(data)), Checksum: checksum.Compute(data), Data: data}}
+	return p.objects.WithBucket(ctx, intermediateBucket, func(ctx context.Context, bucket *metadatapb.BucketRef) error {
+		return records.PutObject(ctx, ticket, bucket, claim, condition)
+	})
+}
+
+// releaseClaims deletes the job's claims on the keys that no other publication of the job holds.
+func (p *Publication) releaseClaims(ctx context.Context) error {
+	if !p.needsClaims() {
+		return nil
+	}
+	digest := md5.Sum([]byte(p.plan.Id))
+	return p.visitFiles(ctx, maxConcurrentFileCount, func(_ *jobpb.OutputFile, target fileLocation) error {
+		p.mutex.Lock()
+		holder := p.holders[target.key]
+		p.mutex.Unlock()
+		if holder != p && p.isReserved {
+			return nil
+		}
+		// A successor repeats this for every earlier result, and a read costs far less than a delete.
+		claim, err := findObject(ctx, p.objects, fileLocation{intermediateBucket, getClaimKey(target)})
+		if string(claim.GetBlob().GetData()) != p.plan.Id {
+			return err
+		}
+		err = p.objects.DeleteObject(ctx, intermediateBucket, getClaimKey(target), &metadatapb.Condition{Etag: hex.EncodeToString(digest[:])})
+		if errors.Is(err, metadata.ErrPreconditionFailed) || errors.Is(err, metadata.ErrNoSuchKey) {
+			return nil
+		}
+		return err
+	})
+}

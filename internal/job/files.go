@@ -1,0 +1,238 @@
+package job
+
+// A task's named files take three steps. Its node stages them as hidden objects, and lists them in its result. The scheduler
+// reserves their keys and commits the result, or a failure if it cannot. Then it publishes them, as does any successor.
+// So only the attempt that counts ever has a visible file. See publisher.go and journal/named-files.md.
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+const (
+	// A task's result lists its files, so these bound a row.
+	maxFileCount     = 10_000
+	maxFileNamesSize = 1 << 20
+	stagedIDLength   = 20
+)
+
+// fileLocation is the bucket and key of a file's object.
+type fileLocation struct {
+	bucket *clusterpb.Bucket
+	key    string
+}
+
+func (l fileLocation) String() string {
+	if l.bucket.Id == intermediateBucket.Id {
+		return "intermediate file " + l.key
+	}
+	return location{l.bucket.Name, l.key}.String()
+}
+
+func getStagedLocation(plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) fileLocation {
+	return fileLocation{intermediateBucket, getStageRoot(plan, stage) + "files/" + file.StagedId}
+}
+
+func getStageRoot(plan *jobpb.Plan, stage uint32) string {
+	return getIntermediateRoot(plan) + strconv.Itoa(int(stage)) + "/"
+}
+
+// keepsFilesHidden reports whether the stage's files stay staged, because only the next stage reads them.
+func keepsFilesHidden(plan *jobpb.Plan, stage uint32) bool {
+	return plan.PublishBucket == nil && isReadAsFiles(plan, stage)
+}
+
+// getFileLocation returns where a file of the committed result of the task with rowKey lies.
+func getFileLocation(plan *jobpb.Plan, stage uint32, rowKey []byte, file *jobpb.OutputFile) fileLocation {
+	switch {
+	case plan.PublishBucket != nil:
+		return fileLocation{plan.PublishBucket, plan.PublishPrefix + file.Name}
+	case keepsFilesHidden(plan, stage):
+		return getStagedLocation(plan, stage, file)
+	case stage > 0:
+		return fileLocation{plan.OutputBucket, getFinalKey(plan, &jobpb.Task{Stage: stage, Reducer: binary.BigEndian.Uint32(rowKey)}) + "/" + file.Name}
+	}
+	input := parseInputRowKey(rowKey)
+	return fileLocation{plan.OutputBucket, getOutputRoot(plan) + input.bucket + "/" + input.key + plan.OutputSuffix + "/" + file.Name}
+}
+
+// CheckFileNames returns the failure of a task that left files with these names, or nil.
+func CheckFileNames(plan *jobpb.Plan, task *jobpb.Task, names []string) *jobpb.Failure {
+	rowKey, isListed, size := GetRowKey(plan, task), make(map[string]bool, len(names)), 0
+	for _, name := range names {
+		keySize := len(getFileLocation(plan, task.Stage, rowKey, &jobpb.OutputFile{Name: name}).key)
+		switch size += len(name); {
+		case !utf8.ValidString(name):
+			return NewFailure(api.InvalidOutput, "the name of output file %q is not UTF-8", name)
+		case max(keySize, len(name)) > maxKeySize:
+			return NewFailure(api.OutputKeyTooLong, "the key of output file %.200q would have %d bytes and the limit is %d", name, max(keySize, len(name)), maxKeySize)
+		case isListed[name]:
+			return NewFailure(api.OutputConflict, "two phases or pieces of the task left an output file %q", name)
+		case len(names) > maxFileCount || size > maxFileNamesSize:
+			return NewFailure(api.InvalidOutput, "the task left %d output files; the limit is %d, with %d bytes of names", len(names), maxFileCount, maxFileNamesSize)
+		}
+		isListed[name] = true
+	}
+	return nil
+}
+
+// StageFile stores content in both sites as a hidden object, which no other attempt names.
+func StageFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, name string, content io.Reader, size int64) (*jobpb.OutputFile, error) {
+	file := &jobpb.OutputFile{Name: name, StagedId: rand.Text()[:stagedIDLength]}
+	writer := objects.NewWriter(ctx, intermediateBucket, getStagedLocation(plan, stage, file).key, object.WriteOptions{SizeHint: size, LocalCopy: true})
+	defer writer.Close()
+	if _, err := writer.ReadFrom(content); err != nil {
+		return nil, err
+	}
+	digest := writer.Finish()
+	file.Size, file.Checksum = digest.Size, digest.Checksum
+	_, err := writer.CommitObject(nil, nil)
+	return file, err
+}
+
+// DeleteStagedFile deletes a file that no committed result needs any more.
+func DeleteStagedFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) error {
+	return objects.DeleteObject(ctx, intermediateBucket, getStagedLocation(plan, stage, file).key, nil)
+}
+
+// CopyStagedFile writes the bytes of a staged file to output.
+func CopyStagedFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile, output io.Writer) error {
+	return fileSource{getStagedLocation(plan, stage, file), file}.copyTo(ctx, objects, output)
+}
+
+// ReuseFile returns the file with this index of a reused result as a file of plan. It fails unless the file is intact.
+func ReuseFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, reused *jobpb.ReusedOutput, index int) (*jobpb.OutputFile, error) {
+	previous := reused.Result.Files[index]
+	source := fileSource{fileLocation{reused.FileBucket, reused.FileKeys[index]}, previous}
+	file := &jobpb.OutputFile{Name: previous.Name, Size: previous.Size, Checksum: previous.Checksum}
+	if plan.PublishBucket.GetId() == source.bucket.Id && plan.PublishPrefix+file.Name == source.key {
+		_, err := source.LocateBlob(ctx, objects)
+		return file, err
+	}
+	file.StagedId = rand.Text()[:stagedIDLength]
+	return file, source.linkTo(ctx, objects, getStagedLocation(plan, 0, file), nil, nil)
+}
+
+// fileSource is an object that must hold a file's bytes. Published files are copied, so they are identified by content.
+type fileSource struct {
+	fileLocation
+	file *jobpb.OutputFile
+}
+
+func holdsFile(stored *metadatapb.Object, file *jobpb.OutputFile) bool {
+	return stored != nil && stored.Blob.GetSize() == file.Size && stored.Blob.GetChecksum() == file.Checksum
+}
+
+func (s fileSource) newChangedError() error {
+	return fmt.Errorf("%w: %s was overwritten or deleted after its task committed it", ErrUnavailable, s)
+}
+
+// findObject returns nil if the key is absent.
+func findObject(ctx context.Context, objects *object.Service, at fileLocation) (*metadatapb.Object, error) {
+	stored, err := objects.GetObject(ctx, at.bucket, at.key)
+	if errors.Is(err, metadata.ErrNoSuchKey) {
+		return nil, nil
+	}
+	return stored, err
+}
+
+func (s fileSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
+	stored, err := findObject(ctx, objects, s.fileLocation)
+	if IsBucketDeleted(err) || err == nil && !holdsFile(stored, s.file) {
+		return nil, s.newChangedError()
+	}
+	return stored.GetBlob(), err
+}
+
+func (s fileSource) copyTo(ctx context.Context, objects *object.Service, output io.Writer) error {
+	source, err := s.LocateBlob(ctx, objects)
+	if err != nil {
+		return err
+	}
+	return CopyExtent(ctx, objects, Extent{Blob: source, Length: source.GetSize(), Source: s}, output)
+}
+
+// linkTo copies the object on its own nodes, where large files are hard links.
+func (s fileSource) linkTo(ctx context.Context, objects *object.Service, target fileLocation, attributes *metadatapb.Attributes, condition *metadatapb.Condition) error {
+	_, err := objects.CopyObject(ctx, object.CopyRequest{
+		SourceBucket: s.bucket, SourceKey: s.key, Bucket: target.bucket, Key: target.key, Condition: condition,
+		Prepare: func(stored *metadatapb.Object) (*metadatapb.Attributes, error) {
+			if !holdsFile(stored, s.file) {
+				return nil, s.newChangedError()
+			}
+			return attributes, nil
+		},
+	})
+	return err
+}
+
+// ReduceFile is one file below $MOBULA_INPUT_DIR.
+type ReduceFile struct {
+	Name string
+	// CopyTo writes the verified bytes.
+	CopyTo func(ctx context.Context, output io.Writer) error
+}
+
+// ListReduceFiles returns the files of the successful tasks of the stage before task's, or the inputs and their sidecars.
+func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.Plan, task *jobpb.Task) (files []ReduceFile, err error) {
+	stage, rowCount := task.Stage-1, int64(0)
+	var keys []*metadatapb.NamedKey
+	isListed := map[location]bool{}
+	addRow := func(row *metadatapb.TaskResult) error {
+		if IsPassThrough(plan, stage) {
+			input := parseInputRowKey(row.Task)
+			sidecarKeys, _ := listSidecarKeys(plan.Sidecars, input.key)
+			for _, key := range append(sidecarKeys, input.key) {
+				// One input may be the sidecar of another.
+				if source := (location{input.bucket, key}); !isListed[source] {
+					isListed[source], keys = true, append(keys, newNamedKey(plan, findBucketID(plan, input.bucket), key))
+				}
+			}
+			return nil
+		}
+		result, err := DecodeResult(row)
+		for _, file := range result.GetFiles() {
+			source := fileSource{getFileLocation(plan, stage, row.Task, file), file}
+			files = append(files, ReduceFile{Name: file.Name, CopyTo: func(ctx context.Context, output io.Writer) error { return source.copyTo(ctx, objects, output) }})
+		}
+		return err
+	}
+	err = scanRows(ctx, objects.Metadata, plan.Id, stage, false, func(rows []*metadatapb.TaskResult) (err error) {
+		for _, row := range rows {
+			if rowCount++; !row.Failed && err == nil {
+				err = addRow(row)
+			}
+		}
+		return err
+	})
+	if err == nil && rowCount != task.UpstreamCount {
+		err = fmt.Errorf("stage %d of job %s has %d result rows, expected %d", stage, plan.Id, rowCount, task.UpstreamCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	inputs, err := GetPinnedObjects(ctx, objects.Metadata, plan, keys...)
+	for _, input := range inputs {
+		if input.Object == nil {
+			return nil, fmt.Errorf("snapshot %s lacks %s", plan.SnapshotId, FormatURL(plan, input.BucketId, input.Key))
+		}
+		files = append(files, ReduceFile{Name: GetFileName(input.Key), CopyTo: func(ctx context.Context, output io.Writer) error {
+			return CopyExtent(ctx, objects, NewPinnedExtent(plan, input), output)
+		}})
+	}
+	return files, err
+}

@@ -1,0 +1,270 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// maxConcurrentFileCount bounds the requests in flight for one task's files.
+const maxConcurrentFileCount = 16
+
+// Publisher makes the staged files of one job visible. Only the job's scheduler has one, and it
+// publishes the files of its predecessors' results first, so its memory knows every reservation of the job.
+type Publisher struct {
+	objects *object.Service
+	plan    *jobpb.Plan
+	// retry repeats a request while its error is transient.
+	retry func(request func() error) error
+
+	mutex sync.Mutex
+	// holders has the publication that holds each key. It ends when the key's object says which job wrote it.
+	holders map[string]*Publication
+	// failure describes the first file of a committed result that could not be published.
+	failure string
+}
+
+// NewPublisher returns a Publisher that is safe for concurrent use.
+func NewPublisher(objects *object.Service, plan *jobpb.Plan, retry func(request func() error) error) *Publisher {
+	return &Publisher{objects: objects, plan: plan, retry: retry, holders: map[string]*Publication{}}
+}
+
+// GetFailure returns why the job must fail although its tasks have succeeded, or "".
+func (p *Publisher) GetFailure() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failure
+}
+
+// Publication is the files of one result. It is reserved, and then either published or released.
+type Publication struct {
+	*Publisher
+	stage      uint32
+	rowKey     []byte
+	files      []*jobpb.OutputFile
+	attributes *metadatapb.Attributes
+	quota      object.QuotaReservation
+	// isReserved is set by Reserve, which a successor skips for the results of its predecessors.
+	isReserved bool
+}
+
+// NewPublication returns nil if the result, given by its body, has no files that become visible.
+func (p *Publisher) NewPublication(stage uint32, rowKey, body []byte) (*Publication, error) {
+	result, err := DecodeResult(&metadatapb.TaskResult{JobId: p.plan.Id, Body: body})
+	if err != nil || len(result.Files) == 0 || keepsFilesHidden(p.plan, stage) {
+		return nil, err
+	}
+	origin := &metadatapb.Provenance{JobId: p.plan.Id, Phase: getLastPhase(p.plan, stage), SubmitterId: p.plan.OwnerId, InputVersion: result.InputVersion}
+	if stage == 0 {
+		origin.InputUrl = parseInputRowKey(rowKey).String()
+	}
+	return &Publication{Publisher: p, stage: stage, rowKey: rowKey, files: result.Files, attributes: &metadatapb.Attributes{Provenance: origin}}, nil
+}
+
+func (p *Publication) getTarget(file *jobpb.OutputFile) fileLocation {
+	return getFileLocation(p.plan, p.stage, p.rowKey, file)
+}
+
+// visitFiles calls visit for each file, at most limit at once and in order, until one call fails.
+func (p *Publication) visitFiles(ctx context.Context, limit int, visit func(file *jobpb.OutputFile, target fileLocation) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for _, file := range p.files {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return p.retry(func() error { return visit(file, p.getTarget(file)) })
+		})
+	}
+	return group.Wait()
+}
+
+// conflictError fails a task with OutputConflict.
+type conflictError struct{ error }
+
+func newConflictError(format string, arguments ...any) error {
+	return conflictError{fmt.Errorf(format, arguments...)}
+}
+
+// Reserve precedes the commit. If it returns a failure, that must be committed instead, and the publication released.
+func (p *Publication) Reserve(ctx context.Context) (*jobpb.Failure, error) {
+	p.isReserved = true
+	checkTargets := func() error {
+		return p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error { return p.checkTarget(ctx, file, target) })
+	}
+	// A key is free once its holder has written it, so the check that counts follows the reservation.
+	// The first one keeps a task that fails anyway from making another one fail.
+	var err error
+	for _, step := range []func() error{checkTargets, p.holdKeys, func() error { return p.claimKeys(ctx) }, checkTargets, func() error { return p.reserveQuota(ctx) }} {
+		if err = step(); err != nil {
+			break
+		}
+	}
+	_, isConflict := errors.AsType[conflictError](err)
+	switch {
+	case isConflict:
+		return NewFailure(api.OutputConflict, "%v", err), nil
+	case errors.Is(err, object.ErrQuotaExceeded):
+		return NewFailure(api.QuotaExceeded, "%v", err), nil
+	case IsBucketDeleted(err):
+		return NewFailure(api.AccessDenied, "bucket %s has been deleted", p.getTarget(p.files[0]).bucket.Name), nil
+	}
+	return nil, err
+}
+
+func (p *Publication) isOwn(stored *metadatapb.Object) bool {
+	return stored.GetAttributes().GetProvenance().GetJobId() == p.plan.Id
+}
+
+func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
+	stored, err := findObject(ctx, p.objects, target)
+	switch {
+	case err != nil:
+		return err
+	case p.isOwn(stored):
+		return newConflictError("%s is an output of another task of this job", target)
+	case file.StagedId == "" && !holdsFile(stored, file):
+		return newConflictError("%s was overwritten or deleted while it was being reused", target)
+	case file.StagedId != "" && stored != nil && !p.plan.Overwrites:
+		return newConflictError("%s exists; --overwrite allows replacing it", target)
+	case p.plan.PublishBucket != nil || p.stage > 0:
+		return nil
+	}
+	// The stdout of the input KEY/NAME has the key of the file NAME of the input KEY.
+	input := parseInputRowKey(p.rowKey)
+	key, hasSuffix := strings.CutSuffix(input.key+p.plan.OutputSuffix+"/"+file.Name, p.plan.OutputSuffix)
+	if !hasSuffix {
+		return nil
+	}
+	others, err := GetPinnedObjects(ctx, p.objects.Metadata, p.plan, newNamedKey(p.plan, findBucketID(p.plan, input.bucket), key))
+	if err == nil && others[0].Object != nil {
+		return newConflictError("%s is the key of the output of %s", target, location{input.bucket, key})
+	}
+	if !rpc.IsTransient(err) {
+		return nil // The snapshot does not cover the key.
+	}
+	return err
+}
+
+// holdKeys reserves all keys within the job, or none.
+func (p *Publication) holdKeys() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, file := range p.files {
+		if target := p.getTarget(file); p.holders[target.key] != nil {
+			return newConflictError("%s is an output of another task of this job", target)
+		}
+	}
+	for _, file := range p.files {
+		p.holders[p.getTarget(file).key] = p
+	}
+	return nil
+}
+
+func (p *Publication) reserveQuota(ctx context.Context) error {
+	var size int64
+	for _, file := range p.files {
+		if file.StagedId != "" {
+			size += file.Size
+		}
+	}
+	return p.retry(func() (err error) {
+		p.quota, err = p.objects.ReserveQuota(ctx, p.getTarget(p.files[0]).bucket.OwnerId, size)
+		return err
+	})
+}
+
+// Publish follows the commit, and may be repeated by a successor. Its error is ctx's.
+func (p *Publication) Publish(ctx context.Context) error {
+	err := p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
+		err := p.publishFile(ctx, file, target)
+		if err == nil || rpc.IsTransient(err) || ctx.Err() != nil {
+			return err
+		}
+		// The file stays staged, so a successor meets the same error.
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.failure == "" {
+			p.failure = fmt.Sprintf("cannot publish %s: %v", target, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// A file that was reused in place has another job's provenance, so it stays reserved.
+	p.mutex.Lock()
+	for _, file := range p.files {
+		if file.StagedId == "" {
+			p.holders[p.getTarget(file).key] = &Publication{}
+		}
+	}
+	p.mutex.Unlock()
+	return p.Release(ctx)
+}
+
+// publishFile deletes the staged object last, so its absence means that the file has been published.
+// The write is conditional, so a superseded scheduler cannot replace what came after its successor's write.
+func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
+	staged := fileSource{getStagedLocation(p.plan, p.stage, file), file}
+	for file.StagedId != "" {
+		current, err := findObject(ctx, p.objects, target)
+		if err != nil {
+			return err
+		}
+		if source, err := findObject(ctx, p.objects, staged.fileLocation); source == nil {
+			return err
+		}
+		condition := &metadatapb.Condition{MustNotExist: true}
+		switch {
+		case p.isOwn(current) && holdsFile(current, file):
+			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
+		case current != nil && !p.plan.Overwrites:
+			return fmt.Errorf("%s: another client wrote the key while its task was being committed, and that object was kept", api.OutputConflict)
+		case current != nil:
+			condition = &metadatapb.Condition{Etag: current.FormatETag()}
+		}
+		err = staged.linkTo(ctx, p.objects, target, p.attributes, condition)
+		if err == nil {
+			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
+		}
+		if !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release ends the reservation. The files stay staged.
+func (p *Publication) Release(ctx context.Context) error {
+	p.objects.ReleaseQuota(p.quota)
+	p.quota = object.QuotaReservation{}
+	err := p.releaseClaims(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, file := range p.files {
+		if key := p.getTarget(file).key; p.holders[key] == p {
+			delete(p.holders, key)
+		}
+	}
+	return err
+}
+
+// Discard deletes the staged files, once a failure has been committed in place of their result.
+func (p *Publication) Discard(ctx context.Context) error {
+	return p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, _ fileLocation) error {
+		return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
+	})
+}

@@ -1,0 +1,231 @@
+// Package split cuts text, gzip and BGZF files into pieces of whole records.
+//
+// Text and BGZF can be read from the middle. Such a file is divided into chunks without reading their bytes, and each piece runs from the
+// first record boundary after its chunk's start to the first after its chunk's end. A boundary is a number of newlines after that offset,
+// so with records of several lines the chunks' newlines are counted first. Plain gzip can only be cut in one pass, by a Cutter.
+package split
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
+)
+
+const (
+	bufferSize = 256 << 10
+	// sampleSize is the start of a file's content that tells text from other data.
+	sampleSize = 4 << 10
+
+	// A BGZF block is a gzip member whose header ends in the block's size less one.
+	bgzfHeaderSize  = 18
+	gzipTrailerSize = 8
+)
+
+var (
+	gzipMagic = []byte{0x1f, 0x8b}
+	// ErrMalformed means that the file's bytes cannot be split, whoever reads them.
+	ErrMalformed = errors.New("the input cannot be split")
+)
+
+// Chunk is a range of a file.
+type Chunk struct {
+	// Offset is in the file, and Size counts uncompressed bytes.
+	Offset, Size int64
+	IsCompressed bool
+}
+
+// Piece is the records that follow HeadLineCount newlines from the chunk's start, up to TailLineCount newlines after its end.
+type Piece struct {
+	Chunk
+	HeadLineCount, TailLineCount int64
+}
+
+// openStream returns the uncompressed bytes from offset to the end of the file.
+func openStream(file *io.SectionReader, offset int64, isCompressed bool) (*bufio.Reader, error) {
+	source := bufio.NewReaderSize(io.NewSectionReader(file, offset, file.Size()-offset), bufferSize)
+	if !isCompressed {
+		return source, nil
+	}
+	members, err := gzip.NewReader(source)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return bufio.NewReaderSize(gzipReader{members}, bufferSize), nil
+}
+
+type gzipReader struct{ members *gzip.Reader }
+
+func (r gzipReader) Read(data []byte) (int, error) {
+	count, err := r.members.Read(data)
+	return count, classifyError(err)
+}
+
+func classifyError(err error) error {
+	_, isCorrupt := errors.AsType[flate.CorruptInputError](err)
+	if isCorrupt || errors.Is(err, gzip.ErrHeader) || errors.Is(err, gzip.ErrChecksum) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: it is truncated or damaged gzip: %w", ErrMalformed, err)
+	}
+	return err
+}
+
+// Divide returns the file's chunks of about chunkSize bytes, of which there is at least one. For plain gzip it returns a Cutter instead.
+func Divide(file *io.SectionReader, chunkSize int64) ([]Chunk, *Cutter, error) {
+	magic := make([]byte, len(gzipMagic))
+	if _, err := file.ReadAt(magic, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, nil, err
+	}
+	isCompressed := bytes.Equal(magic, gzipMagic)
+	stream, err := openStream(file, 0, isCompressed)
+	if err != nil {
+		return nil, nil, err
+	}
+	sample, err := stream.Peek(sampleSize)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, nil, err
+	case bytes.IndexByte(sample, 0) >= 0:
+		return nil, nil, fmt.Errorf("%w: it has a NUL byte, so it is neither text nor gzip or BGZF of text", ErrMalformed)
+	case !isCompressed:
+		chunks := []Chunk{{Size: min(chunkSize, file.Size())}}
+		for offset := chunkSize; offset < file.Size(); offset += chunkSize {
+			chunks = append(chunks, Chunk{Offset: offset, Size: min(chunkSize, file.Size()-offset)})
+		}
+		return chunks, nil, nil
+	}
+	if chunks := divideBlocks(file, chunkSize); chunks != nil {
+		return chunks, nil, nil
+	}
+	return nil, &Cutter{stream: stream, pieceSize: chunkSize}, nil
+}
+
+// divideBlocks returns nil unless the whole file is BGZF blocks. It reads only their headers and trailers, which decompression checks later.
+func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk) {
+	var buffer [4 + bgzfHeaderSize]byte
+	dataSize, header := buffer[:4], buffer[4:]
+	count, _ := file.ReadAt(header, 0)
+	for offset := int64(0); offset < file.Size(); {
+		if count < bgzfHeaderSize || string(header[:4]) != "\x1f\x8b\x08\x04" || string(header[10:16]) != "\x06\x00BC\x02\x00" {
+			return nil
+		}
+		blockSize := int64(binary.LittleEndian.Uint16(header[16:])) + 1
+		if count, _ = file.ReadAt(buffer[:], offset+blockSize-4); count < len(dataSize) || blockSize < bgzfHeaderSize+gzipTrailerSize {
+			return nil
+		}
+		size := int64(binary.LittleEndian.Uint32(dataSize))
+		if len(chunks) == 0 || chunks[len(chunks)-1].Size >= chunkSize && size > 0 {
+			chunks = append(chunks, Chunk{Offset: offset, IsCompressed: true})
+		}
+		chunks[len(chunks)-1].Size += size
+		offset, count = offset+blockSize, count-len(dataSize)
+	}
+	return chunks
+}
+
+// copyBytes copies up to size bytes. It returns how many it has copied, and how many of them are newlines.
+func copyBytes(output io.Writer, stream *bufio.Reader, size int64) (copied, lineCount int64, err error) {
+	for copied < size {
+		data, err := stream.Peek(int(min(size-copied, bufferSize)))
+		if err != nil && !errors.Is(err, io.EOF) || len(data) == 0 {
+			return copied, lineCount, ignoreEOF(err)
+		}
+		if _, err := output.Write(data); err != nil {
+			return copied, lineCount, err
+		}
+		copied, lineCount = copied+int64(len(data)), lineCount+int64(bytes.Count(data, []byte("\n")))
+		_, _ = stream.Discard(len(data))
+	}
+	return copied, lineCount, nil
+}
+
+// copyLines copies through lineCount newlines, or to the end. It returns the count of bytes, and stops early once that exceeds limit.
+func copyLines(output io.Writer, stream *bufio.Reader, lineCount, limit int64) (copied, remainingLineCount int64, err error) {
+	for lineCount > 0 && copied <= limit {
+		data, err := stream.ReadSlice('\n')
+		if _, err := output.Write(data); err != nil {
+			return copied, lineCount, err
+		}
+		if copied += int64(len(data)); err == nil {
+			lineCount--
+		} else if !errors.Is(err, bufio.ErrBufferFull) {
+			return copied, lineCount, ignoreEOF(err)
+		}
+	}
+	return copied, lineCount, nil
+}
+
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// CountLines returns the number of newlines in chunk.
+func CountLines(file *io.SectionReader, chunk Chunk) (int64, error) {
+	stream, err := openStream(file, chunk.Offset, chunk.IsCompressed)
+	if err != nil {
+		return 0, err
+	}
+	_, lineCount, err := copyBytes(io.Discard, stream, chunk.Size)
+	return lineCount, err
+}
+
+// Align returns the piece of each chunk. lineCounts has each chunk's newlines but the last's, or zeros for records of one line.
+func Align(chunks []Chunk, lineCounts []int64, recordLineCount int64) []Piece {
+	pieces := make([]Piece, len(chunks))
+	var headLineCount, totalLineCount int64
+	for index, chunk := range chunks {
+		pieces[index] = Piece{Chunk: chunk, HeadLineCount: headLineCount}
+		if index < len(chunks)-1 {
+			totalLineCount += lineCounts[index]
+			headLineCount = recordLineCount - totalLineCount%recordLineCount
+		} else {
+			headLineCount = 1 // Reading to the end checks the file's last trailer.
+		}
+		pieces[index].TailLineCount = headLineCount
+	}
+	return pieces
+}
+
+// CopyPiece writes the piece's bytes. It is empty if one record covers its whole chunk.
+func CopyPiece(output io.Writer, file *io.SectionReader, piece Piece) error {
+	stream, err := openStream(file, piece.Offset, piece.IsCompressed)
+	if err != nil {
+		return err
+	}
+	// If the first boundary lies beyond the chunk, it is the next piece's first too.
+	headSize, remainingLineCount, err := copyLines(io.Discard, stream, piece.HeadLineCount, piece.Size)
+	if err != nil || remainingLineCount > 0 || headSize > piece.Size {
+		return err
+	}
+	if _, _, err := copyBytes(output, stream, piece.Size-headSize); err != nil {
+		return err
+	}
+	_, _, err = copyLines(output, stream, piece.TailLineCount, math.MaxInt64)
+	return err
+}
+
+// Cutter cuts one stream into consecutive pieces.
+type Cutter struct {
+	stream    *bufio.Reader
+	pieceSize int64
+}
+
+// CopyNext writes the next piece, and reports whether another follows.
+func (c *Cutter) CopyNext(output io.Writer, recordLineCount int64) (hasMore bool, err error) {
+	_, lineCount, err := copyBytes(output, c.stream, c.pieceSize)
+	if err == nil {
+		_, _, err = copyLines(output, c.stream, recordLineCount-lineCount%recordLineCount, math.MaxInt64)
+	}
+	if err == nil {
+		_, err = c.stream.Peek(1)
+	}
+	return err == nil, ignoreEOF(err)
+}

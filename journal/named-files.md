@@ -1,0 +1,36 @@
+# A task's named files
+
+A task had one output, so a BAM, its index and its statistics needed a tar, two more jobs and copies. Named files lie in other shards than
+the task's result, and three things must hold: all come from the attempt that counts, a failed task has none, and a conflict replaces nothing.
+
+The options, compared by reasoning:
+
+| Option | Objection |
+| --- | --- |
+| The node writes the files, and then its result | Attempts mix their files, and a cancelled or failed task leaves some. |
+| A manifest, written if absent, picks the attempt; its node publishes before the result | Nothing fences a node when the job ends, so a cancelled task can still publish. A conflict needs a visible rollback. |
+| Commit the result, and then copy | A conflict is found after the task has been recorded as succeeded. |
+| Reservation rows in the shards, which link the blob invisibly | Exact, even against S3 writers. But repair, orphan collection, fsck, drains, bucket deletion, backups and the models each gain a kind of record, beside the main job's apply path. |
+
+Chosen: the third, with a reservation before the commit, built from ordinary objects. The node stages files in the hidden bucket under random names, so repair and
+collection already cover them. The scheduler, which alone decides a task's result, checks and reserves the keys, commits, and copies each file on its own nodes: hard links above 1 MiB.
+It deletes the staged object last, so a successor knows what is left to do and never resurrects a file that a user has deleted. A task without files pays for one flag test.
+
+- Within a job, reservations are a map in the scheduler. A successor needs no copy: it finishes the committed publications first, and then provenance says which job wrote a key.
+- My first version had nothing between jobs. Two submissions of one command run in step, so both would pass the check, and a BAM of one could get the index of the other.
+  Hence claims: hidden objects, written if absent, in the order of the names so that one task wins all. `--overwrite` needs none.
+- The check must follow the reservation, because a key is released once it is written. It also precedes it, or a task that is doomed by an existing object could make a healthy one fail.
+- Staged files of a conflicting task are deleted only after its failure has committed. Before that, a successor may adopt the attempt, and would take the missing files for published ones.
+
+What this gives up: an S3 client can write a key between the check and the copy, a few round trips. The copy is conditional, so that object is kept, and the job fails with an error that names it.
+
+# Reuse
+
+Two results are interchangeable if the plans' digests and the inputs' fingerprints agree. The digest covers commands, `--init`, variables, sidecar rules, the split, the partition count
+and the assets by content, since local assets are uploaded again and again. The fingerprint is 8 bytes in each row, over the versions and checksums of the input and its sidecars; listing those
+versions would have cost 34 bytes for each, five replicas over.
+
+Succeeded jobs deleted their map outputs at once, which would have left `--map ... --reduce ...`, the commonest job, nothing to reuse. They now stay for 7 days. Keeping such jobs in the schedulers'
+active list would have made every scan longer, so a sweep of the hidden bucket's prefixes expires them. It also collects files that attempts staged in vain.
+
+A reused file that already has its `--publish` key stays untouched. Treating it as new would have made the intended use, the same command over more samples, fail with conflicts.
