@@ -251,7 +251,7 @@ func TestProposalQueueIsBounded(t *testing.T) {
 
 	resume := pauseLoop(t, leader)
 	for range maxProposalCount {
-		_, _, err := group.enqueueCommand([]byte("key"), Majority)
+		err := group.StartProposal([]byte("key"), Majority, func([]byte, error) {})
 		require.NoError(t, err)
 	}
 	_, err = leader.increment(t.Context(), "key", Majority)

@@ -179,60 +179,63 @@ func (g *Group) stop(ctx context.Context) error {
 }
 
 // post runs event on the loop, unless the replica has stopped by then.
-func (g *Group) post(event func(r *replica)) {
-	g.host.loop.post(func() {
+func (g *Group) post(event func(r *replica)) { g.host.loop.post(g.bindEvent(event)) }
+
+func (g *Group) bindEvent(event func(r *replica)) func() {
+	return func() {
 		if r := g.replica; r.status.Failure == nil {
 			r.activate()
 			event(r)
 		}
-	})
+	}
 }
 
 // Propose replicates command and returns the result of its local Apply. Concurrent proposals
 // share log entries. After an error (NoMajority, SiteUnreachable, Overloaded, NotReady) the
 // command may still be applied, so a command that the caller resends must be idempotent.
 func (g *Group) Propose(ctx context.Context, command []byte, durability Durability) ([]byte, error) {
-	if len(command) > MaxCommandBytes {
-		return nil, rpc.Errorf(rpc.Invalid, "command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)
-	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	start := time.Now()
-	batch, position, err := g.enqueueCommand(command, durability)
-	if err != nil {
+	var result []byte
+	outcome := newCompletion()
+	if err := g.StartProposal(command, durability, func(applied []byte, err error) {
+		result = applied
+		outcome.complete(err)
+	}); err != nil {
 		return nil, err
 	}
-	if err := batch.wait(ctx); err != nil {
+	if err := outcome.wait(ctx); err != nil {
 		return nil, err
 	}
-	if durability == AllSites {
-		g.host.gate.RecordWrite(&g.latencyBaseline, time.Since(start))
-	}
-	return batch.results[position], nil
+	return result, nil
 }
 
-func (g *Group) enqueueCommand(command []byte, durability Durability) (batch *proposalBatch, position int, err error) {
+// StartProposal is Propose without a goroutine. It copies command. Unless it fails, done
+// runs once on the host's event loop, within proposalTimeout, and must not block.
+func (g *Group) StartProposal(command []byte, durability Durability, done func(result []byte, err error)) error {
+	if len(command) > MaxCommandBytes {
+		return rpc.Errorf(rpc.Invalid, "command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.status.Failure != nil {
-		return nil, 0, g.status.Failure
+		return g.status.Failure
 	}
 	if g.proposalBytes+len(command) > maxProposalBytes || g.proposalCount >= maxProposalCount {
-		return nil, 0, rpc.Errorf(rpc.Overloaded, "group %d has %d unanswered proposals of %d bytes", g.config.ID, g.proposalCount, g.proposalBytes)
+		return rpc.Errorf(rpc.Overloaded, "group %d has %d unanswered proposals of %d bytes", g.config.ID, g.proposalCount, g.proposalBytes)
 	}
-	batch = g.openProposals[durability]
+	batch := g.openProposals[durability]
 	if batch == nil || len(batch.data)+len(command) > entryTargetBytes {
 		batch = newProposalBatch(durability, binary.MaxVarintLen32+len(command))
 		g.openProposals[durability], g.newProposals = batch, append(g.newProposals, batch)
-		g.post((*replica).takeProposals)
+		g.host.loop.pacedEvents.Push(g.bindEvent((*replica).takeProposals))
 	}
-	batch.data = appendField(batch.data, command)
-	batch.commandCount++
+	batch.data, batch.callbacks = appendField(batch.data, command), append(batch.callbacks, done)
 	batch.commandBytes += len(command)
 	g.proposalCount++
 	g.proposalBytes += len(command)
-	return batch, batch.commandCount - 1, nil
+	return nil
 }
 
 // requestReadIndex returns an applied index that includes every command committed before the call.

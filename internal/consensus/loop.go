@@ -40,6 +40,7 @@ type eventLoop struct {
 	active   []*replica
 	outboxes map[rpc.NodeID]*outbox
 	logWriter
+	loopPacer
 }
 
 // outbox is the packet under construction for one node.
@@ -63,7 +64,7 @@ const (
 
 func newEventLoop(host *Host) *eventLoop {
 	return &eventLoop{
-		host: host, events: wait.NewQueue[func()](), stopping: make(chan struct{}),
+		host: host, events: wait.NewQueue[func()](), stopping: make(chan struct{}), loopPacer: newLoopPacer(),
 		replicas: map[GroupID]*replica{}, logs: map[GroupID]*memoryLog{}, outboxes: map[rpc.NodeID]*outbox{},
 	}
 }
@@ -96,17 +97,24 @@ func (l *eventLoop) call(event func()) {
 func (l *eventLoop) run() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	var events []func()
+	var events, pacedEvents []func()
 	for {
 		ticked := false
 		select {
 		case <-l.events.Ready:
+		case <-l.getReadyChannel():
+		case <-l.pause.C:
+			l.isPaused = false
 		case <-ticker.C:
 			ticked = true
 		case <-l.stopping:
 			return
 		}
 		events = l.events.Drain(events)
+		if !l.isPaused || ticked {
+			pacedEvents = l.takePacedEvents(pacedEvents)
+			events = append(events, pacedEvents...)
+		}
 		l.clock, l.dataSites = readBootClock(), l.host.config.DataSites()
 		for _, event := range events {
 			event()
@@ -114,6 +122,7 @@ func (l *eventLoop) run() {
 		// Queued heartbeats come first, so that a delay of this loop starts no election.
 		if ticked {
 			l.now += tickInterval
+			l.updateByteRate()
 			for _, r := range l.replicas {
 				r.tick()
 			}
@@ -141,7 +150,7 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 		l.host.gate.RecordPeerCongestion()
 	}
 	l.queuedPackets.Add(1)
-	l.post(func() {
+	l.pacedEvents.Push(func() {
 		l.queuedPackets.Add(-1)
 		for _, envelope := range packet.Envelopes {
 			if r := l.replicas[GroupID(envelope.Group)]; r != nil && r.admitEnvelope(from, envelope) {

@@ -27,18 +27,22 @@ const (
 
 // proposalBatch is the commands of one entry.
 type proposalBatch struct {
-	completion
-	durability                 Durability
-	data                       []byte
-	commandCount, commandBytes int
-	term, sequence             uint64
+	// start is the arrival of the first command.
+	start time.Time
+	// deadline is in the loop's time. callbacks has one element for each command.
+	deadline       time.Duration
+	callbacks      []func(result []byte, err error)
+	durability     Durability
+	data           []byte
+	commandBytes   int
+	term, sequence uint64
 	// index and results are set when the entry is applied.
 	index   uint64
 	results [][]byte
 }
 
 func newProposalBatch(durability Durability, capacity int) *proposalBatch {
-	return &proposalBatch{completion: newCompletion(), durability: durability, data: make([]byte, commandHeaderBytes, commandHeaderBytes+capacity)}
+	return &proposalBatch{start: time.Now(), durability: durability, data: make([]byte, commandHeaderBytes, commandHeaderBytes+capacity)}
 }
 
 // proposalOutcome is the result of applying a batch of this incarnation.
@@ -181,7 +185,7 @@ func (r *replica) resolveProposals(outcomes []proposalOutcome, appliedTerm uint6
 			} else {
 				r.confirmed = append(r.confirmed, batch)
 			}
-		case batch.commandCount > 0:
+		case len(batch.callbacks) > 0:
 			r.unsent = append(r.unsent, batch)
 		}
 	}
@@ -227,7 +231,16 @@ func (r *replica) finishProposal(batch *proposalBatch, err error) {
 	g := r.group
 	g.mutex.Lock()
 	g.proposalBytes -= batch.commandBytes
-	g.proposalCount -= batch.commandCount
+	g.proposalCount -= len(batch.callbacks)
 	g.mutex.Unlock()
-	batch.complete(err)
+	if err == nil && batch.durability == AllSites {
+		g.host.gate.RecordWrite(&g.latencyBaseline, time.Since(batch.start))
+	}
+	for position, done := range batch.callbacks {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(batch.results[position], nil)
+		}
+	}
 }

@@ -216,13 +216,15 @@ func TestLostProposalIsResentOnce(t *testing.T) {
 	c.waitForPreferredLeader(threeVoters...)
 	witness := c.nodes["witness-1"]
 	var batch *proposalBatch
+	outcome := newCompletion()
 	witness.inspect(func(r *replica) {
-		batch, _, _ = r.group.enqueueCommand([]byte("key"), AllSites)
+		_ = r.group.StartProposal([]byte("key"), AllSites, func(_ []byte, err error) { outcome.complete(err) })
 		r.takeProposals()
+		batch = r.unsent[0]
 		r.sendProposals()
 		r.getPeer(r.status.Leader).getEnvelope().Proposals = nil
 	})
-	require.NoError(t, batch.wait(t.Context()))
+	require.NoError(t, outcome.wait(t.Context()))
 	require.Greater(t, batch.sequence, uint64(1))
 	require.EqualValues(t, 2, c.write(witness.name, "key", AllSites))
 }

@@ -297,7 +297,7 @@ func TestDamagedUncommittedEntryIsNotAcknowledged(t *testing.T) {
 	c.write(damaged.name, "key", AllSites)
 	c.Partition([2]string{damaged.name, others[0]}, [2]string{damaged.name, others[1]})
 	for _, command := range append(slices.Repeat([]string{"uncommitted"}, 20), "uncommitted=damaged", "uncommitted") {
-		_, _, err := damaged.group.Load().enqueueCommand([]byte(command), Majority)
+		err := damaged.group.Load().StartProposal([]byte(command), Majority, func([]byte, error) {})
 		require.NoError(t, err)
 		// The first call lets the loop append the entry.
 		damaged.inspect(func(*replica) {})

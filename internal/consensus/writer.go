@@ -62,7 +62,9 @@ func (l *eventLoop) getLog(id GroupID) *memoryLog {
 func (l *eventLoop) write(record *consensuspb.LogRecord, callback writeCallback) {
 	if record != nil {
 		l.nextWrite.records = append(l.nextWrite.records, record)
-		l.bytesSinceCheckpoint += int64(record.SizeVT())
+		size := int64(record.SizeVT())
+		l.bytesSinceCheckpoint += size
+		l.tickByteCount += size
 	}
 	l.nextWrite.callbacks = append(l.nextWrite.callbacks, callback)
 }
@@ -109,7 +111,7 @@ func (l *eventLoop) runLogWriter() {
 		}
 		clear(frame.Records)
 		frame.Records = frame.Records[:0]
-		l.post(func() { l.completeWrites(callbacks, segment, err) })
+		l.pacedEvents.Push(func() { l.completeWrites(callbacks, segment, err) })
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	// A batch is full at maxBatchItemCount items or maxBatchSize bytes.
 	maxBatchItemCount = 256
 	maxBatchSize      = 256 << 10
-	// mutationPacingInterval separates the batches of a busy client on a busy machine.
+	// mutationPacingInterval separates the batches of a busy client.
 	mutationPacingInterval = 4 * time.Millisecond
 )
 

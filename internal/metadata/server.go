@@ -74,7 +74,7 @@ func NewServer(host *consensus.Host, records *Client, logger *slog.Logger) (*Ser
 		s.Close()
 		return nil, err
 	}
-	proposeMethod.Handle(transport, s.handlePropose)
+	proposeMethod.HandleInline(transport, s.handlePropose)
 	lookupMethod.Handle(transport, s.handleQuery)
 	scanMethod.Handle(transport, s.handleQuery)
 	blob.ServeProbeRelay(transport)
@@ -152,31 +152,49 @@ func (s *Server) getReplica(shardID uint32) (*replica, error) {
 	return nil, rpc.Errorf(rpc.NotReady, "node %s has no replica of shard %d", s.member.GetTransport().Self().Name, shardID)
 }
 
-func (s *Server) handlePropose(ctx context.Context, _ rpc.NodeID, request *metadatapb.ProposeRequest) (*metadatapb.ProposeResponse, error) {
+// handlePropose runs on the connection's reader, and the event loop replies, so a user's command needs no goroutine.
+func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest, reply func(*metadatapb.ProposeResponse, error)) {
+	start := func(reply func(*metadatapb.ProposeResponse, error)) {
+		if err := s.startProposal(request, reply); err != nil {
+			reply(nil, err)
+		}
+	}
+	gate, work := s.host.GetGate(), credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
+	if work.Class == credit.User {
+		start(reply)
+		return
+	}
+	go func() {
+		_ = gate.Acquire(context.Background(), work) // It fails only if the context ends, and waits at most credit.MaxWait.
+		start(func(response *metadatapb.ProposeResponse, err error) {
+			gate.Release(work)
+			reply(response, err)
+		})
+	}()
+}
+
+func (s *Server) startProposal(request *metadatapb.ProposeRequest, reply func(*metadatapb.ProposeResponse, error)) error {
 	local, err := s.getReplica(request.Shard)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// A replica cannot apply a command of another version, so none may enter the log.
 	if version := request.Command.GetVersion(); version != shard.FormatVersion {
-		return nil, rpc.Errorf(rpc.Invalid, "command has version %d, expected %d", version, shard.FormatVersion)
+		return rpc.Errorf(rpc.Invalid, "command has version %d, expected %d", version, shard.FormatVersion)
 	}
 	durability := consensus.AllSites
 	if request.Majority {
 		durability = consensus.Majority
 	} else if len(local.group.GetStatus().Voters) < minVoterCount {
-		return nil, rpc.Errorf(rpc.NotReady, "shard %d has one replica after a forced recovery, and a write needs %d", request.Shard, minVoterCount)
+		return rpc.Errorf(rpc.NotReady, "shard %d has one replica after a forced recovery, and a write needs %d", request.Shard, minVoterCount)
 	}
-	gate, work := s.host.GetGate(), credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
-	if err := gate.Acquire(ctx, work); err != nil {
-		return nil, err
-	}
-	defer gate.Release(work)
-	reply, err := local.proposeCommand(ctx, request.Command, durability)
+	encoded, err := request.Command.MarshalVT()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &metadatapb.ProposeResponse{Reply: reply, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder), TimeMs: local.machine.readClock()}, nil
+	return local.group.StartProposal(encoded, durability, func(result []byte, err error) {
+		reply(&metadatapb.ProposeResponse{Reply: result, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder), TimeMs: local.machine.readClock()}, err)
+	})
 }
 
 func (r *replica) proposeCommand(ctx context.Context, command *metadatapb.Command, durability consensus.Durability) ([]byte, error) {
