@@ -7,7 +7,7 @@
 //   - No task is dispatched before the record has committed the plan, so all results refer to one snapshot.
 //   - A task's result lives in the shard of its output key and commits once, together with its output.
 //   - A stage starts when both sites hold a result for every task of the previous stage, and reads committed outputs only.
-//   - A job ends after it has been closed in every shard and its results have been counted against its tasks.
+//   - A job ends after the results that the shards have taken have been counted against its tasks.
 package job
 
 import (

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/pprof"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +29,8 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 )
 
+const rigSlotCount = 2
+
 // rig is a cluster of real shards, a real scheduler and real agents of one core. Its inputs are
 // records without bytes, and its tasks run no program: they sleep, and print the input's key.
 type rig struct {
@@ -37,15 +40,27 @@ type rig struct {
 	user    *clusterpb.User
 	bucket  *clusterpb.Bucket
 	holders [2][]*clustertest.Node
+	// slowNode runs its tasks ten times slower than the others, from slowAfter into a job.
+	slowNode  atomic.Uint32
+	slowAfter atomic.Int64
+	// runCount counts the tasks that have run, and runDuration sums their times. The other two are in Unix nanoseconds.
+	runCount, runDuration, firstStart, lastEnd atomic.Int64
 }
 
 // newRig starts nodeCount agents that each finish tasksPerSecond tasks.
 func newRig(t testing.TB, shardCount uint32, nodeCount, tasksPerSecond int) *rig {
 	r := &rig{TB: t}
-	const slotCount = 2
-	taskDuration := slotCount * time.Second / time.Duration(tasksPerSecond)
+	taskDuration := rigSlotCount * time.Second / time.Duration(tasksPerSecond)
 	runTask := func(t *attempt, output io.Writer) (*jobpb.Result, error) {
-		time.Sleep(taskDuration)
+		start := time.Now()
+		r.firstStart.CompareAndSwap(0, start.UnixNano())
+		isSlowNode := r.slowNode.Load() == uint32(t.output.objects.Member.GetTransport().Self().ID)
+		if time.Sleep(taskDuration); isSlowNode && start.UnixNano()-r.firstStart.Load() > r.slowAfter.Load() {
+			time.Sleep(9 * taskDuration)
+		}
+		r.runCount.Add(1)
+		r.runDuration.Add(int64(time.Since(start)))
+		r.lastEnd.Store(time.Now().UnixNano())
 		_, err := io.WriteString(output, formatRigOutput(t.task.Input.Key))
 		return &jobpb.Result{NodeName: "east-storage-100"}, err
 	}
@@ -181,5 +196,43 @@ func BenchmarkJobWithoutPrograms(b *testing.B) {
 			r.requireOutputs(id, size.inputCount)
 			b.ReportMetric(time.Since(start).Seconds(), "cat-s")
 		})
+	}
+}
+
+// BenchmarkJobTail runs jobs that need little CPU time, and reports the time before
+// the first task, a slot's mean idle time between that and the last task, and the time after it.
+func BenchmarkJobTail(b *testing.B) {
+	const nodeCount, tasksPerSecond = 32, 400
+	for _, tasksPerNode := range []int{50, 280} {
+		for _, hasSlowNode := range []bool{false, true} {
+			b.Run(fmt.Sprint(tasksPerNode, "-tasks-per-node-slow-node-", hasSlowNode), func(b *testing.B) {
+				r := newRig(b, 16, nodeCount, tasksPerSecond)
+				if r.putInputs(nodeCount * tasksPerNode); hasSlowNode {
+					r.slowNode.Store(uint32(r.holders[0][0].ID))
+					r.slowAfter.Store(int64(time.Duration(tasksPerNode) * time.Second / tasksPerSecond * 6 / 10))
+				}
+				time.Sleep(2 * time.Second) // Leaders move to their preferred nodes.
+				r.runJob()
+				r.runCount.Store(0)
+				r.runDuration.Store(0)
+				var startDuration, closeDuration time.Duration
+				exchangeCount := counter.Get("served.job.Exchange")
+				exchangeCount.Store(0)
+				for b.Loop() {
+					start := time.Now()
+					r.firstStart.Store(0)
+					r.runJob()
+					startDuration += time.Unix(0, r.firstStart.Load()).Sub(start)
+					closeDuration += time.Since(time.Unix(0, r.lastEnd.Load()))
+				}
+				jobCount := float64(b.N)
+				idleDuration := b.Elapsed() - startDuration - closeDuration - time.Duration(r.runDuration.Load())/nodeCount/rigSlotCount
+				for name, duration := range map[string]time.Duration{"start-ms": startDuration, "idle-ms": idleDuration, "close-ms": closeDuration} {
+					b.ReportMetric(1000*duration.Seconds()/jobCount, name)
+				}
+				b.ReportMetric(float64(r.runCount.Load())/jobCount/float64(nodeCount*tasksPerNode), "runs/task")
+				b.ReportMetric(float64(exchangeCount.Load())/jobCount/nodeCount, "exchanges/node")
+			})
+		}
 	}
 }

@@ -73,7 +73,9 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 		batch.commits[index].status = commitDone
 	}
 	for index, rejection := range rejections {
-		batch.commits[index].status = classifyRejection(rejection)
+		if batch.commits[index].status = classifyRejection(rejection); errors.Is(rejection, metadata.ErrResultExists) {
+			r.hasFoundResult.Store(true)
+		}
 	}
 	return err
 }

@@ -23,6 +23,11 @@ const (
 	initialWindowPerSlot = 2
 	// A task that has not started after queueTimeout is also queued on an idle node.
 	queueTimeout = 300 * time.Millisecond
+	// Before the first task of a stage has ended, a node gets this share of its queue.
+	blindQueueDivisor     = 8
+	maxBlindWindowPerSlot = 64
+	// A node that has been idle for sharingDelay takes short tasks from the others. Those of an even stage end within that time anyway.
+	sharingDelay = 30 * time.Millisecond
 	// A straggler has run for minStragglerAge and stragglerFactor times its expected duration.
 	minStragglerAge = 5 * time.Second
 	stragglerFactor = 4
@@ -129,7 +134,9 @@ func (m *machine) recordWaiting(reason string) { m.waiting, m.waitingSince = rea
 
 func (m *machine) removeAttempt(a *attempt) {
 	m.budget.count--
-	a.node.attempts.remove(a.id)
+	if a.node.attempts.remove(a.id); len(a.node.attempts) == 0 {
+		a.node.idleSince = m.now
+	}
 	a.task.attempts = slices.DeleteFunc(a.task.attempts, func(other *attempt) bool { return other == a })
 }
 
@@ -317,6 +324,7 @@ func (m *machine) tick() {
 		m.placeTask(entry.task)
 		return true
 	})
+	m.shareShortTasks()
 	m.addSecondAttempts()
 	m.findSaturatedNodes()
 	m.overflowQueuedAttempts()

@@ -39,8 +39,7 @@ func (m *machine) reserveTransfer(holder *node, t *task, wait time.Duration) boo
 }
 
 func (m *machine) acceptsOverflow(n *node) bool {
-	hasShortTasks := m.sampleDuration < time.Duration(m.sampleCount)*shortTaskDuration
-	return n.pendingCount == 0 && m.now >= n.declinedUntil && (n.isIdle() || hasShortTasks && n.hasRoom())
+	return n.pendingCount == 0 && m.now >= n.declinedUntil && (n.isIdle() || m.hasShortTasks() && n.hasRoom())
 }
 
 func (m *machine) assignOverflow(t *task, n *node) {

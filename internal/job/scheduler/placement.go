@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -48,14 +47,22 @@ func (q *sizeQueue) push(t *task) {
 	q.classes[class].push(t)
 }
 
-// pop returns nil if the queue is empty.
-func (q *sizeQueue) pop() *task {
+// peek returns the next task, or nil if the queue is empty.
+func (q *sizeQueue) peek() *task {
 	for ; len(q.classes) > 0; q.classes = q.classes[:len(q.classes)-1] {
-		if largest := &q.classes[len(q.classes)-1]; len(*largest) > 0 {
-			return largest.pop()
+		if largest := q.classes[len(q.classes)-1]; len(largest) > 0 {
+			return largest[0]
 		}
 	}
 	return nil
+}
+
+// pop removes the task that peek returns.
+func (q *sizeQueue) pop() *task {
+	if q.peek() == nil {
+		return nil
+	}
+	return q.classes[len(q.classes)-1].pop()
 }
 
 func (q *sizeQueue) forEach(visit func(*task)) {
@@ -141,15 +148,36 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 }
 
 func (m *machine) fillWindow(n *node) {
+	// Until a task has ended nothing tells their duration. A small share of a
+	// long queue of small inputs costs no balance, and saves short tasks a round trip.
+	if m.sampleCount == 0 && len(n.queue.classes) == 1 {
+		n.window = max(n.window, min(n.pendingCount/blindQueueDivisor, maxBlindWindowPerSlot*n.slotCount))
+	}
 	for n.hasRoom() {
-		t := n.queue.pop()
+		t := n.queue.peek()
 		if t == nil {
 			return
 		}
-		if t.state == taskPending && slices.Contains(t.holders, n.id) {
+		isPending := t.state == taskPending && slices.Contains(t.holders, n.id)
+		if isPending && !m.isFairShare(n, t) {
+			return
+		}
+		if n.queue.pop(); isPending {
 			m.assignTask(t, n)
 		}
 	}
+}
+
+// isFairShare reports whether n may take t, or already has more than another holder will have after an even split of
+// its queue. A window can hold more than a node's share of a short job, and the nearest nodes would take all of it.
+func (m *machine) isFairShare(n *node, t *task) bool {
+	return len(n.attempts) < initialWindowPerSlot*n.slotCount || !slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool {
+		if id == n.id {
+			return false
+		}
+		other := m.getNode(id)
+		return other.isUsable() && len(n.attempts)*other.slotCount > (len(other.attempts)+other.pendingCount/2)*n.slotCount
+	})
 }
 
 // chooseNode returns the most preferable of the nodes that isSuitable accepts, or nil.
@@ -201,54 +229,6 @@ func (m *machine) findUnplaced() *task {
 		// A holder that has become usable again still has the task in its queue.
 		if t := m.unplaced[0]; t.state == taskPending && !m.hasUsableHolder(t) {
 			return t
-		}
-	}
-	return nil
-}
-
-// isStraggler compares a started attempt with the stage's finished ones, once those are the majority.
-func (m *machine) isStraggler(a *attempt) bool {
-	if m.sampleCount < int64(m.unfinishedCount) {
-		return false
-	}
-	sizeRatio := float64(a.task.size*m.sampleCount) / float64(max(1, m.sampleSize))
-	expected := float64(m.sampleDuration) / float64(m.sampleCount) * max(1, sizeRatio)
-	return m.now-a.since > max(minStragglerAge, time.Duration(stragglerFactor*expected))
-}
-
-// addSecondAttempts gives idle nodes the tasks that wait or straggle elsewhere. A waiting task stays in both
-// queues until one node starts it, so that it does not move back and forth between nodes that other jobs occupy.
-func (m *machine) addSecondAttempts() {
-	if !slices.ContainsFunc(m.nodes, (*node).isIdle) {
-		return
-	}
-	var candidates []*attempt
-	for _, n := range m.nodes {
-		for _, entry := range n.attempts.listAssignedBefore(m.now - queueTimeout) {
-			a := entry.attempt
-			isLate := a.isStarted && m.isStraggler(a) || !a.isStarted && m.now-a.since > queueTimeout
-			// A task that has met a fault gets no second attempt, since that would bypass its backoff.
-			if isLate && len(a.task.attempts) == 1 && a.task.backoffCount == 0 {
-				candidates = append(candidates, a)
-			}
-		}
-	}
-	slices.SortFunc(candidates, func(first, second *attempt) int { return cmp.Compare(first.id, second.id) })
-	for _, a := range candidates {
-		if n := m.chooseSecondNode(a); n != nil {
-			m.assignTask(a.task, n).isSpeculative = a.isStarted
-		}
-	}
-}
-
-func (m *machine) chooseSecondNode(a *attempt) *node {
-	isSuitable := func(n *node) bool { return n != a.node && n.isIdle() }
-	if len(a.task.holders) == 0 {
-		return m.chooseNode(isSuitable)
-	}
-	for _, id := range a.task.holders {
-		if n := m.getNode(id); isSuitable(n) {
-			return n
 		}
 	}
 	return nil

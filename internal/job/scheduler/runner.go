@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -19,6 +20,8 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
+	// shortTickInterval replaces it in a stage of short tasks, whose end would otherwise wait for ticks.
+	shortTickInterval = 25 * time.Millisecond
 	// maxClockStep bounds the machine's time across a pause of this process, so that
 	// sessions whose answers are waiting in socket buffers do not time out.
 	maxClockStep = 500 * time.Millisecond
@@ -42,6 +45,9 @@ type runner struct {
 	// ended is closed when final has been committed.
 	ended chan struct{}
 	final *jobpb.Record
+
+	// hasFoundResult is set once a shard already had a result that this scheduler sent.
+	hasFoundResult atomic.Bool
 
 	recordMutex wait.Mutex
 	record      *jobpb.Record
@@ -135,7 +141,11 @@ func (r *runner) runLoop() {
 			if isClosed(changes) {
 				changes = r.refreshNodes()
 			}
-			r.machine.tick()
+			if r.machine.tick(); r.machine.hasShortTasks() {
+				ticker.Reset(shortTickInterval)
+			} else {
+				ticker.Reset(tickInterval)
+			}
 		}
 		if r.isClaimed {
 			r.performActions()
@@ -192,7 +202,8 @@ func (r *runner) performActions() {
 // runSender encodes and sends the requests in order, so that the loop does not have to.
 func (r *runner) runSender() {
 	var exchanges []exchange
-	for r.waitFor(r.outbox.Ready) == nil {
+	for isStopped := false; !isStopped; {
+		isStopped = r.waitFor(r.outbox.Ready) != nil
 		exchanges = r.outbox.Drain(exchanges)
 		outputQuota := r.getOutputQuota()
 		for _, exchange := range exchanges {

@@ -69,12 +69,13 @@ type simulation struct {
 	maxCommitDelay                     time.Duration
 	retainProbability, busyProbability float64
 	epoch, batchCount, rejectedCount   int
+	windowPerSlot                      int
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount, slotCount int) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), machine: newMachine(seed), rows: map[uint32]jobpb.OutcomeKind{},
-		taskDuration: 30 * time.Millisecond, lastAssignment: map[uint32]time.Duration{},
+		taskDuration: 30 * time.Millisecond, windowPerSlot: 3, lastAssignment: map[uint32]time.Duration{},
 	}
 	for index := range nodeCount {
 		info := nodeInfo{id: rpc.NodeID(index + 1), slotCount: slotCount, isLive: true, isNear: index%2 == 0, site: fmt.Sprint(index % 2)}
@@ -254,7 +255,7 @@ func (s *simulation) stepAgent(agent *simulatedAgent) {
 	}
 	hasNews := len(response.Outcomes)+len(response.StartedAttempts) > 0
 	if agent.isHolding && (hasNews || len(agent.running) == 0 || now-agent.heldSince >= 500*time.Millisecond) {
-		response.Window, response.RunningCount = uint32(3*agent.slotCount), uint32(len(agent.running))
+		response.Window, response.RunningCount = uint32(s.windowPerSlot*agent.slotCount), uint32(len(agent.running))
 		s.respond(agent, agent.session, response)
 		agent.isHolding, agent.response = false, &jobpb.ExchangeResponse{}
 	}
@@ -289,7 +290,7 @@ func (s *simulation) step() {
 		s.sendBatch(batch)
 	}
 	for _, n := range m.nodes {
-		require.LessOrEqual(s.t, len(n.attempts), 3*n.slotCount, "attempts on node %d", n.id)
+		require.LessOrEqual(s.t, len(n.attempts), max(s.windowPerSlot, maxBlindWindowPerSlot)*n.slotCount, "attempts on node %d", n.id)
 	}
 }
 
@@ -404,7 +405,7 @@ func TestSlowCommitsStopAssignments(t *testing.T) {
 	s.addRandomTasks(1000)
 	for s.machine.unfinishedCount > 0 {
 		s.step()
-		require.LessOrEqual(t, len(s.trace)-len(s.rows), 40+4*3, "assigned tasks without a result")
+		require.LessOrEqual(t, len(s.trace)-len(s.rows), 40+4*maxBlindWindowPerSlot, "assigned tasks without a result")
 	}
 }
 
@@ -464,6 +465,25 @@ func TestWorkBalancesBetweenTheCopies(t *testing.T) {
 	}
 	s.runToEnd()
 	require.InDelta(t, 900, s.agents[0].committedCount, 20)
+}
+
+func TestFirstNodeToAnswerTakesOnlyItsShare(t *testing.T) {
+	s := newSimulation(t, 1, 2, 1)
+	s.windowPerSlot = 1000
+	for range 300 {
+		s.addTask(1, 2)
+	}
+	s.runToEnd()
+	require.Len(t, s.trace, 300, "a node took more than its half, so tasks were assigned again")
+}
+
+func TestShortTasksOfANodeThatSlowsDownAreShared(t *testing.T) {
+	s := newSimulation(t, 1, 8, 1)
+	s.windowPerSlot, s.taskDuration = 100, simulationStep
+	s.addRandomTasks(1600)
+	s.schedule(time.Second, func() { s.agents[0].slowdown = 20 })
+	s.runToEnd()
+	require.Less(t, s.machine.now, 3*time.Second, "the tasks alone take 2.1 s, and the slow node's window would take 20 s")
 }
 
 func TestQueuedAndStragglingTasksMoveToTheIdleCopy(t *testing.T) {

@@ -148,7 +148,7 @@ func (r *runner) runStages() error {
 			upstreamFailure = job.NewFailure(api.UpstreamFailed, "not run, because %d of the inputs failed; --allow-partial reduces over the others", failedCount)
 		}
 	}
-	return r.endJob()
+	return r.endJob(counts)
 }
 
 // beginStage returns the keys of the rows that were committed under earlier schedulers.
@@ -245,17 +245,30 @@ func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upst
 	})
 }
 
-// endJob closes the job in every shard, checks the shards' row counts and commits the final state.
-func (r *runner) endJob() error {
+// countResults returns the shards' counts of the job's results, now that every task has one. If this is the job's only scheduler and the
+// shards have taken each of its results, the counts are acknowledged: no ordinal is left for a later result. Otherwise it closes the job.
+func (r *runner) countResults(acknowledged []stageCounts) (counts map[uint32]metadata.PhaseCounts, err error) {
+	if r.initial.Epoch > 1 || r.hasFoundResult.Load() {
+		err = r.retryTransient(func() (err error) {
+			counts, err = r.objects.Metadata.CloseJob(r.ctx, r.initial.Plan.Id)
+			return err
+		})
+		return counts, err
+	}
+	counts = map[uint32]metadata.PhaseCounts{}
+	for stage, count := range acknowledged {
+		counts[uint32(stage)] = metadata.PhaseCounts{Succeeded: count.succeeded, Failed: count.failed}
+	}
+	return counts, nil
+}
+
+// endJob checks the counts of the results and commits the final state.
+func (r *runner) endJob(acknowledged []stageCounts) error {
 	if err := r.waitFor(r.claimed); err != nil {
 		return err
 	}
-	r.post(r.endSessions)
-	var counts map[uint32]metadata.PhaseCounts
-	if err := r.retryTransient(func() (err error) {
-		counts, err = r.objects.Metadata.CloseJob(r.ctx, r.initial.Plan.Id)
-		return err
-	}); err != nil {
+	counts, err := r.countResults(acknowledged)
+	if err != nil {
 		return err
 	}
 	progress, err := queryLoop(r, r.getProgress)
@@ -270,11 +283,13 @@ func (r *runner) endJob() error {
 	if err == nil {
 		r.final = final
 		close(r.ended)
+		// This follows the end, which a message to every node would delay.
+		_, _ = queryLoop(r, func() bool { r.endSessions(); return true })
 	}
 	return err
 }
 
-// markEnded sets the final state from the row counts of a closed job.
+// markEnded sets the final state from the final counts of its results.
 func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32]metadata.PhaseCounts) {
 	succeededCount := min(counts[0].Succeeded, progress.InputCount)
 	record.Progress = &jobpb.Progress{

@@ -82,6 +82,8 @@ type node struct {
 	// finishedCount counts the tasks that the node has finished since busySince, when it last had no attempt.
 	finishedCount int
 	busySince     time.Duration
+	// idleSince is when the node's last attempt ended.
+	idleSince time.Duration
 	// transfersEndAt is when the temporary copies that were ordered from this node are expected to be complete.
 	transfersEndAt time.Duration
 	// declinedUntil ends the period without overflow assignments that follows a declined one.

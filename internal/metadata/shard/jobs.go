@@ -38,7 +38,6 @@ func (m *Machine) openJob(id string) {
 func (m *Machine) closeJob(id string) *metadatapb.JobState {
 	state := m.getJobState(id, true)
 	state.Open, state.Closed = false, true
-	m.forgetExclusivePrefixes(id)
 	return state
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// maxExclusivePrefixCount bounds the prefixes with which each write of an object is compared.
+// maxExclusivePrefixCount bounds the prefixes with which each write of an object is compared. The least recently used one is dropped.
 const maxExclusivePrefixCount = 16
 
 // exclusivePrefix is a prefix of tableObject that holds only the outputs of one phase, whose tasks have distinct keys.
@@ -44,18 +44,15 @@ func (m *Machine) withOutputLookup(bucket *metadatapb.BucketRef, batch *metadata
 			use(objects.getObject)
 		})
 	}
-	if isExclusive && len(m.exclusivePrefixes) < maxExclusivePrefixCount {
-		m.exclusivePrefixes = append(m.exclusivePrefixes, exclusivePrefix{prefix, batch.JobId, batch.Phase})
+	if isExclusive {
+		mostRecent := m.exclusivePrefixes[max(0, len(m.exclusivePrefixes)+1-maxExclusivePrefixCount):]
+		m.exclusivePrefixes = append(mostRecent, exclusivePrefix{prefix, batch.JobId, batch.Phase})
 	}
 }
 
 // recordObjectWrite accompanies every write of a row in tableObject.
 func (m *Machine) recordObjectWrite(key []byte) {
 	m.exclusivePrefixes = slices.DeleteFunc(m.exclusivePrefixes, func(known exclusivePrefix) bool { return bytes.HasPrefix(key, known.prefix) })
-}
-
-func (m *Machine) forgetExclusivePrefixes(jobID string) {
-	m.exclusivePrefixes = slices.DeleteFunc(m.exclusivePrefixes, func(known exclusivePrefix) bool { return known.jobID == jobID })
 }
 
 // objectSeeker looks up mostly ascending keys of tableObject in one pass of an iterator, which is cheaper than point lookups.
