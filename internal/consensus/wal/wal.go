@@ -36,6 +36,8 @@ const (
 	// maxSpareCount bounds the truncated segments kept for reuse. Overwriting
 	// allocated blocks lets fdatasync skip the file system's journal.
 	maxSpareCount = 32
+	// zeroFillsPerSegment is the number of steps in which a new segment is filled ahead of its frames.
+	zeroFillsPerSegment = 32
 	// maxRetainedBufferBytes bounds the encoding buffer kept between frames.
 	maxRetainedBufferBytes = 4 << 20
 )
@@ -52,11 +54,13 @@ type Log struct {
 	directory    string
 	segmentBytes int
 
-	file    vfs.File
-	header  segmentHeader
-	offset  int
-	buffer  []byte
-	failure error
+	file   vfs.File
+	header segmentHeader
+	offset int
+	// writtenBytes is the size of the file, all of whose blocks have been written at some time.
+	writtenBytes int
+	buffer       []byte
+	failure      error
 
 	mutex    sync.Mutex
 	segments []uint64
@@ -172,11 +176,21 @@ func (l *Log) writeFrame(payload Payload) error {
 		return err
 	}
 	encodeFrameHeader(frame, payloadBytes, l.header.salt, l.offset)
+	l.fillAhead(l.offset + frameBytes)
 	if _, err := l.file.Write(frame); err != nil {
 		return err
 	}
 	l.offset += frameBytes
 	return l.file.SyncData()
+}
+
+// fillAhead writes zeros after a frame that extends the file to end, so that the next frames overwrite
+// blocks as in a recycled segment. That halves the time of their syncs; see journal/raft-log.md.
+func (l *Log) fillAhead(end int) {
+	if count := min(l.segmentBytes/zeroFillsPerSegment, l.segmentBytes-end); end > l.writtenBytes && count > 0 {
+		_, _ = l.file.WriteAt(make([]byte, count), int64(end)) // The frames do not depend on it.
+		l.writtenBytes = end + count
+	}
 }
 
 func (l *Log) startSegment() error {
@@ -197,7 +211,12 @@ func (l *Log) installSegment(header segmentHeader, contents []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(contents); err == nil {
+	info, err := file.Stat()
+	if err == nil {
+		l.writtenBytes = int(info.Size())
+		_, err = file.Write(contents)
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err == nil {

@@ -106,17 +106,17 @@ func TestDamageIsReportedAndSkipped(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	log, _, _ := openLog(t, disk)
 	var numbers []int
+	frameEnds := map[uint64]int{}
 	for number := range 16 {
 		appendPayload(t, log, number)
+		frameEnds[log.header.number] = log.offset
 		numbers = append(numbers, number)
 	}
 	require.Greater(t, len(log.segments), 2)
 	lastFrameOffset := log.offset - computeFrameBytes(len(buildPayload(15)))
 	for _, segment := range log.segments {
 		path := log.getPath(segment, segmentSuffix)
-		original, err := readFile(disk, path)
-		require.NoError(t, err)
-		for offset := 0; offset < len(original); offset += 1 + offset/20 {
+		for offset := 0; offset < frameEnds[segment]; offset += 1 + offset/20 {
 			clone := disk.CrashClone(vfs.CrashCloneCfg{})
 			data, err := clone.UnsafeGetFileDataBuffer(path)
 			require.NoError(t, err)
