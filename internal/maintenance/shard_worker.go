@@ -10,9 +10,13 @@ import (
 )
 
 const (
-	garbageInterval     = time.Second
-	observationInterval = 500 * time.Millisecond
-	expiryInterval      = 10 * time.Second
+	// A pass over a deletion queue calls each node. The passes are spaced so that all shards together make about
+	// garbageCallsPerSecond calls, as each costs a node more than hundreds of deletions.
+	minGarbageInterval    = time.Second
+	maxGarbageInterval    = 30 * time.Second
+	garbageCallsPerSecond = 400
+	observationInterval   = 500 * time.Millisecond
+	expiryInterval        = 10 * time.Second
 	// passTimeout bounds a pass over a deletion queue or the expirations. The next pass continues the work.
 	passTimeout = time.Minute
 )
@@ -40,22 +44,27 @@ func (s *Service) startShardWorkers(isShardLeader func(shardID uint32) bool) {
 			detector: lossDetector{delay: s.config.RepairDelay}, audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
 		}
 		s.runPeriodically("placement", fixInterval(observationInterval), w.observeCluster)
-		w.runAsLeader("garbage collection", garbageInterval, func(ctx context.Context) error {
+		w.runAsLeader("garbage collection", s.computeGarbageInterval, func(ctx context.Context) error {
 			_, err := drainGarbage(ctx, s.objects, shardID)
 			return err
 		})
 		writers := writerExpiry{objects: s.objects, shardID: shardID, downTimeout: s.config.RepairDelay}
-		w.runAsLeader("expiry", expiryInterval, func(ctx context.Context) error {
+		w.runAsLeader("expiry", s.scaleInterval(expiryInterval), func(ctx context.Context) error {
 			return errors.Join(writers.expireDeadWriters(ctx), w.expireByClock(ctx), emptyDeletedBuckets(ctx, s.objects, shardID))
 		})
 		w.startLifecycle()
 	}
 }
 
+func (s *Service) computeGarbageInterval() time.Duration {
+	callCount := s.countStorageNodes() * int(s.objects.Metadata.GetShardCount())
+	return min(max(time.Duration(callCount)*time.Second/garbageCallsPerSecond, minGarbageInterval), maxGarbageInterval)
+}
+
 func (w *shardWorker) isLeader() bool { return w.isShardLeader(w.shardID) }
 
-func (w *shardWorker) runAsLeader(task string, baseInterval time.Duration, pass func(context.Context) error) {
-	w.runPeriodically(task, w.scaleInterval(baseInterval), func(ctx context.Context) error {
+func (w *shardWorker) runAsLeader(task string, getInterval func() time.Duration, pass func(context.Context) error) {
+	w.runPeriodically(task, getInterval, func(ctx context.Context) error {
 		if !w.isLeader() {
 			return nil
 		}
