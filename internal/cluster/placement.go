@@ -201,7 +201,7 @@ func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint
 			preferred = p.appendWindowPartners(buffer[:0], c.sets, anchor, windowStart)
 		case anchor >= 0:
 			preferred = c.sets.partners[anchor]
-		case (isWindowed || request.IsBatch) && site == firstSite && p.getOwnIndex() >= 0 && len(request.Exclude) == 0:
+		case (isWindowed && len(request.Exclude) == 0 || request.IsBatch) && site == firstSite && p.getOwnIndex() >= 0:
 			preferred = append(buffer[:0], p.getOwnIndex())
 		case request.IsBatch:
 			preferred = sites[site].nodes

@@ -17,31 +17,46 @@ const (
 	// a batch would save little, and a short upload keeps one draw of nodes for each blob.
 	rateSampleCount = 128
 	minBatchingRate = 800
-	// A batch is sent early at maxBatchBlobCount blobs or maxBatchBytes.
+	// A batch is sent early at maxBatchBlobCount blobs, or before it would exceed maxBatchBytes or TCP's send window.
 	maxBatchBlobCount = 32
-	maxBatchBytes     = 192 << 10
+	maxBatchBytes     = 256 << 10
 	// A blob above maxBatchedSize travels alone, since its transfer would delay the others.
 	maxBatchedSize = 64 << 10
+	// A node that has owed an answer for stalledNodeTimeout loses its turns, long before the transport suspects it.
+	stalledNodeTimeout = 50 * time.Millisecond
 )
 
-// copyBatcher holds the batches that are still open.
+// copyBatcher holds the batches that are open or unanswered.
 type copyBatcher struct {
 	mutex sync.Mutex
 	// open is keyed by the copies for each site.
-	open map[int]*copyBatch
+	open       map[int]*copyBatch
+	unanswered map[rpc.NodeID]unansweredBatches
 	// arrivalTimes is a ring, whose oldest element is at arrivalCount modulo its length.
 	arrivalTimes [rateSampleCount]time.Time
 	arrivalCount uint
 }
 
+type unansweredBatches struct {
+	count int
+	// since is the time of the first one's send, or of a later answer.
+	since time.Time
+}
+
 type copyBatch struct {
-	nodes  []rpc.NodeID
-	copies []*blobpb.SmallCopy
+	copiesPerSite int
+	nodes         []rpc.NodeID
+	maxBytes      int
+	copies        []*blobpb.SmallCopy
 	// outcomes has the channel of each copy's write.
 	outcomes []chan<- copyOutcome
 	// content holds the copies' bytes, since a cancelled write releases its own buffer.
 	content *buffer
 	timer   *time.Timer
+}
+
+func newCopyBatcher() *copyBatcher {
+	return &copyBatcher{open: map[int]*copyBatch{}, unanswered: map[rpc.NodeID]unansweredBatches{}}
 }
 
 // recordArrival reports whether the writer is busy.
@@ -53,74 +68,109 @@ func (b *copyBatcher) recordArrival(now time.Time) (isBusy bool) {
 	return isBusy
 }
 
+func (b *copyBatcher) recordSend(node rpc.NodeID, now time.Time) {
+	batches := b.unanswered[node]
+	if batches.count++; batches.count == 1 {
+		batches.since = now
+	}
+	b.unanswered[node] = batches
+}
+
+func (b *copyBatcher) recordAnswer(node rpc.NodeID, now time.Time) {
+	if count := b.unanswered[node].count - 1; count > 0 {
+		b.unanswered[node] = unansweredBatches{count: count, since: now}
+	} else {
+		delete(b.unanswered, node)
+	}
+}
+
+func (b *copyBatcher) listStalledNodes(now time.Time) (nodes []rpc.NodeID) {
+	for node, batches := range b.unanswered {
+		if now.Sub(batches.since) > stalledNodeTimeout {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // addToBatch returns the nodes to which small will be sent, each of which yields one outcome.
 // It returns nil if the caller must place and send the copies itself.
 func (s *Service) addToBatch(small *blobpb.SmallCopy, copiesPerSite int, outcomes chan<- copyOutcome) []rpc.NodeID {
 	if len(small.Data) > maxBatchedSize {
 		return nil
 	}
-	b := &s.batcher
+	b := s.batcher
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	isBusy, batch := b.recordArrival(time.Now()), b.open[copiesPerSite]
+	if batch != nil && (len(batch.copies) == maxBatchBlobCount || len(batch.content.data)+len(small.Data) > batch.maxBytes) {
+		s.closeBatch(batch)
+		go s.sendBatch(batch)
+		batch = nil
+	}
 	if batch == nil && isBusy {
 		batch = s.openBatch(copiesPerSite)
 	}
 	if batch == nil {
-		b.mutex.Unlock()
 		return nil
 	}
 	start := len(batch.content.data)
 	batch.content.data = append(batch.content.data, small.Data...)
 	small.Data = batch.content.data[start:]
 	batch.copies, batch.outcomes = append(batch.copies, small), append(batch.outcomes, outcomes)
-	isFull := (len(batch.copies) == maxBatchBlobCount || len(batch.content.data) >= maxBatchBytes) && s.closeBatch(copiesPerSite, batch)
-	b.mutex.Unlock()
-	if isFull {
-		s.sendBatch(batch)
-	}
 	return batch.nodes
 }
 
 // openBatch returns nil if placement fails. The caller holds the batcher's mutex.
 func (s *Service) openBatch(copiesPerSite int) *copyBatch {
-	const capacity = maxBatchBytes + maxBatchedSize
-	nodes, err := s.Member.ChooseNodes(cluster.PlacementRequest{Size: capacity, CopiesPerSite: copiesPerSite, IsBatch: true})
+	b := s.batcher
+	request := cluster.PlacementRequest{Size: maxBatchBytes, CopiesPerSite: copiesPerSite, IsBatch: true, Exclude: b.listStalledNodes(time.Now())}
+	nodes, err := s.Member.ChooseNodes(request)
+	if err != nil && len(request.Exclude) > 0 {
+		request.Exclude = nil // A whole site is slow.
+		nodes, err = s.Member.ChooseNodes(request)
+	}
 	if err != nil {
 		return nil
 	}
+	batch := &copyBatch{copiesPerSite: copiesPerSite, nodes: nodes, maxBytes: maxBatchBytes, content: allocateBuffer(maxBatchBytes)}
 	for _, node := range nodes {
 		s.forgetEndedIncarnation(node)
-	}
-	b, batch := &s.batcher, &copyBatch{nodes: nodes, content: allocateBuffer(capacity)}
-	if b.open == nil {
-		b.open = map[int]*copyBatch{}
+		batch.maxBytes = min(batch.maxBytes, s.Member.GetTransport().GetSendWindow(node, rpc.Data)/8*7) // The rest is for headers.
 	}
 	b.open[copiesPerSite] = batch
 	batch.timer = time.AfterFunc(batchInterval, func() {
 		b.mutex.Lock()
-		wasOpen := s.closeBatch(copiesPerSite, batch)
+		isOpen := b.open[copiesPerSite] == batch
+		if isOpen {
+			s.closeBatch(batch)
+		}
 		b.mutex.Unlock()
-		if wasOpen {
+		if isOpen {
 			s.sendBatch(batch)
 		}
 	})
 	return batch
 }
 
-// closeBatch reports whether batch was open, in which case sendBatch must follow. The caller holds the batcher's mutex.
-func (s *Service) closeBatch(copiesPerSite int, batch *copyBatch) bool {
-	if s.batcher.open[copiesPerSite] != batch {
-		return false
-	}
-	delete(s.batcher.open, copiesPerSite)
+// closeBatch precedes sendBatch. The caller holds the batcher's mutex.
+func (s *Service) closeBatch(batch *copyBatch) {
+	delete(s.batcher.open, batch.copiesPerSite)
 	batch.timer.Stop()
 	s.Member.RecordBatch(batch.nodes, len(batch.copies))
-	return true
+	for _, node := range batch.nodes {
+		s.batcher.recordSend(node, time.Now())
+	}
 }
 
 func (s *Service) sendBatch(batch *copyBatch) {
 	for _, node := range batch.nodes {
 		s.Blobs.StartPuts(node, batch.copies, func(index int, incarnation uint64, err error) {
+			if index == 0 {
+				s.batcher.mutex.Lock()
+				s.batcher.recordAnswer(node, time.Now())
+				s.batcher.mutex.Unlock()
+			}
 			batch.outcomes[index] <- copyOutcome{node, incarnation, err}
 		})
 	}

@@ -54,14 +54,14 @@ type Service struct {
 	usage        *usageTracker
 	logger       *slog.Logger
 	storeLatency latencyEstimate
-	batcher      copyBatcher
+	batcher      *copyBatcher
 	// nodeIncarnations maps each node that was sent a small copy to the incarnation in its heartbeats at that time.
 	nodeIncarnations sync.Map
 }
 
 // NewService returns a service over a node's clients.
 func NewService(member *cluster.Member, records *metadata.Client, blobs *blob.Client, logger *slog.Logger) *Service {
-	return &Service{Member: member, Metadata: records, Blobs: blobs, usage: newUsageTracker(), logger: logger}
+	return &Service{Member: member, Metadata: records, Blobs: blobs, usage: newUsageTracker(), batcher: newCopyBatcher(), logger: logger}
 }
 
 // RefreshMap is Member.RefreshMap with the service's timeout.

@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"math"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// initialWindowSegments is TCP_INIT_CWND.
+const initialWindowSegments = 10
+
+var restartsIdleConnections = sync.OnceValue(func() bool {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_slow_start_after_idle") // The kernel's default is 1.
+	return strings.TrimSpace(string(setting)) != "0"
+})
+
+// GetSendWindow returns the bytes that TCP would now send to id in one round trip between the sites.
+// It returns math.MaxInt within a site, where further round trips cost little, and without a TCP connection.
+func (t *Transport) GetSendWindow(id NodeID, class Class) int {
+	connection, err := t.getConnection(id, class)
+	if err != nil || connection.peer.identity.Load().Site == t.config.Self.Site {
+		return math.MaxInt
+	}
+	stream := connection.stream.Load()
+	if stream == nil {
+		return math.MaxInt
+	}
+	window := math.MaxInt
+	if socket, hasDescriptor := stream.socket.Conn.(syscall.Conn); hasDescriptor {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { // A closed connection has no window.
+				if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					window = computeSendWindow(info, restartsIdleConnections())
+				}
+			})
+		}
+	}
+	return window
+}
+
+// computeSendWindow anticipates the restart of RFC 5681, section 4.1, which the kernel applies only at the next send.
+func computeSendWindow(info *unix.TCPInfo, restartsAfterIdle bool) int {
+	segmentCount := info.Snd_cwnd
+	if idleMicroseconds := uint64(info.Last_data_sent) * 1000; restartsAfterIdle && idleMicroseconds > uint64(info.Rto) {
+		segmentCount = min(segmentCount, initialWindowSegments)
+	}
+	return int(segmentCount) * int(info.Snd_mss)
+}
