@@ -69,6 +69,9 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		return nil, err
 	}
 	closeAll(e.stdin)
+	if e.hasNewProcesses && len(e.pool.stages) > 0 {
+		signalAll(unix.SIGCONT) // The task may have stopped an idle process.
+	}
 	if err := e.drainPipes(); err != nil {
 		return nil, err
 	}

@@ -103,7 +103,7 @@ func canPersist(call program) bool {
 		return strings.HasPrefix(path, directory+"/")
 	})
 	return err == nil && !isTaskFile &&
-		!slices.ContainsFunc(call.arguments, func(argument string) bool { return strings.Contains(argument, "/proc") }) &&
+		!slices.ContainsFunc(call.arguments, func(argument string) bool { return strings.Contains(argument, "/proc/") }) &&
 		!slices.ContainsFunc(call.environment, func(entry *byte) bool {
 			return entry != nil && (strings.HasPrefix(viewCString(entry), "LD_") || strings.HasPrefix(viewCString(entry), "GLIBC_"))
 		})

@@ -174,6 +174,8 @@ func TestOtherTasksCanKillAndOutlastPersistentProcesses(t *testing.T) {
 	s.warmUp("wc -c", "wc")
 	s.requireOutput("setsid -f sh -c 'sleep 0.1; echo late'", "late\n")
 	s.requireOutput("wc -c", "0\n")
+	s.requireOutput("kill -STOP -1", "")
+	s.requireOutput("wc -c", "0\n")
 	s.requireOutput("kill -KILL -1", "")
 	s.requireOutput("wc -c", "0\n")
 	s.warmUp("wc -c", "wc")
