@@ -61,6 +61,7 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 		store.startCopies(c.selectPreferred(preferred))
 	}
 	staged.start(store.inFlight)
+	firstNodes := c.attempted
 	for {
 		if len(store.inFlight) == 0 && store.placementErr != nil {
 			if err := store.getError(); rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout {
@@ -88,7 +89,11 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 			return nil, store.getError()
 		}
 		if stored := c.getCompleteBlob(int64(len(data)), checksum); stored != nil {
-			c.service.storeLatency.addSample(time.Since(start))
+			// The time of a replacement includes the hedge delay, which one paused node would then raise without bound.
+			if slices.Contains(firstNodes, c.durable[len(c.durable)-1]) {
+				c.service.storeLatency.addSample(time.Since(start))
+			}
+			slowCopies.addSample(time.Since(start))
 			return stored, nil
 		}
 	}

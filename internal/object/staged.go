@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -17,6 +18,7 @@ type stagedWrite struct {
 	put          *metadata.StagedPut
 	nodes        []rpc.NodeID
 	incarnations []uint64
+	startTime    time.Time
 }
 
 // start stages the record, if nodes are a full set and each one's incarnation is known.
@@ -25,6 +27,7 @@ func (s *stagedWrite) start(nodes []rpc.NodeID) {
 		return
 	}
 	w, service := s.writer, s.writer.copies.service
+	s.startTime = time.Now()
 	var complete bool
 	if s.nodes, complete = w.copies.selectBySite(nodes); !complete || len(s.nodes) != len(nodes) {
 		return
@@ -70,7 +73,11 @@ func (s *stagedWrite) abort() {
 
 // confirm follows the success of storeSmall. If it neither confirms nor fails, the record must be committed unstaged.
 func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
-	if s == nil || s.put == nil {
+	if s == nil {
+		return false, nil
+	}
+	if s.put == nil {
+		unstagedCount.Add(1)
 		return false, nil
 	}
 	// A change of the map can make storeSmall content with some of the named copies.
@@ -84,6 +91,7 @@ func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
 		}
 		return false, nil
 	}
+	slowStagedWrites.addSample(time.Since(s.startTime))
 	s.put.Finalize()
 	s.put = nil
 	return true, nil
