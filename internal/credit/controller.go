@@ -7,10 +7,11 @@ const (
 	controlInterval = 50 * time.Millisecond
 	// DefaultMaxQueueDelay is the default of the delay past which a write is slow.
 	DefaultMaxQueueDelay = 20 * time.Millisecond
-	// A host is congested if more than 1/slowDivisor of its writes are slow.
-	slowDivisor = 3
+	// A host is congested while more than maxSlowFraction of its writes are slow, both in the last interval and on average. The
+	// average ignores a stall of one interval, as from a hypervisor, which slowing a job would not prevent.
+	maxSlowFraction = 1.0 / 3
 	// minSampleCount keeps one slow write of a nearly idle host from counting as congestion.
-	minSampleCount = 3
+	minSampleCount = 4
 
 	// The rates are in cost per second. The first reduction starts from at least minFirstRate.
 	minRate      = 1000
@@ -22,13 +23,14 @@ const (
 	probeStep      = 0.002
 	// A congestion is a new one after minClearCount clear intervals.
 	minClearCount = 3
-	// usageSmoothing is the weight of one interval in the average usage.
-	usageSmoothing = 0.25
+	// smoothingWeight is the weight of one interval in an average.
+	smoothingWeight = 0.25
 )
 
 // controller derives the rate of credit from events. It reads no clock.
 type controller struct {
 	rate, usageRate, safeRate float64
+	meanSlowFraction          float64
 	// isCongested describes this host's own writes in the last interval.
 	isCongested bool
 	clearCount  int
@@ -41,8 +43,10 @@ type controller struct {
 
 // endInterval follows each controlInterval.
 func (c *controller) endInterval() {
-	c.usageRate += usageSmoothing * (c.usedCost/controlInterval.Seconds() - c.usageRate)
-	c.isCongested = c.slowCount >= minSampleCount && c.slowCount*slowDivisor > c.sampleCount
+	c.usageRate += smoothingWeight * (c.usedCost/controlInterval.Seconds() - c.usageRate)
+	slowFraction := float64(c.slowCount) / float64(max(c.sampleCount, minSampleCount))
+	c.meanSlowFraction += smoothingWeight * (slowFraction - c.meanSlowFraction)
+	c.isCongested = min(slowFraction, c.meanSlowFraction) > maxSlowFraction
 	c.clearCount++
 	switch {
 	case c.isCongested || c.isPeerCongested:

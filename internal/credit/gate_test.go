@@ -95,6 +95,27 @@ func TestJobTakesWhatUsersLeave(t *testing.T) {
 	}
 }
 
+// A hypervisor or a garbage collector stalls a host that has capacity to spare, and slowing the job would not help.
+func TestShortStallsDoNotSlowJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newTestHost()
+		_, expected := host.runLoad(t, 10*time.Second, 0.1, map[Class]int{Job: 4})
+		var stalls sync.WaitGroup
+		stalls.Go(func() {
+			for range 33 {
+				time.Sleep(303 * time.Millisecond)
+				host.mutex.Lock()
+				host.busyUntil = time.Now().Add(45 * time.Millisecond)
+				host.mutex.Unlock()
+			}
+		})
+		_, rates := host.runLoad(t, 10*time.Second, 0.1, map[Class]int{Job: 4})
+		stalls.Wait()
+		t.Logf("rate %d, and %d without stalls", rates[Job], expected[Job])
+		require.Greater(t, rates[Job], expected[Job]*3/4)
+	})
+}
+
 func TestNoClassStarvesAndOverloadIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newTestHost()
