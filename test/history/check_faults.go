@@ -120,5 +120,13 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 			requireCount(count, 1, fmt.Sprintf("ended jobs with %d reducers", shape[len(shape)-1].ReducerCount))
 		}
 	}
+	for subject, isMatch := range map[string]func(*Job) bool{
+		"ended jobs with published files": func(job *Job) bool { return len(job.Published) > 0 },
+		"ended jobs with a split input":   func(job *Job) bool { return job.Text != "" && job.Error == "" },
+	} {
+		if withJobs && !slices.ContainsFunc(h.Jobs, isMatch) {
+			requireCount(0, 1, subject)
+		}
+	}
 	return gaps
 }

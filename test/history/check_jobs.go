@@ -31,6 +31,10 @@ func (c *checker) checkJob(job *Job, values *valueTable) (snapshot []Entry) {
 		c.reportViolation(CheckExactlyOnce, "job %s, submitted at %.1f s: %s", job.ID, job.Call.Seconds(), job.Error)
 		return nil
 	}
+	if job.Text != "" {
+		c.reportJobErrors(job, checkResults(job), checkSplit(job), checkSightings(job))
+		return nil
+	}
 	var selected []string
 	for _, url := range job.Spec.Inputs {
 		selected = append(selected, selectKeys(c.keys, c.parseKey(url))...)
@@ -50,12 +54,16 @@ func (c *checker) checkJob(job *Job, values *valueTable) (snapshot []Entry) {
 			snapshot, digests[result.Input] = append(snapshot, Entry{key, value}), values.getValue(value).Digest
 		}
 	}
-	for _, err := range []error{checkResults(job), checkOutputs(job, digests), checkSightings(job)} {
+	c.reportJobErrors(job, checkResults(job), checkOutputs(job, digests), checkFiles(job), c.checkReuse(job), checkSightings(job))
+	return completeEntries(selected, snapshot)
+}
+
+func (c *checker) reportJobErrors(job *Job, errs ...error) {
+	for _, err := range errs {
 		if err != nil {
 			c.reportViolation(CheckExactlyOnce, "job %s, from %.1f to %.1f s: %v", job.ID, job.Call.Seconds(), job.Ended.Seconds(), err)
 		}
 	}
-	return completeEntries(selected, snapshot)
 }
 
 func (c *checker) parseKey(url string) string {

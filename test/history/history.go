@@ -143,6 +143,9 @@ type Job struct {
 	Outputs       map[string]string
 	Concatenation string
 	Listing       []string
+	// Published holds the URLs under the job's publish prefix, and Text the input of a job that splits it.
+	Published []string `json:",omitempty"`
+	Text      string   `json:",omitempty"`
 	// Sightings holds each distinct ETag that an output URL has shown, from the submission to the last pass.
 	Sightings map[string][]string
 }

@@ -38,7 +38,7 @@ var jobShapes = [][]api.Phase{
 // runJob runs one job over keys that are being written, and reports whether it was accepted.
 func (w *Workload) runJob(phases []api.Phase, random *rand.Rand) bool {
 	bucket := w.recorder.history.Bucket
-	job := &Job{Spec: api.JobSpec{Phases: phases, Output: client.FormatURL(bucket, "outputs/"), AllowPartial: true}, Sightings: map[string][]string{}}
+	job := w.newJob(phases)
 	job.Spec.Inputs = []string{client.FormatURL(bucket, w.groups[random.IntN(len(w.groups))].getDirectory())}
 	// Named keys, which may be absent, extend the snapshot over the hot keys of other groups.
 	if random.IntN(2) == 0 {
@@ -47,6 +47,16 @@ func (w *Workload) runJob(phases []api.Phase, random *rand.Rand) bool {
 			job.Spec.LiteralInputs = append(job.Spec.LiteralInputs, client.FormatURL(bucket, w.groups[random.IntN(len(w.groups))].chooseKey(random)))
 		}
 	}
+	return w.completeJob(job, random)
+}
+
+func (w *Workload) newJob(phases []api.Phase) *Job {
+	output := client.FormatURL(w.recorder.history.Bucket, "outputs/")
+	return &Job{Spec: api.JobSpec{Phases: phases, Output: output, AllowPartial: true}, Sightings: map[string][]string{}}
+}
+
+// completeJob submits job, and records it when it has ended. It reports whether the job was accepted.
+func (w *Workload) completeJob(job *Job, random *rand.Rand) bool {
 	if !w.submitJob(job, random) {
 		return false
 	}
@@ -98,8 +108,16 @@ func (job *Job) addSighting(url, etag string) {
 	}
 }
 
-func (r *Recorder) listOutputs(ctx context.Context, c *client.Client, job *Job) (urls []string, err error) {
-	for info, err := range c.ListObjects(ctx, r.history.Bucket, client.ListOptions{Prefix: "outputs/" + job.ID + "/"}) {
+func (r *Recorder) listOutputs(ctx context.Context, c *client.Client, job *Job) ([]string, error) {
+	if _, err := r.listPublished(ctx, c, job); err != nil {
+		return nil, err
+	}
+	return r.listPrefix(ctx, c, job, "outputs/"+job.ID+"/")
+}
+
+// listPrefix notes each object as a sighting.
+func (r *Recorder) listPrefix(ctx context.Context, c *client.Client, job *Job, prefix string) (urls []string, err error) {
+	for info, err := range c.ListObjects(ctx, r.history.Bucket, client.ListOptions{Prefix: prefix}) {
 		if err != nil {
 			return nil, err
 		}
@@ -144,6 +162,9 @@ func (r *Recorder) readResults(ctx context.Context, job *Job) error {
 			return err
 		}
 	}
+	if err := r.readFiles(ctx, job); err != nil {
+		return err
+	}
 	var concatenation strings.Builder
 	if err := r.Failover.WriteJobOutputs(ctx, job.ID, &concatenation); err != nil {
 		return err
@@ -163,6 +184,7 @@ func (s session) rereadOutputs(job *Job) error {
 		job.Error = fmt.Sprintf("%s lists the outputs %q, expected %q", s.pass, urls, job.Listing)
 		return nil
 	}
+	urls = append(urls, job.Published...)
 	for index := 0; index < len(urls) && err == nil; index++ {
 		_, err = readOutput(s.ctx, s.clients[s.gateway], job, urls[index])
 	}

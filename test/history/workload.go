@@ -100,6 +100,7 @@ func (r *Recorder) StartWorkload(ctx context.Context, groupCount int, withJobs b
 		if g.number%groupsPerBulkClient == 0 {
 			w.startClient(largeWriteInterval, w.writeLargeObject)
 			if withJobs {
+				w.startPipelineClients(g)
 				for _, shape := range jobShapes {
 					w.startClient(jobInterval, func(random *rand.Rand) bool { return w.runJob(shape, random) })
 				}

@@ -138,7 +138,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 	task := &e.attempt.task
 	if e.agent.config.Simulator != nil {
-		return nil, e.simulateStage(output)
+		return e.simulateStage(output)
 	}
 	if e.piece != nil {
 		return e.runPieceCommands(output)
@@ -179,18 +179,28 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 	return e.runCommands(first, output)
 }
 
-func copyFile(file sandbox.File, output io.Writer) error {
-	var reader io.Reader = bytes.NewReader(file.Data)
-	if file.Path != "" {
-		handle, err := os.Open(file.Path)
-		if err != nil {
-			return err
-		}
-		defer handle.Close()
-		reader = handle
+// readFile calls read with the bytes of file.
+func readFile(file sandbox.File, read func(content *io.SectionReader) error) error {
+	if file.Path == "" {
+		return read(io.NewSectionReader(bytes.NewReader(file.Data), 0, int64(len(file.Data))))
 	}
-	_, err := io.Copy(output, reader)
-	return err
+	handle, err := os.Open(file.Path)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	info, err := handle.Stat()
+	if err != nil {
+		return err
+	}
+	return read(io.NewSectionReader(handle, 0, info.Size()))
+}
+
+func copyFile(file sandbox.File, output io.Writer) error {
+	return readFile(file, func(content *io.SectionReader) error {
+		_, err := io.Copy(output, content)
+		return err
+	})
 }
 
 // startReduceInput streams the task's partition of the previous stage's committed outputs.

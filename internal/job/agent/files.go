@@ -74,18 +74,12 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 }
 
 // stageFile outlasts the outage of a site, so that finished work is not repeated.
-func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File) (*jobpb.OutputFile, error) {
-	content, err := os.Open(file.Path)
-	if err != nil {
-		return nil, err
-	}
-	defer content.Close()
-	info, err := content.Stat()
-	if err != nil {
-		return nil, err
-	}
+func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File) (staged *jobpb.OutputFile, err error) {
 	for lastOutage := time.Now(); ; {
-		staged, err := job.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, io.NewSectionReader(content, 0, info.Size()), info.Size())
+		err := readFile(file, func(content *io.SectionReader) (err error) {
+			staged, err = job.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, content, content.Size())
+			return err
+		})
 		if !rpc.IsTransient(err) {
 			return staged, err
 		}

@@ -4,23 +4,37 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"strings"
 
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
-// Simulator stands in for a task's programs where no process can run, as under testing/synctest.
-// inputURL is empty for a reducer.
-type Simulator func(ctx context.Context, inputURL string, stdin io.Reader, stdout io.Writer) error
+// Simulator stands in for a task's programs where no process can run, as under testing/synctest. It returns
+// the task's named files. command has a line for each of the stage's, and inputURL is empty for a reducer.
+type Simulator func(ctx context.Context, command, inputURL string, stdin io.Reader, stdout io.Writer) (files map[string][]byte, err error)
 
-func (e *execution) simulateStage(output io.Writer) error {
-	task, simulate := &e.attempt.task, e.agent.config.Simulator
+func (e *execution) simulateStage(output io.Writer) (*jobpb.Failure, error) {
+	task := &e.attempt.task
+	var inputURL string
+	var stdin io.Reader
 	if task.Stage > 0 {
-		stdin := e.startReduceInput()
-		return simulate(e.ctx, "", stdin, output)
+		stdin = e.startReduceInput()
+	} else {
+		input := new(bytes.Buffer)
+		if e.piece != nil {
+			input.Write(e.piece.Data)
+		} else if err := job.CopyExtent(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, task.Input), input); err != nil {
+			return nil, err
+		} else if e.plan.PieceSize > 0 {
+			return e.splitFile(sandbox.File{Data: input.Bytes()}, output)
+		}
+		inputURL, stdin = job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key), input
 	}
-	var input bytes.Buffer
-	if err := job.CopyExtent(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, task.Input), &input); err != nil {
-		return err
+	files, err := e.agent.config.Simulator(e.ctx, strings.Join(e.plan.Stages[task.Stage].Commands, "\n"), inputURL, stdin, output)
+	for name, data := range files {
+		e.files = append(e.files, sandbox.File{Name: name, Data: data})
 	}
-	return simulate(e.ctx, job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key), &input, output)
+	return nil, err
 }

@@ -4,12 +4,10 @@ package agent
 // offers others to the input's second holder, and writes their outputs in order. See journal/split.md.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -64,16 +63,11 @@ func (e *execution) runSplit(output io.Writer) (*jobpb.Failure, error) {
 	if err != nil {
 		return nil, err
 	}
-	var content io.ReaderAt = bytes.NewReader(input.Data)
-	if input.Path != "" {
-		handle, err := os.Open(input.Path)
-		if err != nil {
-			return nil, err
-		}
-		defer handle.Close()
-		content = handle
-	}
-	err = e.newSplitRun(io.NewSectionReader(content, 0, e.attempt.task.Input.Object.Blob.GetSize())).runPieces(output)
+	return e.splitFile(input, output)
+}
+
+func (e *execution) splitFile(input sandbox.File, output io.Writer) (*jobpb.Failure, error) {
+	err := readFile(input, func(content *io.SectionReader) error { return e.newSplitRun(content).runPieces(output) })
 	if failed, ok := errors.AsType[pieceFailure](err); ok {
 		return failed.failure, nil
 	}

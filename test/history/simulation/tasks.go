@@ -1,26 +1,28 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// simulateTask prints what the map and reduce commands of package history print. The length of a map's
+// simulateTask prints what the commands of package history print. The length of a map's
 // nonce varies, so that outputs lie on both sides of any size limit. A few tasks are slow enough to be run twice.
-func simulateTask(ctx context.Context, inputURL string, stdin io.Reader, stdout io.Writer) error {
+func simulateTask(ctx context.Context, command, inputURL string, stdin io.Reader, stdout io.Writer) (files map[string][]byte, err error) {
 	input, err := io.ReadAll(stdin)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if inputURL == "" {
 		_, err = fmt.Fprintf(stdout, "%x\n%s", rand.Uint64(), input)
-		return err
+		return nil, err
 	}
 	duration := rand.N(100 * time.Millisecond)
 	if rand.N(50) == 0 {
@@ -31,8 +33,15 @@ func simulateTask(ctx context.Context, inputURL string, stdin io.Reader, stdout 
 	for line := range 6 {
 		output = fmt.Appendf(output, "p%d\t%s %x %s %d\n", rand.N(32), inputURL, md5.Sum(input), nonce, line)
 	}
+	if name := strings.TrimPrefix(inputURL, "s3://"); strings.Contains(command, "MOBULA_OUTPUT_DIR") {
+		files = map[string][]byte{name + ".a": output, name + ".b": output}
+	} else if strings.Contains(command, "partial record") {
+		if output = input; bytes.Count(input, []byte("\n"))%4 != 0 {
+			output = append(output, "partial record\n"...)
+		}
+	}
 	if err = wait.Sleep(ctx, duration); err == nil {
 		_, err = stdout.Write(output)
 	}
-	return err
+	return files, err
 }
