@@ -180,7 +180,7 @@ func (r *replica) advanceSiteIndex() {
 }
 
 // rankVoters orders the voters by preference as leader. Those in data sites come first, and those about to be removed last.
-// The preferred leader's successors are in the other data site: with both replicas there, commit notices still save a round trip.
+// The preferred leader's successor is its lease holder, whose log is current and whose site still has the two replicas that commit notices need.
 func (r *replica) rankVoters() []rpc.NodeID {
 	var preferred, others, leaving []rpc.NodeID
 	desired := r.group.getDesiredVoters()
@@ -203,15 +203,17 @@ func (r *replica) rankVoters() []rpc.NodeID {
 			first = position
 		}
 	}
-	ranking, firstSite := append(make([]rpc.NodeID, 0, len(r.status.Voters)), preferred[first]), r.getSite(preferred[first])
-	for _, isSameSite := range []bool{false, true} {
-		for offset := 1; offset < len(preferred); offset++ {
-			if id := preferred[(first+offset)%len(preferred)]; (r.getSite(id) == firstSite) == isSameSite {
-				ranking = append(ranking, id)
-			}
+	var sameSite, otherSite []rpc.NodeID
+	for _, id := range preferred {
+		if r.getSite(id) == r.getSite(preferred[first]) {
+			sameSite = append(sameSite, id)
+		} else {
+			otherSite = append(otherSite, id)
 		}
 	}
-	return slices.Concat(ranking, others, leaving)
+	position := slices.Index(sameSite, preferred[first])
+	holder := position % max(len(otherSite), 1)
+	return slices.Concat(sameSite[position:position+1], otherSite[holder:], otherSite[:holder], sameSite[position+1:], sameSite[:position], others, leaving)
 }
 
 // balanceLeadership transfers leadership to a preferred replica, or to any if this one is unfit.
