@@ -70,3 +70,20 @@ cut off, and each group was sent a write at once. The median stall was 0.7 to 0.
 was 1.0 to 1.5 s in four runs, and in the fifth a write failed after 1.5 s without a leader. Split votes
 were the likely cause, as timeouts have only 12 possible values. A candidate now retries once, after a delay
 set by its rank: the worst was 0.9 to 1.2 s in five runs, with no failure.
+
+## Zeros after all
+
+Segments are recycled only after the first checkpoint, which a host reaches after about a minute at 15,000 writes/s and much later at lower rates. Until then each sync also converted
+preallocated blocks, through the journal. 1,000 appends of 3,000 bytes on ext4, three rounds on reserved cores and a shared disk:
+
+| | CPU µs of the calling thread | p50 µs |
+| --- | --- | --- |
+| Preallocated | 90 to 112 | 252 to 416 |
+| Written before | 50 to 69 | 125 to 192 |
+| Written before, with `O_DIRECT` and `O_DSYNC` | 38 to 51 | 114 to 177 |
+
+A new segment is now filled 256 KiB ahead of its frames, so only the first 128 to 256 MiB are written twice. In `BenchmarkPropose` the difference was within the noise of that machine.
+Direct writes would save little more, and the test doubles of the file system do not have them.
+
+One sync for a server's Raft log and its blob segments was not built. `fdatasync` covers one file and `syncfs` also covers tables and tasks' scratch files, so the two would need a common
+log, in which every small blob is written twice or which segments are made of.
