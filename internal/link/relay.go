@@ -25,8 +25,11 @@ func (e *Emulator) relayDirection(ctx context.Context, source, destination net.C
 	chunks := make(chan chunk, maxChunksInFlight)
 	window := semaphore.NewWeighted(maxBytesInFlight)
 	go e.readChunks(ctx, source, from, to, window, chunks)
-	timer := newSleeper()
-	defer timer.close()
+	var timer sleeper
+	if from.Site != to.Site {
+		timer = newSleeper()
+		defer timer.close()
+	}
 	for next := range chunks {
 		timer.sleepUntil(next.arrival)
 		if e.WaitUntilOpen(ctx, from, to) != nil || len(next.data) == 0 {

@@ -20,7 +20,7 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// reportDelay batches the outcomes of a job that has other work on the node. No task waits for it.
 	reportDelay = 20 * time.Millisecond
-	// backlogReportDelay replaces it while the queue holds twice as much work. A scheduler may have 1,000 nodes to answer.
+	// backlogReportDelay replaces it while the queue holds twice as much work.
 	backlogReportDelay = 75 * time.Millisecond
 	// The window lets the queue hold queueDuration of work, and at most maxQueuedPerSlot tasks for each slot.
 	queueDuration    = 250 * time.Millisecond
@@ -94,6 +94,7 @@ type jobState struct {
 	outcomes         []*jobpb.Outcome
 	started          []uint64
 	reportedWindow   int
+	minReportDelay   time.Duration
 	waiting          string
 	waitingSince     time.Time
 
@@ -221,7 +222,7 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 		reply(nil, err)
 		return
 	}
-	j.lastContact = time.Now()
+	j.lastContact, j.minReportDelay = time.Now(), time.Duration(request.ReportDelayMs)*time.Millisecond
 	for _, t := range attempts {
 		if t.isOverflow && !a.ledger.hasSpareCapacity(j, a.jobs) {
 			j.outcomes = append(j.outcomes, &jobpb.Outcome{Attempt: t.id, Kind: jobpb.OutcomeKind_OUTCOME_KIND_DECLINED})
@@ -293,9 +294,9 @@ func (a *Agent) scheduleResponse(j *jobState) {
 	if time.Duration(len(j.queue))*j.meanDuration >= 2*backlogReportDelay*time.Duration(max(1, j.runningCount)) {
 		delay = backlogReportDelay
 	}
-	switch {
+	switch delay = max(delay, j.minReportDelay); {
 	case j.heldReply == nil:
-	case len(j.attempts) == 0, hasNews && j.meanDuration > 0 && a.computeWindow(j) >= 2*j.reportedWindow:
+	case len(j.attempts) == 0, hasNews && j.minReportDelay == 0 && j.meanDuration > 0 && a.computeWindow(j) >= 2*j.reportedWindow:
 		a.sendResponse(j)
 	case hasNews && time.Until(j.responseDeadline) > delay:
 		j.responseDeadline = time.Now().Add(delay)
@@ -312,6 +313,7 @@ func (a *Agent) sendResponse(j *jobState) {
 	response := &jobpb.ExchangeResponse{
 		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
 	}
+	response.TaskIntervalUs = uint32(min(j.meanDuration/time.Duration(max(1, j.runningCount)), time.Hour).Microseconds())
 	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {
 		response.Waiting = j.waiting
 	}

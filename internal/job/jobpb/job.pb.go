@@ -1804,6 +1804,8 @@ type ExchangeRequest struct {
 	Plan            *Plan         `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	Assignments     []*Assignment `protobuf:"bytes,5,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	RevokedAttempts []uint64      `protobuf:"varint,6,rep,packed,name=revoked_attempts,json=revokedAttempts,proto3" json:"revoked_attempts,omitempty"`
+	// How long the agent may keep outcomes while it has other attempts, if that is longer than it would.
+	ReportDelayMs uint32 `protobuf:"varint,7,opt,name=report_delay_ms,json=reportDelayMs,proto3" json:"report_delay_ms,omitempty"`
 	// Unset if there is no quota.
 	OutputQuota   *OutputQuota `protobuf:"bytes,30,opt,name=output_quota,json=outputQuota,proto3" json:"output_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1880,6 +1882,13 @@ func (x *ExchangeRequest) GetRevokedAttempts() []uint64 {
 		return x.RevokedAttempts
 	}
 	return nil
+}
+
+func (x *ExchangeRequest) GetReportDelayMs() uint32 {
+	if x != nil {
+		return x.ReportDelayMs
+	}
+	return 0
 }
 
 func (x *ExchangeRequest) GetOutputQuota() *OutputQuota {
@@ -2031,6 +2040,8 @@ type ExchangeResponse struct {
 	RunningCount    uint32                 `protobuf:"varint,3,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`
 	// How many attempts of the job the agent accepts: queued, running and storing their outputs.
 	Window uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
+	// The mean time between the ends of two tasks on the busy node, or zero if it is unknown.
+	TaskIntervalUs uint32 `protobuf:"varint,6,opt,name=task_interval_us,json=taskIntervalUs,proto3" json:"task_interval_us,omitempty"`
 	// Why outputs cannot commit.
 	Waiting       string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2091,6 +2102,13 @@ func (x *ExchangeResponse) GetRunningCount() uint32 {
 func (x *ExchangeResponse) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
+	}
+	return 0
+}
+
+func (x *ExchangeResponse) GetTaskIntervalUs() uint32 {
+	if x != nil {
+		return x.TaskIntervalUs
 	}
 	return 0
 }
@@ -3113,14 +3131,15 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
-	"\boverflow\x18\x04 \x01(\bR\boverflow\"\x9f\x02\n" +
+	"\boverflow\x18\x04 \x01(\bR\boverflow\"\xc7\x02\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12$\n" +
 	"\x04plan\x18\x04 \x01(\v2\x10.mobula.job.PlanR\x04plan\x128\n" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
-	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12:\n" +
+	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12&\n" +
+	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\xba\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
@@ -3137,12 +3156,13 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tis_reused\x18\x1f \x01(\bR\bisReused\x122\n" +
 	"\x06result\x18\x14 \x01(\v2\x1a.mobula.metadata.NewResultR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
-	"isRetained\"\xc5\x01\n" +
+	"isRetained\"\xef\x01\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
 	"\rrunning_count\x18\x03 \x01(\rR\frunningCount\x12\x16\n" +
-	"\x06window\x18\x04 \x01(\rR\x06window\x12\x18\n" +
+	"\x06window\x18\x04 \x01(\rR\x06window\x12(\n" +
+	"\x10task_interval_us\x18\x06 \x01(\rR\x0etaskIntervalUs\x12\x18\n" +
 	"\awaiting\x18\x05 \x01(\tR\awaiting\"#\n" +
 	"\n" +
 	"EndRequest\x12\x15\n" +

@@ -109,8 +109,9 @@ func (q *commitQueue) takeCommits() (taken []commit) {
 	return taken
 }
 
-// getNextBatchTime returns when flush will have a batch, if no event precedes that.
-func (m *machine) getNextBatchTime() (dueAt time.Duration, found bool) {
+// getNextFlushTime returns when flush will have a request or a batch, if no event precedes that.
+func (m *machine) getNextFlushTime() (dueAt time.Duration, found bool) {
+	dueAt, found = m.now+pacingStep, len(m.dirty) > 0
 	for index := range m.commitQueues {
 		if queue := &m.commitQueues[index]; queue.isReady() && (!found || queue.dueAt < dueAt) {
 			dueAt, found = queue.dueAt, true

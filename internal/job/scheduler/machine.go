@@ -26,6 +26,8 @@ const (
 	// Before the first task of a stage has ended, a node gets this share of its queue.
 	blindQueueDivisor     = 8
 	maxBlindWindowPerSlot = 64
+	// fairShareMargin lets the nodes take nearly all tasks in one round of requests.
+	fairShareMargin = 1.1
 	// A node that has been idle for sharingDelay takes short tasks from the others. Those of an even stage end within that time anyway.
 	sharingDelay = 30 * time.Millisecond
 	// A straggler has run for minStragglerAge and stragglerFactor times its expected duration.
@@ -46,7 +48,11 @@ type machine struct {
 	now      time.Duration
 	nodes    []*node
 	nodeByID map[rpc.NodeID]*node
-	dirty    []*node
+	// dirty holds the nodes that may need a request, in the order in which they get it.
+	dirty []*node
+	// pacedUntil is when the requests so far would have been sent at maxRequestRate.
+	pacedUntil                  time.Duration
+	sessionCount, liveSlotCount int
 	// saturated holds the nodes whose backlog justified temporary copies at the last tick.
 	saturated []*node
 	// cursor rotates the choice among equally suitable nodes.
@@ -98,6 +104,7 @@ func (m *machine) updateNodes(infos []nodeInfo) {
 			continue
 		}
 		wasUsable := n.isUsable()
+		m.liveSlotCount += info.countLiveSlots() - n.countLiveSlots()
 		n.nodeInfo = info
 		n.window = max(n.window, initialWindowPerSlot*info.slotCount)
 		switch {
@@ -163,6 +170,7 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 		return
 	}
 	n.window, n.runningCount = int(response.Window), int(response.RunningCount)
+	n.taskInterval = time.Duration(response.TaskIntervalUs) * time.Microsecond
 	if response.Waiting != "" {
 		m.recordWaiting(response.Waiting)
 	}
@@ -246,6 +254,9 @@ func (t *task) removeHolder(n *node) {
 }
 
 func (m *machine) closeSession(n *node) {
+	if n.session != 0 {
+		m.sessionCount--
+	}
 	n.session, n.outstandingCount, n.runningCount, n.lastContact = 0, 0, 0, m.now
 	n.window, n.retainedCount, n.settledAttempts = initialWindowPerSlot*n.slotCount, 0, nil
 	if n.request != nil {
@@ -328,46 +339,6 @@ func (m *machine) tick() {
 	m.addSecondAttempts()
 	m.findSaturatedNodes()
 	m.overflowQueuedAttempts()
-}
-
-// flush returns the requests to send and the batches to commit. Each must be
-// answered by handleResponse or handleBatch, unless a request's session times out.
-func (m *machine) flush() (exchanges []exchange, batches []*commitBatch) {
-	m.spendBudget()
-	for index := 0; index < len(m.dirty); index++ {
-		m.fillWindow(m.dirty[index])
-		m.takeOverflow(m.dirty[index])
-	}
-	m.assignUnplaced()
-	for _, n := range m.dirty {
-		request := n.request
-		n.request = nil
-		isProbeDue := n.isSuspended && n.isLive && m.now-n.lastContact >= probeInterval
-		needsPoll := n.outstandingCount == 0 && (len(n.attempts) > 0 || isProbeDue)
-		if !needsPoll && len(request.Assignments)+len(request.RevokedAttempts) == 0 {
-			continue
-		}
-		opensSession := n.session == 0
-		if opensSession {
-			m.lastSession++
-			n.session, n.isContacted = m.lastSession, true
-		}
-		if n.outstandingCount == 0 {
-			n.lastContact = m.now
-		}
-		n.outstandingCount++
-		request.Session, request.RevokedAttempts, n.settledAttempts = n.session, append(request.RevokedAttempts, n.settledAttempts...), nil
-		exchanges = append(exchanges, exchange{n.id, request, opensSession})
-	}
-	m.dirty = m.dirty[:0]
-	return exchanges, m.takeBatches()
-}
-
-func (m *machine) markDirty(n *node) {
-	if n.request == nil {
-		n.request = &jobpb.ExchangeRequest{}
-		m.dirty = append(m.dirty, n)
-	}
 }
 
 func (m *machine) countRunning() (count int64) {

@@ -92,13 +92,13 @@ func (m *machine) hasUsableHolder(t *task) bool {
 	return slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool { return m.getNode(id).isUsable() })
 }
 
-// placeTask assigns t to its least loaded holder with room. If there is none it queues t for every
-// holder, and whichever first has room takes it; that is what balances work between the copies.
+// placeTask assigns t to its least loaded holder that lacks work. If there is none it queues t for every
+// holder, and whichever first reports room takes it; that is what balances work between the copies.
 func (m *machine) placeTask(t *task) {
 	t.state = taskAssigned
 	var chosen *node
 	for _, id := range t.holders {
-		if n := m.getNode(id); n.hasRoom() && n.isPreferable(chosen) {
+		if n := m.getNode(id); n.lacksWork() && n.isPreferable(chosen) {
 			chosen = n
 		}
 	}
@@ -168,10 +168,11 @@ func (m *machine) fillWindow(n *node) {
 	}
 }
 
-// isFairShare reports whether n may take t, or already has more than another holder will have after an even split of
-// its queue. A window can hold more than a node's share of a short job, and the nearest nodes would take all of it.
+// isFairShare reports whether n may take t. It may not if it has more than the mean share of the remaining tasks, and more than another holder
+// will have after an even split of its queue. A window can exceed a node's share of a short job, and the nearest nodes would take all of it.
 func (m *machine) isFairShare(n *node, t *task) bool {
-	return len(n.attempts) < initialWindowPerSlot*n.slotCount || !slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool {
+	meanLoad := float64(m.unfinishedCount-m.uncommittedCount) / float64(max(1, m.liveSlotCount))
+	return n.lacksWork() || float64(len(n.attempts)) < fairShareMargin*meanLoad*float64(n.slotCount) || !slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool {
 		if id == n.id {
 			return false
 		}

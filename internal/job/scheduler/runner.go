@@ -113,8 +113,8 @@ func (r *runner) waitForUnfinished(count int) error {
 func (r *runner) runLoop() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	batchTimer := time.NewTimer(tickInterval)
-	defer batchTimer.Stop()
+	flushTimer := time.NewTimer(tickInterval)
+	defer flushTimer.Stop()
 	// Changes are applied once a tick, so that a burst of them costs one pass over the nodes.
 	changes := r.refreshNodes()
 	var events []func()
@@ -122,7 +122,7 @@ func (r *runner) runLoop() {
 		isTick := false
 		select {
 		case <-r.events.Ready:
-		case <-batchTimer.C:
+		case <-flushTimer.C:
 		case <-ticker.C:
 			isTick = true
 		case <-r.ctx.Done():
@@ -149,8 +149,8 @@ func (r *runner) runLoop() {
 		}
 		if r.isClaimed {
 			r.performActions()
-			if dueAt, found := r.machine.getNextBatchTime(); found {
-				batchTimer.Reset(dueAt - r.machine.now)
+			if dueAt, found := r.machine.getNextFlushTime(); found {
+				flushTimer.Reset(dueAt - r.machine.now)
 			}
 		}
 		r.releaseBudget()

@@ -72,7 +72,11 @@ func (m *machine) shareShortTasks() {
 		return
 	}
 	for _, late := range m.nodes {
+		// Sharing costs a round trip, so it does not pay for a node that is about to finish.
 		remainingCount := len(late.attempts)
+		if remaining := late.lastContact + time.Duration(remainingCount)*late.taskInterval - m.now; remaining > -sharingDelay && remaining < sharingDelay {
+			continue
+		}
 		for _, a := range slices.Backward(late.attempts.listAssignedBefore(m.now - sharingDelay)) {
 			t := a.task
 			if len(t.attempts) > 1 {

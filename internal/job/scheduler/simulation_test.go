@@ -36,6 +36,7 @@ type simulatedAgent struct {
 	queued, running  []*simulatedAttempt
 	response         *jobpb.ExchangeResponse
 	heldSince        time.Duration
+	reportDelay      time.Duration
 	isHolding        bool
 	slowdown         time.Duration
 	committedCount   int
@@ -61,7 +62,7 @@ type simulation struct {
 	// trace records every assignment.
 	trace []string
 
-	taskDuration                            time.Duration
+	taskDuration, minReportDelay            time.Duration
 	lossProbability, discardProbability     float64
 	lastAssignment                          map[uint32]time.Duration
 	remoteCount, schedulerCommittedRowCount int
@@ -69,7 +70,7 @@ type simulation struct {
 	maxCommitDelay                     time.Duration
 	retainProbability, busyProbability float64
 	epoch, batchCount, rejectedCount   int
-	windowPerSlot                      int
+	windowPerSlot, requestCount        int
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount, slotCount int) *simulation {
@@ -145,7 +146,9 @@ func (s *simulation) sendBatch(batch *commitBatch) {
 
 func (s *simulation) applyCommit(c *commit) commitStatus {
 	task := binary.BigEndian.Uint32(c.task.payload)
-	require.Zero(s.t, s.rows[task], "the machine commits a second result")
+	if _, hasRow := s.rows[task]; hasRow {
+		s.t.Fatalf("the machine commits a second result of task %d", task)
+	}
 	if c.outcome == nil {
 		s.schedulerCommittedRowCount++
 		c.outcome = &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_FAILED}
@@ -208,6 +211,7 @@ func (s *simulation) receiveRequest(agent *simulatedAgent, sent exchange) {
 	for _, id := range request.RevokedAttempts {
 		delete(agent.retained, id)
 	}
+	agent.reportDelay = time.Duration(request.ReportDelayMs) * time.Millisecond
 	isRevoked := func(attempt *simulatedAttempt) bool {
 		return slices.Contains(request.RevokedAttempts, attempt.assignment.Attempt)
 	}
@@ -253,9 +257,10 @@ func (s *simulation) stepAgent(agent *simulatedAgent) {
 		agent.queued, agent.running = agent.queued[1:], append(agent.running, attempt)
 		response.StartedAttempts = append(response.StartedAttempts, attempt.assignment.Attempt)
 	}
-	hasNews := len(response.Outcomes)+len(response.StartedAttempts) > 0
+	hasNews := len(response.Outcomes)+len(response.StartedAttempts) > 0 && now-agent.heldSince >= max(s.minReportDelay, agent.reportDelay)
 	if agent.isHolding && (hasNews || len(agent.running) == 0 || now-agent.heldSince >= 500*time.Millisecond) {
 		response.Window, response.RunningCount = uint32(s.windowPerSlot*agent.slotCount), uint32(len(agent.running))
+		response.TaskIntervalUs = uint32(min(time.Hour, s.taskDuration*agent.slowdown/time.Duration(agent.slotCount)).Microseconds())
 		s.respond(agent, agent.session, response)
 		agent.isHolding, agent.response = false, &jobpb.ExchangeResponse{}
 	}
@@ -283,6 +288,7 @@ func (s *simulation) step() {
 	}
 	exchanges, batches := m.flush()
 	for _, sent := range exchanges {
+		s.requestCount++
 		s.recordAssignments(sent)
 		s.transmit(func() { s.receiveRequest(s.agents[sent.node-1], sent) })
 	}
@@ -290,7 +296,9 @@ func (s *simulation) step() {
 		s.sendBatch(batch)
 	}
 	for _, n := range m.nodes {
-		require.LessOrEqual(s.t, len(n.attempts), max(s.windowPerSlot, maxBlindWindowPerSlot)*n.slotCount, "attempts on node %d", n.id)
+		if len(n.attempts) > max(s.windowPerSlot, maxBlindWindowPerSlot)*n.slotCount {
+			s.t.Fatalf("node %d has %d attempts", n.id, len(n.attempts))
+		}
 	}
 }
 
@@ -305,8 +313,8 @@ func (s *simulation) recordAssignments(sent exchange) {
 		}
 		if assignment.Remote {
 			s.remoteCount++
-		} else {
-			require.Contains(s.t, s.holders[task], sent.node)
+		} else if !slices.Contains(s.holders[task], sent.node) {
+			s.t.Fatalf("task %d is local on node %d, which has no copy", task, sent.node)
 		}
 	}
 }
@@ -416,6 +424,20 @@ func TestResultsShareOneBatchForEachShardAndInterval(t *testing.T) {
 	require.LessOrEqual(t, s.batchCount, 3*int(1+s.machine.now/commitInterval))
 }
 
+// The tasks alone take 0.2 s and their listing 0.4 s.
+func TestLargeClusterNeedsFewRequests(t *testing.T) {
+	s := newSimulation(t, 1, 1000, 10)
+	s.windowPerSlot, s.taskDuration, s.minReportDelay = 26, simulationStep, 2*simulationStep
+	for range 40 {
+		s.addRandomTasks(5000)
+		s.step()
+	}
+	s.runToEnd()
+	t.Logf("%v, %d requests, %d assignments", s.machine.now, s.requestCount, len(s.trace))
+	require.LessOrEqual(t, s.requestCount, 9000)
+	require.Less(t, s.machine.now, time.Second)
+}
+
 func TestTasksWithoutHoldersSpreadOverAllNodes(t *testing.T) {
 	s := newSimulation(t, 1, 20, 1)
 	for range 2000 {
@@ -474,7 +496,7 @@ func TestFirstNodeToAnswerTakesOnlyItsShare(t *testing.T) {
 		s.addTask(1, 2)
 	}
 	s.runToEnd()
-	require.Len(t, s.trace, 300, "a node took more than its half, so tasks were assigned again")
+	require.Less(t, len(s.trace), 330, "a node took more than its share, so tasks were assigned again")
 }
 
 func TestShortTasksOfANodeThatSlowsDownAreShared(t *testing.T) {

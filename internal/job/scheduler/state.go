@@ -63,6 +63,13 @@ type nodeInfo struct {
 	site   string
 }
 
+func (i nodeInfo) countLiveSlots() int {
+	if i.isLive {
+		return i.slotCount
+	}
+	return 0
+}
+
 type node struct {
 	nodeInfo
 	budget   *attemptBudget
@@ -82,6 +89,8 @@ type node struct {
 	// finishedCount counts the tasks that the node has finished since busySince, when it last had no attempt.
 	finishedCount int
 	busySince     time.Duration
+	// taskInterval is the time for a task that the agent last reported.
+	taskInterval time.Duration
 	// idleSince is when the node's last attempt ended.
 	idleSince time.Duration
 	// transfersEndAt is when the temporary copies that were ordered from this node are expected to be complete.
@@ -100,6 +109,12 @@ func (n *node) isUsable() bool { return n.isLive && n.slotCount > 0 && !n.isSusp
 func (n *node) hasRoom() bool {
 	return n.isUsable() && len(n.attempts) < n.window && n.budget.admitsAttempt()
 }
+
+// lacksWork reports whether n needs a task now. A node with more attempts can wait for its next request.
+func (n *node) lacksWork() bool {
+	return n.hasRoom() && len(n.attempts) < initialWindowPerSlot*n.slotCount
+}
+
 func (n *node) isIdle() bool {
 	return n.isUsable() && len(n.attempts) < n.slotCount && n.budget.admitsAttempt()
 }
