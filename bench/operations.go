@@ -95,6 +95,8 @@ func (r *operationRun) timeSmallObjects(ctx context.Context) error {
 			r.timePut(ctx, "put 4K", index, key, data),
 			r.timeGet(ctx, "get after put", index, key, client.GetOptions{}, data),
 			r.timeGet(ctx, "get 4K", index, key, client.GetOptions{}, data),
+			r.timePut(ctx, "put 4K", index, key, data),
+			r.timeGet(ctx, "get after far put", index+1, key, client.GetOptions{}, data),
 			r.timeRequest("head", func() (bool, error) {
 				info, err := site.HeadObject(ctx, r.bucket, key)
 				return info.ETag == computeETag(data), err

@@ -41,7 +41,6 @@ func newNodeCommand() *cobra.Command {
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
 	flags.DurationVar(&config.MaxQueueDelay, "max-queue-delay", credit.DefaultMaxQueueDelay, "queueing of writes past which a metadata node slows jobs and maintenance")
 	cacheSize := flags.String("metadata-cache", "0", "block cache of a metadata node, such as 4GiB (0: a twelfth of the memory, from 512MiB to 3GiB)")
-	flags.BoolVar(&config.DisableParallelCommit, "no-parallel-commit", false, "commit a small PUT's record after its copies, in a second round trip")
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
 	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")

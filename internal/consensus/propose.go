@@ -25,6 +25,24 @@ const (
 	clockInterval = 500 * time.Millisecond
 )
 
+// ProposalObserver is an optional part of a StateMachine.
+type ProposalObserver interface {
+	// ObserveProposal sees the commands that this replica proposes or, as leader, appends for
+	// another. They may never commit. It runs concurrently with all other methods, and must not block.
+	ObserveProposal(command []byte)
+}
+
+func (g *Group) observeProposals(fields []byte) {
+	for observer, isObserver := g.config.StateMachine.(ProposalObserver); isObserver && len(fields) > 0; {
+		command, rest, err := cutField(fields)
+		if err != nil {
+			return
+		}
+		observer.ObserveProposal(command)
+		fields = rest
+	}
+}
+
 // proposalBatch is the commands of one entry.
 type proposalBatch struct {
 	// start is the arrival of the first command.
@@ -73,6 +91,7 @@ func (r *replica) takeProposals() {
 	g.mutex.Unlock()
 	for _, batch := range batches {
 		batch.deadline = r.loop.now + proposalTimeout
+		g.observeProposals(batch.data[commandHeaderBytes:])
 		if err := cmp.Or(r.checkProposal(batch), r.checkApplyLag()); err != nil {
 			r.finishProposal(batch, err)
 		} else {
@@ -162,6 +181,7 @@ func (r *replica) receiveProposals(p *peer, proposals []*consensuspb.Proposal) {
 		}
 		p.proposalIncarnation, p.proposalSequence = incarnation, sequence
 		r.queueEntry(proposal.Data)
+		r.group.observeProposals(proposal.Data[commandHeaderBytes:])
 		p.awaitedIndex = r.log.getLastIndex() + uint64(len(r.appendQueue))
 	}
 }

@@ -93,6 +93,7 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 			return callShard(ctx, c, shardID, lookupMethod, query, recordFailure)
 		}
 	}
+	flushMethod.HandleInline(c.transport, c.handleFlush)
 	c.goroutines.Go(c.reportIdleProgress)
 	return c
 }

@@ -32,14 +32,8 @@ func (c *shardClock) convertTime(local time.Time) (timeMs int64, isKnown bool) {
 	return local.Sub(*origin).Milliseconds(), true
 }
 
-// timedMachine is a replica's state machine together with its estimate of the shard's time.
-type timedMachine struct {
-	*shard.Machine
-	clock shardClock
-}
-
 // Publish implements consensus.StateMachine.
-func (m *timedMachine) Publish(appliedIndex uint64) {
+func (m *replicaMachine) Publish(appliedIndex uint64) {
 	m.Machine.Publish(appliedIndex)
 	timeMs := m.GetPublished().TimeMs
 	if estimateMs, isKnown := m.clock.convertTime(time.Now()); !isKnown || timeMs > estimateMs {
@@ -48,13 +42,13 @@ func (m *timedMachine) Publish(appliedIndex uint64) {
 }
 
 // readClock returns the replica's estimate of the shard's time.
-func (m *timedMachine) readClock() int64 {
+func (m *replicaMachine) readClock() int64 {
 	timeMs, _ := m.clock.convertTime(time.Now())
 	return timeMs
 }
 
 // encodeClockCommand is consensus.GroupConfig.EncodeClockCommand.
-func (m *timedMachine) encodeClockCommand() []byte {
+func (m *replicaMachine) encodeClockCommand() []byte {
 	command := &metadatapb.Command{Version: shard.FormatVersion, Clock: &metadatapb.ClockReading{TimeMs: m.readClock(), UnixS: time.Now().Unix()}}
 	encoded, _ := command.MarshalVT() // It never fails.
 	return encoded

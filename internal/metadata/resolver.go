@@ -79,9 +79,9 @@ func newResolver(server *Server, shardID uint32, local *replica) *resolver {
 	return &resolver{server: server, shardID: shardID, local: local, requests: make(chan []*shard.Pending), running: map[shard.WriteKey]bool{}}
 }
 
-// waitForPending returns once each of blockers has changed, or after blockedResolutionDelay.
-// In the second case, with resolve, it has the undecided writes of their keys resolved.
-func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending, resolve bool) error {
+// waitForPending returns once each of blockers has changed, once decisive, which may be nil, is confirmed, or after blockedResolutionDelay.
+// In the last case, with resolve, it has the undecided writes of their keys resolved.
+func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending, decisive *shard.Pending, resolve bool) error {
 	unchanged := make(map[*shard.Pending]bool, len(blockers))
 	for _, write := range blockers {
 		unchanged[write] = true
@@ -95,7 +95,14 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 		if position < 0 {
 			return nil
 		}
+		var confirmed <-chan struct{}
+		if decisive != nil {
+			if confirmed = r.machine.watchConfirmations(); r.machine.isConfirmed(decisive.ID) {
+				return nil
+			}
+		}
 		select {
+		case <-confirmed:
 		case <-r.machine.WatchPublished(published.AppliedIndex):
 		case requests <- blockers:
 			return nil

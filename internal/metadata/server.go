@@ -54,9 +54,16 @@ type Server struct {
 	goroutines sync.WaitGroup
 }
 
+// replicaMachine is a shard's state machine together with what one replica knows apart from the log.
+type replicaMachine struct {
+	*shard.Machine
+	confirmations
+	clock shardClock
+}
+
 type replica struct {
 	group    *consensus.Group
-	machine  *timedMachine
+	machine  *replicaMachine
 	resolver *resolver
 	cancel   context.CancelFunc
 }
@@ -119,7 +126,7 @@ func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 }
 
 func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
-	groupID, machine := cluster.GetShardGroup(shardID), &timedMachine{Machine: shard.NewMachine(shardID)}
+	groupID, machine := cluster.GetShardGroup(shardID), &replicaMachine{Machine: shard.NewMachine(shardID)}
 	group, err := s.host.StartGroup(consensus.GroupConfig{
 		ID:                 groupID,
 		InitialVoters:      s.member.GetMap().GetInitialVoters(groupID),
@@ -218,6 +225,7 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	var answer *metadatapb.Answer
 	var published shard.Published
 	var blockers []*shard.Pending
+	var decisive *shard.Pending
 	// The query waits for the pending writes up to horizon, and never for later ones.
 	horizon := query.MinimumIndex
 	view := func(database *pebble.DB) (err error) {
@@ -226,7 +234,10 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 			horizon = published.AppliedIndex
 		}
 		if answer, err = shard.RunQuery(database, query); err == nil {
-			blockers, err = shard.FindBlockers(database, query, answer, published.Pending, horizon)
+			blockers, err = shard.FindBlockers(database, query, answer, published.Pending, horizon, local.machine.isConfirmed)
+		}
+		if decisive = shard.FindDecisiveWrite(query, blockers); decisive != nil {
+			s.requestFinalization(database, query.Shard, decisive)
 		}
 		return err
 	}
@@ -260,7 +271,7 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 			break
 		}
 		if slices.ContainsFunc(blockers, func(write *shard.Pending) bool { return write.Index != 0 }) {
-			err = local.waitForPending(ctx, blockers, !shard.IsAdvisory(query))
+			err = local.waitForPending(ctx, blockers, decisive, !shard.IsAdvisory(query))
 		} else {
 			// A stalled hold can have thousands of waiters, so other entries do not wake them.
 			// The timeout covers the abort of a held write, and a replica that stops.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// finalizationDelay bounds a busy writer's wait for a command that can carry a finalization.
-	// It adds to the wait of a read of that key.
+	// It adds to the wait of a listing of that key, and of a lookup in the other site.
 	finalizationDelay = 15 * time.Millisecond
 	// closeTimeout bounds the wait of Close for its last resolutions.
 	closeTimeout = 200 * time.Millisecond

@@ -68,12 +68,6 @@ type Config struct {
 	// PprofListenAddress, if set, serves net/http/pprof without authentication.
 	PprofListenAddress string
 
-	// DisableParallelCommit makes a gateway commit each record after its copies are durable. That costs
-	// a second round trip between the sites, so it is off; it saves the shards' staging work, and a read
-	// never waits for a finalization. Set it to measure parallel commit, or if the sites are under
-	// a millisecond apart (journal/parallel-commit.md).
-	DisableParallelCommit bool
-
 	// StorageCapacityBytes, if positive, limits the space that copies may use.
 	StorageCapacityBytes uint64
 	// DisableTasks makes a storage node run no task.

@@ -175,7 +175,6 @@ func (n *Node) createMember() error {
 
 func (n *Node) createObjectService() error {
 	n.Objects = object.NewService(n.Member, n.records, blob.NewClient(n.transport), n.logger)
-	n.Objects.DisableParallelCommit = n.config.DisableParallelCommit
 	n.addCloser(n.Objects.StartUsagePolling())
 	return nil
 }

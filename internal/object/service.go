@@ -48,8 +48,6 @@ type Service struct {
 	Member   *cluster.Member
 	Metadata *metadata.Client
 	Blobs    *blob.Client
-	// DisableParallelCommit is node.Config's switch. It is set before the first write.
-	DisableParallelCommit bool
 
 	usage        *usageTracker
 	logger       *slog.Logger

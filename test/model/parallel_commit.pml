@@ -122,7 +122,20 @@ active proctype environment() {
        fi;
        raise_minimum(current_version)
      }
-  /* A read waits while the record is staged. */
+  /* A queued successor that is itself staged is confirmed before it executes. */
+  :: d_step { is_successor_queued -> raise_minimum(2) }
+  /* A replica that has seen the writer's finalization, which follows its confirmation, reads the staged record. */
+#if defined(BUG_READ_IGNORES_SUCCESSOR)
+  :: d_step { state == STAGED && is_confirmed ->
+#elif defined(BUG_READ_TRUSTS_RESOLVER)
+  :: d_step { state == STAGED && HAS_LINKED_COPY(0) && HAS_LINKED_COPY(1) && !is_successor_queued ->
+#else
+  :: d_step { state == STAGED && is_confirmed && !is_successor_queued ->
+#endif
+       assert(minimum_version <= 1);
+       raise_minimum(1)
+     }
+  /* Any other read waits while the record is staged. */
 #if defined(BUG_READ_SKIPS_STAGED)
   :: d_step { true ->
 #elif defined(BUG_READ_RETURNS_STAGED)

@@ -226,6 +226,7 @@ func (s *simulation) checkPending() {
 	bucket, key := &metadatapb.BucketRef{Id: testBucketID, Generation: 1 << 30}, chooseItem(s, simulatedKeys)
 	lookup := &metadatapb.Query_GetObjects{GetObjects: &metadatapb.KeyList{Keys: []*metadatapb.NamedKey{{Bucket: bucket, Key: key}}}}
 	s.checkBlockers(&metadatapb.Query{MinimumIndex: s.index, Operation: lookup}, s.index, func(write *modelWrite) bool { return write.key == key })
+	s.checkConfirmedLookup(&metadatapb.Query{MinimumIndex: s.index, Operation: lookup}, key)
 	listing := &metadatapb.Query_ListObjects{ListObjects: &metadatapb.ListObjects{Bucket: bucket, Prefix: "a/", StartAfter: key}}
 	s.checkBlockers(&metadatapb.Query{Operation: listing}, s.index, func(write *modelWrite) bool {
 		return strings.HasPrefix(write.key, "a/") && write.key > key
@@ -247,10 +248,26 @@ func (s *simulation) checkBlockers(query *metadatapb.Query, horizon uint64, isEx
 	}
 	answer := s.steady.runQuery(query)[0]
 	s.steady.machine.Publish(s.index)
-	blockers, err := FindBlockers(s.steady.database, query, answer, s.steady.machine.GetPublished().Pending, horizon)
+	blockers, err := FindBlockers(s.steady.database, query, answer, s.steady.machine.GetPublished().Pending, horizon, func(WriteKey) bool { return false })
 	require.NoError(s.t, err)
 	for _, write := range blockers {
 		actual = append(actual, writeID{write.ID.Writer, write.ID.Sequence})
 	}
 	require.Equal(s.t, expected, actual, "blockers of query %v", query)
+}
+
+// checkConfirmedLookup verifies that a confirmation answers a lookup only if no write of the key can follow the confirmed one.
+func (s *simulation) checkConfirmedLookup(query *metadatapb.Query, key string) {
+	pending := s.steady.machine.GetPublished().Pending
+	writes := slices.DeleteFunc(slices.Clone(s.model.pending), func(write *modelWrite) bool { return write.key != key })
+	for position, write := range writes {
+		answer, id := s.steady.runQuery(query)[0], WriteKey{write.id.writer, write.id.sequence}
+		blockers, err := FindBlockers(s.steady.database, query, answer, pending, s.index, func(other WriteKey) bool { return other == id })
+		require.NoError(s.t, err)
+		if len(blockers) == 0 {
+			require.Equal(s.t, len(writes)-1, position)
+			require.Equal(s.t, write.id, convertWriteID(answer.Lookups[0].Object.Blob.Id))
+			s.confirmedLookupCount++
+		}
+	}
 }

@@ -25,6 +25,8 @@ type Pending struct {
 	// Blob is the blob that the write links, or nil. Incarnations is set if the write is staged.
 	Blob         *blobpb.Blob
 	Incarnations []uint64
+	// Object is the version that a staged write makes, apart from its ordinal.
+	Object *metadatapb.Object
 	// The remaining fields are as in metadatapb.PendingWrite.
 	ArrivalIndex, Index             uint64
 	Finalized, Unverified, Executed bool
@@ -181,6 +183,13 @@ func (t *pendingTable) listViews() []*Pending {
 				ArrivalIndex: write.ArrivalIndex, Index: write.Index, Finalized: write.Finalized, Unverified: write.Unverified, Executed: write.Executed,
 			}
 			write.view.Blob, _ = getNewBlob(write.Mutation)
+			if staged := write.Mutation.GetPutObject().GetObject(); isStaged(write.Mutation) {
+				// Execution modifies the staged message.
+				write.view.Object = &metadatapb.Object{
+					Key: write.key.key, Blob: staged.Blob, Md5: staged.Md5, PartCount: staged.PartCount, PartRuns: staged.PartRuns, Attributes: staged.Attributes,
+					ModifiedUnixMs: staged.ModifiedUnixMs, Index: write.Index, VersionId: write.Mutation.Bucket.DeriveVersionID(staged.Blob.Id),
+				}
+			}
 		}
 		views[position] = write.view
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // IsAdvisory reports whether query's answer is safe without the pending writes, and only more useful with them.
@@ -19,12 +20,12 @@ func IsAdvisory(query *metadatapb.Query) bool {
 
 // FindBlockers returns the pending writes up to horizon that could change answer. Unless there are none, the query must
 // run again after they have executed. pending was published before answer was read. A batch of lookups without a
-// minimum index has no blockers: its affected lookups get CODE_DEFERRED instead.
-func FindBlockers(database *pebble.DB, query *metadatapb.Query, answer *metadatapb.Answer, pending []*Pending, horizon uint64) ([]*Pending, error) {
+// minimum index has no blockers: its affected lookups get CODE_DEFERRED instead. A lookup whose decisive write isConfirmed gets that write's record.
+func FindBlockers(database *pebble.DB, query *metadatapb.Query, answer *metadatapb.Answer, pending []*Pending, horizon uint64, isConfirmed func(WriteKey) bool) ([]*Pending, error) {
 	if len(pending) == 0 || answer.Code != metadatapb.Code_CODE_OK {
 		return nil, nil
 	}
-	search := blockerSearch{queryRun{rowReader: rowReader{reader: database}, query: query, answer: answer}, pending, horizon}
+	search := blockerSearch{queryRun{rowReader: rowReader{reader: database}, query: query, answer: answer}, pending, horizon, isConfirmed}
 	blockers := search.dispatchSearch()
 	return blockers, search.err
 }
@@ -50,8 +51,9 @@ func AddStagedCopies(query *metadatapb.Query, answer *metadatapb.Answer, blocker
 
 type blockerSearch struct {
 	queryRun
-	pending []*Pending
-	horizon uint64
+	pending     []*Pending
+	horizon     uint64
+	isConfirmed func(WriteKey) bool
 }
 
 func (s *blockerSearch) selectWrites(isAffected func(*Pending) bool) (writes []*Pending) {
@@ -113,13 +115,41 @@ func (p *Pending) hasKey(named *metadatapb.NamedKey) bool {
 
 func (s *blockerSearch) searchLookups(keys []*metadatapb.NamedKey) (blockers []*Pending) {
 	for position, named := range keys {
-		if writes := s.selectWrites(func(write *Pending) bool { return write.hasKey(named) }); s.query.MinimumIndex != 0 {
+		writes := s.selectWrites(func(write *Pending) bool { return write.hasKey(named) })
+		switch decisive := selectDecisiveWrite(named, writes); {
+		case len(writes) == 0 || s.answer.Lookups[position].Code == metadatapb.Code_CODE_STALE_BUCKET:
+		case decisive != nil && s.isConfirmed(decisive.ID):
+			s.answer.Lookups[position] = &metadatapb.Lookup{Object: decisive.Object}
+		case s.query.MinimumIndex != 0:
 			blockers = append(blockers, writes...)
-		} else if len(writes) > 0 {
+		default:
 			s.answer.Lookups[position] = &metadatapb.Lookup{Code: metadatapb.Code_CODE_DEFERRED}
 		}
 	}
 	return blockers
+}
+
+// selectDecisiveWrite returns the last of a key's pending writes if it is staged, or nil.
+// If it is confirmed, it is the key's version, whatever becomes of the others.
+func selectDecisiveWrite(named *metadatapb.NamedKey, writes []*Pending) *Pending {
+	isHeld := func(write *Pending) bool { return write.Index == 0 }
+	if len(writes) == 0 || named.VersionId != "" || writes[len(writes)-1].Object == nil || slices.ContainsFunc(writes, isHeld) {
+		return nil
+	}
+	return writes[len(writes)-1]
+}
+
+// FindDecisiveWrite returns the one of blockers whose confirmation would answer query, or nil.
+func FindDecisiveWrite(query *metadatapb.Query, blockers []*Pending) *Pending {
+	if keys := query.GetGetObjects().GetKeys(); len(keys) == 1 {
+		return selectDecisiveWrite(keys[0], blockers)
+	}
+	return nil
+}
+
+// FindWriterNode returns the node of a writer, or 0 if its row is absent or unreadable.
+func FindWriterNode(database pebble.Reader, writer uint64) rpc.NodeID {
+	return rpc.NodeID(getRow[metadatapb.Writer](&rowReader{reader: database}, makeKey(tableWriter, writer, "")).GetNode())
 }
 
 // isInPage reports whether write's key lies between the cursors of a scan over tableObject.

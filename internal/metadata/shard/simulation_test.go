@@ -43,16 +43,18 @@ type simulation struct {
 	isVersioned bool
 
 	// What the clients have sent or read.
-	uploads         []*metadatapb.UploadName
-	holds           []*metadatapb.BeginHold
-	blobs           []*metadatapb.BlobRecord
-	garbage, issued []*blobpb.Copy
-	unreferenceable map[copyID]bool
-	codeCounts      map[metadatapb.Code]int
+	uploads              []*metadatapb.UploadName
+	holds                []*metadatapb.BeginHold
+	blobs                []*metadatapb.BlobRecord
+	garbage, issued      []*blobpb.Copy
+	unreferenceable      map[copyID]bool
+	codeCounts           map[metadatapb.Code]int
+	confirmedLookupCount int
 }
 
 func TestSimulationMatchesModel(t *testing.T) {
 	codeCounts, resultCodeCounts := map[metadatapb.Code]int{}, map[metadatapb.Code]int{}
+	confirmedLookupCount := 0
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := &simulation{
@@ -71,8 +73,10 @@ func TestSimulationMatchesModel(t *testing.T) {
 					s.checkState()
 				}
 			}
+			confirmedLookupCount += s.confirmedLookupCount
 		})
 	}
+	require.Positive(t, confirmedLookupCount)
 	t.Logf("outcomes: %v; of results in batches: %v", codeCounts, resultCodeCounts)
 	require.Len(t, resultCodeCounts, 4)
 	require.Positive(t, codeCounts[metadatapb.Code_CODE_STAGING_ABORTED])

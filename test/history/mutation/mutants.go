@@ -120,6 +120,12 @@ var Mutants = []Mutant{
 		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
 	},
 	{
+		// A read returns a staged record that nobody has confirmed.
+		Name:   "no-confirmation-check",
+		Edits:  []Edit{{"internal/metadata/confirmations.go", "return slices.Contains(c.writes[:], id)", "return slices.Contains(c.writes[:], id) || true"}},
+		Checks: lostWriteChecks, Faults: []string{"cut-data-sites", "gateway-burst"},
+	},
+	{
 		// A read ignores the staged writes of its keys.
 		Name:   "no-wait-for-staged",
 		Edits:  []Edit{{"internal/metadata/shard/query_pending.go", "if len(pending) == 0 ||", "if len(pending) >= 0 ||"}},
