@@ -142,6 +142,8 @@ type Group struct {
 	openRead      *readBatch
 	// The totals of all unanswered proposals.
 	proposalBytes, proposalCount int
+	// confirmedEntry is that of the last AllSites proposal that has succeeded.
+	confirmedEntry entryID
 
 	latencyBaseline credit.Baseline
 }

@@ -113,7 +113,7 @@ func (r *replica) requestHalt(reason string) {
 
 func describeLoss(holder string, mark entryID) string {
 	_, term := SplitTerm(mark.term)
-	return fmt.Sprintf("storage node %s has seen entry %d of term %d", holder, mark.index, term)
+	return fmt.Sprintf("node %s has seen entry %d of term %d", holder, mark.index, term)
 }
 
 func (g *Group) newHaltedError(reason string) error {

@@ -1,8 +1,8 @@
 package consensus
 
-// Replicas cannot tell by themselves that all their disks are old or empty. So storage nodes each keep a mark of
-// every group: an entry that was committed and durable in every data site. A node replaces its mark only
-// with one from a history that has the previous one. Marks are used twice.
+// Replicas cannot tell by themselves that all their disks are old or empty. So storage nodes, gateways and schedulers
+// each keep a mark of every group: an entry that was committed and durable in every data site. A node replaces its
+// mark only with one from a history that has the previous one. Marks are used twice.
 //
 //   - A started replica that no running peer vouches for waits for marks, and takes the highest as a further reply
 //     to its survey. Every leader has every committed entry, so this blocks no election of an intact group. A
@@ -27,7 +27,7 @@ import (
 // markCollectionPeriod is how long after the first report of marks a started replica waits for further ones.
 const markCollectionPeriod = 400 * time.Millisecond
 
-// MarksMethod reports a storage node's marks to a host. The reply has a successor for each that a local replica accepts.
+// MarksMethod reports a node's marks to a host. The reply has a successor for each that a local replica accepts.
 var MarksMethod = rpc.NewMethod[consensuspb.MarkReport, consensuspb.MarkList]("consensus.marks", rpc.Control)
 
 // NewLowestMark returns the mark of a node that knows only that group has committed some entry.
@@ -35,7 +35,14 @@ func NewLowestMark(group GroupID) *consensuspb.Mark {
 	return &consensuspb.Mark{Group: uint32(group), Term: initialEntry.term, Index: initialEntry.index + 1}
 }
 
-// markCollection is what a replica has heard from storage nodes between its start and its first leader.
+// GetConfirmedEntry returns the last entry that this replica has confirmed to a proposer as durable in every data site.
+func (g *Group) GetConfirmedEntry() (term, index uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.confirmedEntry.term, g.confirmedEntry.index
+}
+
+// markCollection is what a replica has heard from other nodes between its start and its first leader.
 type markCollection struct {
 	hasSeenLeader, hasLoggedLoss bool
 	// markEntry is the highest mark, which markHolder has reported to this replica or to a surveyed one.
@@ -51,9 +58,9 @@ func (r *replica) recordMark(holder string, mark entryID) {
 	}
 }
 
-func (r *replica) receiveMarkReport(holder string, mark entryID) {
-	r.recordMark(holder, mark)
-	if r.collectionEnd == 0 {
+func (r *replica) receiveMarkReport(report *consensuspb.MarkReport, mark entryID) {
+	r.recordMark(report.Holder, mark)
+	if r.collectionEnd == 0 && !report.LacksStore {
 		r.collectionEnd = r.loop.now + markCollectionPeriod
 	}
 }
@@ -104,7 +111,7 @@ func (h *Host) serveMarks(ctx context.Context, _ rpc.NodeID, report *consensuspb
 	isBinding := slices.Contains(h.config.DataSites(), report.Site)
 	for _, mark := range report.Marks {
 		if g := h.getGroup(GroupID(mark.Group)); g != nil && isBinding && g.GetStatus().Leader == 0 {
-			g.post(func(r *replica) { r.receiveMarkReport(report.Holder, entryID{term: mark.Term, index: mark.Index}) })
+			g.post(func(r *replica) { r.receiveMarkReport(report, entryID{term: mark.Term, index: mark.Index}) })
 		}
 	}
 	if !report.Linearizable {

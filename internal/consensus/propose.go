@@ -252,6 +252,9 @@ func (r *replica) finishProposal(batch *proposalBatch, err error) {
 	g.mutex.Lock()
 	g.proposalBytes -= batch.commandBytes
 	g.proposalCount -= len(batch.callbacks)
+	if err == nil && batch.durability == AllSites {
+		g.confirmedEntry = entryID{term: batch.term, index: batch.index}
+	}
 	g.mutex.Unlock()
 	if err == nil && batch.durability == AllSites {
 		g.host.gate.RecordWrite(&g.latencyBaseline, time.Since(batch.start))

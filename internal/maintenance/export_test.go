@@ -1,7 +1,19 @@
 package maintenance
 
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+)
+
 // The steps of Collect, for tests that run one of them alone.
 var (
 	DrainGarbage = drainGarbage
 	SweepMethod  = sweepMethod
 )
+
+// ReadSavedMarks returns the marks in a node's data directory, indexed by group.
+func ReadSavedMarks(directory string) []*consensuspb.Mark {
+	_, saved := openMarkFile(vfs.Default, directory)
+	return saved.Marks
+}

@@ -2,6 +2,8 @@ package maintenance
 
 // A storage node keeps a mark of each Raft group, by which the group can tell that it has lost entries; see
 // consensus/marks.go. The node deletes a copy only if the shard that says so has the entry of its mark.
+// Gateways and schedulers keep marks too: only they know of the writes that they have just confirmed, and
+// a gateway that outlives a rollback of all other nodes has a map whose IDs the control group would give out again.
 //
 // After a forced recovery or a restore, the shard may know nothing of confirmed writes. So when a mark moves to
 // another epoch, or the node has copies and no mark, all copies of the shard that it then holds are kept: they are never
@@ -18,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
@@ -33,9 +36,10 @@ const (
 	markRetryDivisor = 4
 )
 
-// markKeeper holds a storage node's marks.
+// markKeeper holds a node's marks.
 type markKeeper struct {
 	*Service
+	// store is nil on a node without the storage role.
 	store *blob.Store
 	// changed wakes the goroutine that saves the marks.
 	changed chan struct{}
@@ -64,7 +68,7 @@ func (s *Service) startMarkKeeper(store *blob.Store) *markKeeper {
 		mark := &consensuspb.Mark{Group: uint32(group)}
 		if int(group) < len(saved.Marks) && saved.Marks[group].Index != 0 {
 			mark = saved.Marks[group]
-		} else if shardID, isShard := cluster.GetShard(group); isShard && len(store.ListCopies(shardID, nil, 1)) > 0 || !isShard && store.GetUsage().CopyCount > 0 {
+		} else if k.hasCopies(group) {
 			mark = consensus.NewLowestMark(group)
 		}
 		k.marks, k.unrenewed[group] = append(k.marks, mark), true
@@ -74,9 +78,27 @@ func (s *Service) startMarkKeeper(store *blob.Store) *markKeeper {
 	return k
 }
 
+// hasCopies reports whether the node has a copy that the group must know of.
+func (k *markKeeper) hasCopies(group consensus.GroupID) bool {
+	if k.store == nil {
+		return false
+	}
+	shardID, isShard := cluster.GetShard(group)
+	return isShard && len(k.store.ListCopies(shardID, nil, 1)) > 0 || !isShard && k.store.GetUsage().CopyCount > 0
+}
+
+// getRenewalInterval paces the gateways apart from the storage nodes, which are many more.
+func (k *markKeeper) getRenewalInterval() time.Duration {
+	role := clusterpb.Role_ROLE_STORAGE
+	if k.store == nil {
+		role = clusterpb.Role_ROLE_GATEWAY
+	}
+	return max(minMarkInterval, time.Duration(len(k.objects.Member.GetMap().ListNodes(role)))*time.Second/markRenewalsPerSecond)
+}
+
 func (k *markKeeper) runRenewals() {
 	for renewalTime := time.Now(); k.ctx.Err() == nil; {
-		interval := max(minMarkInterval, time.Duration(k.countStorageNodes())*time.Second/markRenewalsPerSecond)
+		interval := k.getRenewalInterval()
 		isRenewalDue := !time.Now().Before(renewalTime)
 		if isRenewalDue {
 			// The jitter spreads the nodes' marks over time, so that the newest is always recent.
@@ -105,6 +127,7 @@ func (k *markKeeper) reportMarks(isRenewalDue bool) {
 			continue
 		}
 		k.unrenewed[group] = true
+		k.advanceToConfirmedEntry(group)
 		for _, host := range topology.GetReplicas(group) {
 			if !k.reporting[host] && (isRetry || topology.GetNode(host).GetSite() == transport.Self().Site) {
 				if reports[host] == nil {
@@ -128,9 +151,23 @@ func (k *markKeeper) reportMarks(isRenewalDue bool) {
 	}
 }
 
+// advanceToConfirmedEntry makes a shard's mark cover this node's own writes. Only an entry of the
+// mark's term is known to follow the mark. It runs under the mutex.
+func (k *markKeeper) advanceToConfirmedEntry(group consensus.GroupID) {
+	shardID, isShard := cluster.GetShard(group)
+	if !isShard {
+		return
+	}
+	mark := k.marks[group]
+	if term, index := k.objects.Metadata.GetConfirmedEntry(shardID); mark.Nonce != 0 && term == mark.Term && index > mark.Index {
+		k.marks[group] = &consensuspb.Mark{Group: mark.Group, Term: term, Nonce: mark.Nonce, Index: index}
+		wait.Notify(k.changed)
+	}
+}
+
 func (k *markKeeper) newReport() *consensuspb.MarkReport {
 	self := k.objects.Member.GetTransport().Self()
-	return &consensuspb.MarkReport{Holder: self.Name, Site: self.Site}
+	return &consensuspb.MarkReport{Holder: self.Name, Site: self.Site, LacksStore: k.store == nil}
 }
 
 // acceptSuccessors runs under the mutex.
@@ -149,7 +186,7 @@ func (k *markKeeper) acceptSuccessors(report *consensuspb.MarkReport, reply *con
 		if k.marks[group] != previous || successor.Nonce == previous.Nonce && successor.Index == previous.Index {
 			continue
 		}
-		if shardID, isShard := cluster.GetShard(group); isShard && !isContinuous(previous, successor) {
+		if shardID, isShard := cluster.GetShard(group); isShard && k.store != nil && !isContinuous(previous, successor) {
 			k.keepCopies(shardID)
 		}
 		k.marks[group] = successor

@@ -3,6 +3,7 @@ package maintenance_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,7 +18,10 @@ import (
 
 // restartNodes stops all nodes that have role, calls change with each data directory, and starts them again.
 func (f *fixture) restartNodes(role clusterpb.Role, change func(name, directory string)) {
-	nodes := f.objects.Member.GetMap().ListNodes(role)
+	f.restartListedNodes(f.objects.Member.GetMap().ListNodes(role), change)
+}
+
+func (f *fixture) restartListedNodes(nodes []*clusterpb.Node, change func(name, directory string)) {
 	for _, stopped := range nodes {
 		f.KillNode(stopped.Name)
 	}
@@ -107,6 +111,39 @@ func TestRolledBackMetadataStopsAndARestoreKeepsNewerCopies(t *testing.T) {
 	_, err = f.client.DeleteKeptCopies(f.ctx)
 	require.NoError(t, err)
 	require.Zero(t, f.countStoredCopies())
+}
+
+// The gateways still have the lost bucket, and would write into the next one that got its ID.
+func TestGatewaysStopAClusterWhoseOtherNodesWereAllRolledBack(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	backup, clusterMap := t.TempDir(), f.objects.Member.GetMap()
+	nodes := slices.Concat(clusterMap.ListNodes(clusterpb.Role_ROLE_METADATA), clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE))
+	f.restartListedNodes(nodes, func(name, directory string) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(directory)))
+	})
+	f.WaitReady()
+	require.NoError(t, f.client.CreateBucket(f.ctx, "lost"))
+	lostBucket := f.objects.Member.GetMap().GetBucket("lost")
+	status, err := f.client.GetClusterStatus(f.ctx)
+	require.NoError(t, err)
+	previousTerm, previousIndex := f.objects.Metadata.GetConfirmedEntry(0)
+	f.putObject("after", []byte("after"))
+	term, index := f.objects.Metadata.GetConfirmedEntry(0)
+	require.True(t, term > previousTerm || index > previousIndex, "the reply names the write's entry")
+	f.waitUntil(func(c *assert.CollectT) {
+		marks := maintenance.ReadSavedMarks(f.GetConfig(f.objects.Member.GetTransport().Self().Name).DataDirectory)
+		require.Len(c, marks, 2)
+		assert.GreaterOrEqual(c, marks[0].Index, status.Groups[0].AppliedIndex)
+		assert.GreaterOrEqual(c, marks[1].Index, index)
+	})
+	f.restartListedNodes(nodes, func(name, directory string) {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(filepath.Join(backup, name), directory))
+	})
+	f.requireStop("after")
+	f.restoreMetadata()
+	require.NoError(t, f.client.CreateBucket(f.ctx, "new"))
+	require.Greater(t, f.objects.Member.GetMap().GetBucket("new").Id, lostBucket.Id)
 }
 
 // Without marks, the storage nodes are those of a cluster that an earlier release wrote.

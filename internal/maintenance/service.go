@@ -59,9 +59,10 @@ type Config struct {
 	ScrubInterval time.Duration
 	// RebalanceThreshold is the least deficit, in bytes, for which a node receives copies from others.
 	RebalanceThreshold uint64
-	// FS and Directory are no settings: they hold a storage node's marks.
-	FS        vfs.FS
-	Directory string
+	// FS and Directory are no settings: they hold the marks of a storage node, or of one that confirms writes.
+	FS             vfs.FS
+	Directory      string
+	ConfirmsWrites bool
 	// Disabled stops all background work but the marks, for tests that inspect damage. Collect and Checker still work.
 	Disabled bool
 }
@@ -102,6 +103,8 @@ func Start(config Config, objects *object.Service, isShardLeader func(shardID ui
 	objects.Blobs.SetDamageHandler(func(_ *blobpb.Blob, damaged *blobpb.Copy) { reportDamage(objects, damaged) })
 	if store != nil {
 		s.startStorageWorker(store)
+	} else if config.ConfirmsWrites {
+		s.startMarkKeeper(nil)
 	}
 	if isShardLeader != nil {
 		s.startShardWorkers(isShardLeader)

@@ -68,6 +68,7 @@ type shardClient struct {
 	lookups     batcher[*metadatapb.NamedKey, *metadatapb.Answer]
 	resolutions resolutionQueue
 	clock       shardClock
+	confirmed   confirmedEntry
 	// reporting is set while the progress reporter has a command in flight.
 	reporting atomic.Bool
 }
@@ -224,6 +225,7 @@ func (c *Client) sendCommand(ctx context.Context, shardID uint32, mutations [][]
 	}
 	w.recordReply(command, reply)
 	c.shards[shardID].clock.recordTime(response.TimeMs)
+	c.shards[shardID].confirmed.recordEntry(response.ConfirmedTerm, response.ConfirmedIndex)
 	return reply, nil
 }
 

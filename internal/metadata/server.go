@@ -200,7 +200,9 @@ func (s *Server) startProposal(request *metadatapb.ProposeRequest, reply func(*m
 		return err
 	}
 	return local.group.StartProposal(encoded, durability, func(result []byte, err error) {
-		reply(&metadatapb.ProposeResponse{Reply: result, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder), TimeMs: local.machine.readClock()}, err)
+		response := &metadatapb.ProposeResponse{Reply: result, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder), TimeMs: local.machine.readClock()}
+		response.ConfirmedTerm, response.ConfirmedIndex = local.group.GetConfirmedEntry()
+		reply(response, err)
 	})
 }
 

@@ -186,6 +186,7 @@ func (n *Node) startMaintenance() error {
 	}
 	config := n.config.Maintenance
 	config.FS, config.Directory = cmp.Or(n.config.FS, vfs.Default), n.config.DataDirectory
+	config.ConfirmsWrites = n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) || n.config.hasRole(clusterpb.Role_ROLE_SCHEDULER)
 	n.Maintenance = maintenance.Start(config, n.Objects, isShardLeader, n.Store, n.logger)
 	n.addCloser(n.Maintenance.Close)
 	return nil

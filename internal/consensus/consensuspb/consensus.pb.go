@@ -1022,12 +1022,14 @@ func (x *Mark) GetIndex() uint64 {
 
 type MarkReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name and site of the storage node.
+	// The name and site of the node.
 	Holder string  `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Site   string  `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	Marks  []*Mark `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	// Each mark is compared after a linearizable read, and a refusal fails the call.
-	Linearizable  bool `protobuf:"varint,4,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	Linearizable bool `protobuf:"varint,4,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// The node stores no copies, so a started replica still waits for the report of one that does.
+	LacksStore    bool `protobuf:"varint,5,opt,name=lacks_store,json=lacksStore,proto3" json:"lacks_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1088,13 @@ func (x *MarkReport) GetMarks() []*Mark {
 func (x *MarkReport) GetLinearizable() bool {
 	if x != nil {
 		return x.Linearizable
+	}
+	return false
+}
+
+func (x *MarkReport) GetLacksStore() bool {
+	if x != nil {
+		return x.LacksStore
 	}
 	return false
 }
@@ -1729,13 +1738,15 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x8a\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xab\x01\n" +
 	"\n" +
 	"MarkReport\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12,\n" +
 	"\x05marks\x18\x03 \x03(\v2\x16.mobula.consensus.MarkR\x05marks\x12\"\n" +
-	"\flinearizable\x18\x04 \x01(\bR\flinearizable\"8\n" +
+	"\flinearizable\x18\x04 \x01(\bR\flinearizable\x12\x1f\n" +
+	"\vlacks_store\x18\x05 \x01(\bR\n" +
+	"lacksStore\"8\n" +
 	"\bMarkList\x12,\n" +
 	"\x05marks\x18\x01 \x03(\v2\x16.mobula.consensus.MarkR\x05marks\"5\n" +
 	"\tStateHash\x12\x14\n" +

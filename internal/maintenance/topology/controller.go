@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -132,7 +133,12 @@ func applyChange(ctx context.Context, member *cluster.Member, change *clusterpb.
 func fenceShards(ctx context.Context, records *metadata.Client, clusterMap *cluster.Map) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	return records.FencePlacement(ctx, clusterMap)
+	for {
+		// A restored shard may not know this node's writer, which the refusal replaces.
+		if err := records.FencePlacement(ctx, clusterMap); !errors.Is(err, metadata.ErrTicketExpired) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // reconcilePlacement fences the shards, in case the author of a change has failed before it did, and ends a site's restoration.
