@@ -196,6 +196,9 @@ func (c *Controller) isShardRestored(ctx context.Context, clusterMap *cluster.Ma
 	restored := true
 	err := c.records.ScanRecords(ctx, shard, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {
+			if record.Blob.IsInline() {
+				continue // The site's replicas hold its bytes.
+			}
 			var nodes []rpc.NodeID
 			for _, stored := range record.Blob.Copies {
 				if id := rpc.NodeID(stored.Node); c.member.IsLive(id) || clusterMap.GetNode(id).GetSite() != clusterMap.GetJoiningSite() {
