@@ -272,9 +272,16 @@ func (g *Group) View(ctx context.Context, minimumIndex uint64, view func(databas
 			return g.newRecoveringError()
 		}
 	}
-	err := g.waitForStatus(ctx, func(status *Status) bool { return isReady(status) && status.AppliedIndex >= minimumIndex })
-	if err != nil {
-		return err
+	if status := g.GetStatus(); status.Failure != nil || !isReady(&status) || status.AppliedIndex < minimumIndex {
+		indexCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		err := g.waitForStatus(indexCtx, func(status *Status) bool { return isReady(status) && status.AppliedIndex >= minimumIndex })
+		if err != nil && ctx.Err() == nil && indexCtx.Err() != nil {
+			// The index may be from a history that a restore has ended. A linearizable read includes any other.
+			return g.Read(ctx, view)
+		} else if err != nil {
+			return err
+		}
 	}
 	return g.store.view(minimumIndex, view)
 }

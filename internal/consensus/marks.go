@@ -48,6 +48,8 @@ type markCollection struct {
 	// markEntry is the highest mark, which markHolder has reported to this replica or to a surveyed one.
 	markEntry  entryID
 	markHolder string
+	// Until peerLeaderDeadline a peer is known to have a leader, which compares the marks itself.
+	peerLeaderDeadline time.Duration
 	// collectionEnd is 0 until the first report.
 	collectionEnd time.Duration
 }
@@ -89,12 +91,13 @@ func (r *replica) updateBlocker() {
 
 // describeBlocker says why a started replica has had no leader, if the cause is not simply a missing majority.
 func (r *replica) describeBlocker() (description string, isBehindMark bool) {
-	if r.hasSeenLeader {
+	if r.hasSeenLeader || r.loop.now < r.peerLeaderDeadline {
 		return "", false
 	}
 	_, best, _ := r.survey.summarize(r.buildSurveyReply())
-	switch {
-	case best.isBehind(r.markEntry) && r.surveyEntry.isBehind(r.markEntry):
+	// A replica that is behind and hears only a minority has no evidence about the group.
+	switch hasHeardMajority := !r.isIsolated || 2*(len(r.survey)+1) > len(r.membership.Voters); {
+	case hasHeardMajority && best.isBehind(r.markEntry) && r.surveyEntry.isBehind(r.markEntry):
 		return fmt.Sprintf("metadata was lost or rolled back: %s, which no reachable replica has; start the other replicas, or run 'mobula admin restore'",
 			describeLoss(r.markHolder, r.markEntry)), true
 	case r.isIsolated && best == initialEntry && r.evaluateReplies() == surveyInsufficient:

@@ -4,7 +4,9 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
@@ -163,4 +165,26 @@ func TestLateMarkHaltsARolledBackGroupUntilANewEpoch(t *testing.T) {
 	c.startGroup(leader)
 	c.reportMark(late, leader.name)
 	c.write(leader.name, "key", Majority)
+}
+
+func TestReplicaOutsideARunningGroupReportsNoLoss(t *testing.T) {
+	c := startMarkedCluster(t)
+	c.start("west-3")
+	outsider := c.nodes["west-3"]
+	c.waitUntil("its survey has ended", func() (hasEnded bool) {
+		outsider.inspect(func(r *replica) { hasEnded = !r.isIsolated })
+		return hasEnded
+	})
+	mark := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+	outsider.inspect(func(r *replica) {
+		r.recordMark("east-storage", entryID{term: mark.Term, index: mark.Index})
+		blocker, _ := r.describeBlocker()
+		assert.Empty(t, blocker)
+	})
+}
+
+func TestViewOfAnIndexThatARestoreHasLostDoesNotWaitForIt(t *testing.T) {
+	c := startTestCluster(t, threeVoters, false)
+	c.write("east-1", "key", AllSites)
+	require.NoError(t, c.nodes["east-1"].group.Load().View(t.Context(), 1<<20, func(*pebble.DB) error { return nil }))
 }

@@ -191,6 +191,7 @@ func (r *replica) sendSurveyRequests() {
 func (r *replica) buildSurveyReply() *consensuspb.SurveyReply {
 	last := r.log.getLastID()
 	reply := &consensuspb.SurveyReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership, Participating: !r.isIsolated}
+	reply.HasLeader = r.status.Leader != 0
 	if !r.hasSeenLeader {
 		reply.Mark, reply.MarkHolder = &consensuspb.Mark{Term: r.markEntry.term, Index: r.markEntry.index}, r.markHolder
 	}
@@ -232,6 +233,9 @@ func (r *replica) receiveSurveyReply(p *peer, reply *consensuspb.SurveyReply) {
 	if r.survey != nil && reply.Incarnation == r.group.incarnation && len(p.possibleIncarnations) == 1 {
 		reply.LeaderConfirmed = reply.LeaderConfirmed && r.isIsolated
 		r.survey[p.id] = reply
+		if reply.HasLeader {
+			r.peerLeaderDeadline = r.loop.now + startupTimeout
+		}
 		r.recordMark(reply.MarkHolder, entryID{term: reply.Mark.GetTerm(), index: reply.Mark.GetIndex()})
 		r.checkSurvey()
 	}

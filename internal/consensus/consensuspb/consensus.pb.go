@@ -852,6 +852,7 @@ type SurveyReply struct {
 	// The highest mark that the sender has collected, and the node that holds it.
 	Mark          *Mark  `protobuf:"bytes,11,opt,name=mark,proto3" json:"mark,omitempty"`
 	MarkHolder    string `protobuf:"bytes,12,opt,name=mark_holder,json=markHolder,proto3" json:"mark_holder,omitempty"`
+	HasLeader     bool   `protobuf:"varint,13,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +948,13 @@ func (x *SurveyReply) GetMarkHolder() string {
 		return x.MarkHolder
 	}
 	return ""
+}
+
+func (x *SurveyReply) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
 }
 
 // Mark names an entry that was committed and durable in every data site. Index 0 names none. See marks.go.
@@ -1718,7 +1726,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
-	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xdb\x02\n" +
+	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xfa\x02\n" +
 	"\vSurveyReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1733,7 +1741,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	" \x01(\bR\rparticipating\x12*\n" +
 	"\x04mark\x18\v \x01(\v2\x16.mobula.consensus.MarkR\x04mark\x12\x1f\n" +
 	"\vmark_holder\x18\f \x01(\tR\n" +
-	"markHolder\"\\\n" +
+	"markHolder\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\r \x01(\bR\thasLeader\"\\\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
