@@ -131,6 +131,9 @@ func (r *runner) runStages() error {
 		} else {
 			r.addReduceTasks(stage, finished, counts[stage-1], upstreamFailure)
 		}
+		if errors.Is(err, metadata.ErrNoSuchSnapshot) {
+			return r.endJob(nil, "the pinned inputs were lost in a restore of the metadata; submit the job again")
+		}
 		if err != nil {
 			return err
 		}
@@ -148,7 +151,7 @@ func (r *runner) runStages() error {
 			upstreamFailure = job.NewFailure(api.UpstreamFailed, "not run, because %d of the inputs failed; --allow-partial reduces over the others", failedCount)
 		}
 	}
-	return r.endJob(counts)
+	return r.endJob(counts, "")
 }
 
 // beginStage returns the keys of the rows that were committed under earlier schedulers.
@@ -248,7 +251,7 @@ func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upst
 // countResults returns the shards' counts of the job's results, now that every task has one. If this is the job's only scheduler and the
 // shards have taken each of its results, the counts are acknowledged: no ordinal is left for a later result. Otherwise it closes the job.
 func (r *runner) countResults(acknowledged []stageCounts) (counts map[uint32]metadata.PhaseCounts, err error) {
-	if r.initial.Epoch > 1 || r.hasFoundResult.Load() {
+	if r.initial.Epoch > 1 || r.hasFoundResult.Load() || acknowledged == nil {
 		err = r.retryTransient(func() (err error) {
 			counts, err = r.objects.Metadata.CloseJob(r.ctx, r.initial.Plan.Id)
 			return err
@@ -262,8 +265,8 @@ func (r *runner) countResults(acknowledged []stageCounts) (counts map[uint32]met
 	return counts, nil
 }
 
-// endJob checks the counts of the results and commits the final state.
-func (r *runner) endJob(acknowledged []stageCounts) error {
+// endJob checks the counts of the results and commits the final state. A job that cannot continue has abortReason, and no acknowledged counts.
+func (r *runner) endJob(acknowledged []stageCounts, abortReason string) error {
 	if err := r.waitFor(r.claimed); err != nil {
 		return err
 	}
@@ -277,7 +280,14 @@ func (r *runner) endJob(acknowledged []stageCounts) error {
 	}
 	final, err := r.updateRecord(func(record *jobpb.Record) {
 		record.Error = r.publisher.GetFailure()
+		if abortReason != "" {
+			// The inputs can no longer be counted.
+			progress.InputCount = max(progress.InputCount, record.Progress.GetInputCount(), counts[0].Succeeded+counts[0].Failed)
+		}
 		markEnded(record, progress, counts)
+		if abortReason != "" {
+			record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
+		}
 		record.EndedUnixMs = time.Now().UnixMilli()
 	})
 	if err == nil {
