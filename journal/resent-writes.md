@@ -50,7 +50,8 @@ replayed `CreateUser` with a secret that was never stored. Instead a retry begin
 | The leader proposes ticks | Entries and syncs in an idle cluster, and a resumed leader appends the old proposal before its tick |
 | **The leader puts a reading ahead of what it appends** | 15 lines in `consensus`, and up to two entries a second in a busy shard |
 
-A gateway learns the offset from each reply, so its first write to a shard costs one more round trip. An estimate that is behind
+A gateway learns the offset from each reply, and before its first write from the nearest replica. Learning that one through
+an empty command made each gateway's first PUT to each shard take 67 ms instead of 24. An estimate that is behind
 voids a proposal, and the gateway proposes again if the client is still there.
 
 A deadline alone cannot bound an attempt: an upload takes hours, and a proxy can hold a request for as long as a gateway's clock accepts

@@ -2,20 +2,15 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
-	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // AdmissionInterval separates the calls of AdmitAttempt for an attempt that is still running.
 const AdmissionInterval = shard.FenceLifetime / 5
-
-var errUnknownShardTime = rpc.Errorf(rpc.NotReady, "the shard has not told this client its time")
 
 // AlreadyAppliedError reports that another attempt of the invocation has written a version. That version is
 // durable in both sites, so the write has succeeded. Version has its ETag, checksum, version ID and time.
@@ -49,9 +44,9 @@ func (c *Client) attachAttempt(ctx context.Context, shardID uint32, mutation *me
 			return err
 		}
 	}
-	deadlineMs, isKnown := c.shards[shardID].clock.convertTime(deadline)
-	if !isKnown {
-		return errUnknownShardTime
+	deadlineMs, err := c.convertToShardTime(ctx, shardID, deadline)
+	if err != nil {
+		return err
 	}
 	mutation.Attempt = &metadatapb.Attempt{DeadlineMs: deadlineMs}
 	if attempt.ID != 0 {
@@ -64,12 +59,7 @@ func (c *Client) attachAttempt(ctx context.Context, shardID uint32, mutation *me
 // sendAttempt is sendMutation under the attempt of ctx, if there is one.
 func (c *Client) sendAttempt(ctx context.Context, ticket *Ticket, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
 	for {
-		if err := c.attachAttempt(ctx, ticket.ID.Shard, mutation); errors.Is(err, errUnknownShardTime) {
-			if _, err := c.sendCommand(ctx, ticket.ID.Shard, nil, consensus.Majority, nil); err != nil {
-				return nil, err
-			}
-			continue
-		} else if err != nil {
+		if err := c.attachAttempt(ctx, ticket.ID.Shard, mutation); err != nil {
 			return nil, err
 		}
 		switch outcome, err := c.sendMutation(ctx, ticket, mutation, mode); outcome.GetCode() {

@@ -5,12 +5,17 @@ package metadata
 // play no part. It stands still while no replica runs.
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+// clockMethod returns a replica's estimate for Query.shard in ProposeResponse.time_ms.
+var clockMethod = rpc.NewMethod[metadatapb.Query, metadatapb.ProposeResponse]("metadata.ReadClock", rpc.Control)
 
 // shardClock estimates a shard's time from an observation of it. The estimate is behind by that observation's delay.
 type shardClock struct {
@@ -52,4 +57,27 @@ func (m *replicaMachine) encodeClockCommand() []byte {
 	command := &metadatapb.Command{Version: shard.FormatVersion, Clock: &metadatapb.ClockReading{TimeMs: m.readClock(), UnixS: time.Now().Unix()}}
 	encoded, _ := command.MarshalVT() // It never fails.
 	return encoded
+}
+
+func (s *Server) handleReadClock(_ context.Context, _ rpc.NodeID, query *metadatapb.Query) (*metadatapb.ProposeResponse, error) {
+	local, err := s.getReplica(query.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return &metadatapb.ProposeResponse{TimeMs: local.machine.readClock(), LeaseHolder: uint32(local.group.GetStatus().LeaseHolder)}, nil
+}
+
+// convertToShardTime asks the nearest replica for the shard's time if no reply has told it yet.
+func (c *Client) convertToShardTime(ctx context.Context, shardID uint32, local time.Time) (timeMs int64, err error) {
+	clock := &c.shards[shardID].clock
+	if timeMs, isKnown := clock.convertTime(local); isKnown {
+		return timeMs, nil
+	}
+	response, err := callShard(ctx, c, shardID, clockMethod, &metadatapb.Query{Shard: shardID}, nil)
+	if err != nil {
+		return 0, err
+	}
+	clock.recordTime(response.TimeMs)
+	timeMs, _ = clock.convertTime(local)
+	return timeMs, nil
 }

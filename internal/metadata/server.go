@@ -82,6 +82,7 @@ func NewServer(host *consensus.Host, records *Client, logger *slog.Logger) (*Ser
 		return nil, err
 	}
 	proposeMethod.HandleInline(transport, s.handlePropose)
+	clockMethod.Handle(transport, s.handleReadClock)
 	lookupMethod.Handle(transport, s.handleQuery)
 	scanMethod.Handle(transport, s.handleQuery)
 	blob.ServeProbeRelay(transport)

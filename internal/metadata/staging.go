@@ -29,7 +29,7 @@ type StagedPut struct {
 	position int
 }
 
-// StagePut proposes object as the key's next version, without blocking. incarnations has
+// StagePut proposes object as the key's next version. It blocks only to learn the shard's time, once. incarnations has
 // one element for each copy. ticket belongs to the key's shard and has carried no mutation.
 func (c *Client) StagePut(ctx context.Context, ticket *Ticket, bucket *metadatapb.BucketRef, object *metadatapb.Object, incarnations []uint64) (*StagedPut, error) {
 	mutation := &metadatapb.Mutation{

@@ -60,7 +60,7 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 	if len(preferred) > 0 || len(c.attempted) > 0 || !store.joinBatch() {
 		store.startCopies(c.selectPreferred(preferred))
 	}
-	staged.start(store.inFlight)
+	staged.start(ctx, store.inFlight)
 	firstNodes := c.attempted
 	for {
 		if len(store.inFlight) == 0 && store.placementErr != nil {

@@ -22,7 +22,7 @@ type stagedWrite struct {
 }
 
 // start stages the record, if nodes are a full set and each one's incarnation is known.
-func (s *stagedWrite) start(nodes []rpc.NodeID) {
+func (s *stagedWrite) start(ctx context.Context, nodes []rpc.NodeID) {
 	if s == nil {
 		return
 	}
@@ -41,7 +41,7 @@ func (s *stagedWrite) start(nodes []rpc.NodeID) {
 	proposed := w.copies.newBlob(w.digest.Size, w.digest.Checksum, s.nodes)
 	w.recordProposal(proposed)
 	// After an error, the unstaged commit meets the same cause and reports it.
-	s.put, _ = service.Metadata.StagePut(w.ctx, w.copies.ticket, metadatapb.NewBucketRef(w.copies.bucket), w.newObject(proposed, s.attributes), s.incarnations)
+	s.put, _ = service.Metadata.StagePut(ctx, w.copies.ticket, metadatapb.NewBucketRef(w.copies.bucket), w.newObject(proposed, s.attributes), s.incarnations)
 }
 
 // forgetEndedIncarnation keeps a write from being staged on an incarnation that heartbeats show to have ended. The
