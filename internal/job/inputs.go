@@ -76,7 +76,7 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 	var sidecarKeys []*metadatapb.NamedKey
 	var sidecarTasks []*jobpb.Task
 	for index, input := range inputs {
-		task := &jobpb.Task{Input: stripPinnedObject(input)}
+		task := &jobpb.Task{Input: input}
 		tasks[index] = task
 		keys, unmatched := listSidecarKeys(plan.Sidecars, input.Key)
 		switch {
@@ -84,8 +84,8 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 			task.Failure = missingInputFailure
 		case unmatched != nil:
 			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its key does not end in %[1]s", unmatched.OldSuffix, unmatched.NewSuffix)
-		case IsFinalStage(plan, 0) && len(getFinalKey(plan, task)) > maxKeySize:
-			task.Failure = NewFailure(api.OutputKeyTooLong, "the output key would have %d bytes and the limit is %d; use a shorter output prefix or suffix", len(getFinalKey(plan, task)), maxKeySize)
+		case IsFinalStage(plan, 0) && getFinalKeySize(plan, task) > maxKeySize:
+			task.Failure = NewFailure(api.OutputKeyTooLong, "the output key would have %d bytes and the limit is %d; use a shorter output prefix or suffix", getFinalKeySize(plan, task), maxKeySize)
 		default:
 			for _, key := range keys {
 				sidecarKeys = append(sidecarKeys, newNamedKey(plan, input.BucketId, key))
@@ -96,19 +96,10 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 	sidecars, err := GetPinnedObjects(ctx, records, plan, sidecarKeys...)
 	for index, sidecar := range sidecars {
 		task := sidecarTasks[index]
-		task.Sidecars = append(task.Sidecars, stripPinnedObject(sidecar))
+		task.Sidecars = append(task.Sidecars, sidecar.StripForTask())
 		if sidecar.Object == nil && task.Failure == nil {
 			task.Failure = NewFailure(api.InputNotFound, "sidecar %s did not exist when the job started", FormatURL(plan, sidecar.BucketId, sidecar.Key))
 		}
 	}
 	return tasks, err
-}
-
-// stripPinnedObject clears the fields that tasks do not use, since a scheduler holds a million of them.
-func stripPinnedObject(pinned *metadatapb.PinnedObject) *metadatapb.PinnedObject {
-	if object := pinned.Object; object != nil {
-		object.VersionId, object.Ordinal, object.NoncurrentUnixMs = "", 0, 0
-		object.Key, object.Attributes, object.PartRuns, object.ModifiedUnixMs, object.Index = "", nil, nil, 0, 0
-	}
-	return pinned
 }

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -77,7 +78,8 @@ func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult
 	if err != nil {
 		return nil, err
 	}
-	result := &api.TaskResult{InputETag: body.InputEtag, Node: body.NodeName, Status: string(api.JobSucceeded), Stderr: body.Stderr}
+	input := metadatapb.Object{Md5: body.InputMd5, PartCount: body.InputPartCount}
+	result := &api.TaskResult{InputETag: cmp.Or(body.InputEtag, input.FormatETag()), Node: body.NodeName, Status: string(api.JobSucceeded), Stderr: body.Stderr}
 	result.Input, result.Phase, result.Reducer = describeTask(plan, row.Phase, row.Task)
 	result.Seconds, result.PeakMemoryBytes = float64(body.DurationUs)/1e6, body.PeakMemoryKib<<10
 	result.StderrOffset, result.Reused = body.StderrOffset, body.IsReused

@@ -96,7 +96,12 @@ func getFinalKey(plan *jobpb.Plan, task *jobpb.Task) string {
 	if task.Stage > 0 {
 		return fmt.Sprintf("%sreduce-%05d%s", getOutputRoot(plan), task.Reducer, plan.OutputSuffix)
 	}
-	return getOutputRoot(plan) + getBucket(plan, task.Input.BucketId).GetName() + "/" + task.Input.Key + plan.OutputSuffix
+	return plan.OutputPrefix + plan.Id + "/" + getBucket(plan, task.Input.BucketId).GetName() + "/" + task.Input.Key + plan.OutputSuffix
+}
+
+// getFinalKeySize is the length of getFinalKey for a task of stage 0.
+func getFinalKeySize(plan *jobpb.Plan, task *jobpb.Task) int {
+	return len(plan.OutputPrefix) + len(plan.Id) + len(getBucket(plan, task.Input.BucketId).GetName()) + len("//") + len(task.Input.Key) + len(plan.OutputSuffix)
 }
 
 // GetOutputLocation returns the bucket and key of the task's output. They select the shard of its row, so
@@ -152,25 +157,30 @@ func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.R
 	return batch, plan.OutputBucket
 }
 
-// NewOutcome returns the outcome that carries result for task, without an output.
-func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result) (*jobpb.Outcome, error) {
+// NewOutcome returns the outcome that carries result for task. output has the fields of the task's output, or none.
+func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output *metadatapb.NewResult) (_ *jobpb.Outcome, err error) {
 	result.FormatVersion = format.Current
 	if input := task.Input.GetObject(); input != nil {
-		if result.InputEtag = input.FormatETag(); result.Failure == nil {
+		if result.InputEtag, result.InputMd5, result.InputPartCount = "", input.Md5, input.PartCount; result.Failure == nil {
 			result.InputFingerprint = computeInputFingerprint(task)
 		}
 		if len(result.Files) > 0 {
 			result.InputVersion = input.FormatVersion()
 		}
 	}
-	body, err := result.MarshalVT()
+	if output.Body, err = result.MarshalVT(); err != nil {
+		return nil, err
+	}
+	if output.Task, output.Ordinal, output.Failed = GetRowKey(plan, task), task.Ordinal, result.Failure != nil; output.Blob != nil {
+		nameOutput(plan, task, output)
+	}
 	outcome := summarizeResult(result)
-	outcome.Result = &metadatapb.NewResult{Ordinal: task.Ordinal, Task: GetRowKey(plan, task), Failed: result.Failure != nil, Body: body}
+	outcome.Result, err = output.MarshalVT()
 	return outcome, err
 }
 
-// NameOutput completes a result that has its blob, so that the shard derives the key of GetOutputLocation and the provenance.
-func NameOutput(plan *jobpb.Plan, task *jobpb.Task, result *metadatapb.NewResult) {
+// nameOutput completes a result that has its blob, so that the shard derives the key of GetOutputLocation and the provenance.
+func nameOutput(plan *jobpb.Plan, task *jobpb.Task, result *metadatapb.NewResult) {
 	switch isFinal := IsFinalStage(plan, task.Stage); {
 	case isFinal && task.Stage == 0:
 		result.InputId = task.Input.Object.Blob.Id

@@ -17,9 +17,13 @@ func commitResult(ctx context.Context, committer, writer *Client, jobID string, 
 	task := fmt.Sprintf("%05d", ordinal)
 	ticket, output := openObject(writer, jobID+"/"+task, 1)
 	defer ticket.Close()
-	result := &metadatapb.NewResult{Ordinal: uint64(ordinal), Task: []byte(task), Blob: output.Blob, Progress: ticket.ExportProgress()}
+	result := &metadatapb.NewResult{Ordinal: uint64(ordinal), Task: []byte(task), Blob: output.Blob}
+	if err := writer.ExportTicket(ticket, testBucket.Id, result); err != nil {
+		return nil, err
+	}
+	encoded, _ := result.MarshalVT()
 	batch := &metadatapb.ResultBatch{
-		JobId: jobID, Epoch: 1, Results: []*metadatapb.NewResult{result}, Naming: &metadatapb.OutputNaming{BucketId: testBucket.Id, KeyPrefix: jobID + "/"},
+		JobId: jobID, Epoch: 1, Results: [][]byte{encoded}, Naming: &metadatapb.OutputNaming{BucketId: testBucket.Id, KeyPrefix: jobID + "/"},
 	}
 	rejections, err := committer.CommitResults(ctx, ticket.ID.Shard, testBucket, batch)
 	return output.Blob, errors.Join(append(rejections, err)...)

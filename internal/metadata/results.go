@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // MaxBatchResultCount bounds the results of one call of CommitResults.
@@ -31,17 +32,19 @@ func NewInlineBlob(shardID uint32, data []byte) *blobpb.Blob {
 	return &blobpb.Blob{Id: id, Size: int64(len(data)), Checksum: checksum.Compute(data), Data: data}
 }
 
-// ExportProgress returns the report with which another client can link the copies of the open ticket. It replaces
-// the writer's own next report, so a node whose results travel through a committer sends the shard nothing.
-func (t *Ticket) ExportProgress() *metadatapb.Progress {
+// ExportTicket adds to result what another client needs to link its blob, which belongs to the open ticket. That
+// replaces the writer's own next report, so a node whose results travel through a committer sends the shard nothing.
+func (c *Client) ExportTicket(t *Ticket, bucketID uint64, result *metadatapb.NewResult) error {
 	id, progress := t.writer.getProgress()
 	if id != t.ID.Writer {
-		return nil
+		return ErrTicketExpired
 	}
+	result.Progress, result.Node = progress, uint32(c.transport.Self().ID)
+	result.PlacementEpoch = computeCopiesEpoch(c.member.GetMap(), bucketID, result.Blob.Copies)
 	t.writer.mutex.Lock()
 	defer t.writer.mutex.Unlock()
 	t.writer.idleTickCount = 0
-	return progress
+	return nil
 }
 
 // FenceJob makes every shard reject the batches of the job's earlier epochs. On success both sites
@@ -53,33 +56,43 @@ func (c *Client) FenceJob(ctx context.Context, jobID string, epoch uint64) error
 }
 
 // CommitResults waits for credit, and commits a batch of one shard's results in one entry, which is durable in both sites on success. Any part of
-// it may be sent again. The error of the whole is ErrJobRevision for a fenced epoch, ErrJobClosed or ErrStaleBucket.
+// it may be sent again. bucket may be nil if no result has an output. The error of the whole is ErrJobRevision for a fenced epoch, ErrJobClosed or ErrStaleBucket.
 //
 // rejections is nil, or has an element for each result: nil, ErrResultExists or ErrKeyBusy; or ErrTicketExpired or
 // ErrStalePlacement if the output's copies cannot be linked, and the task must run again.
 func (c *Client) CommitResults(ctx context.Context, shardID uint32, bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch) (rejections []error, err error) {
-	if !slices.ContainsFunc(batch.Results, batch.NeedsRecord) {
-		bucket = nil
-	}
-	for clusterMap, isMapFresh := c.member.GetMap(), false; ; isMapFresh = true {
-		for _, result := range batch.Results {
-			if copies := result.Blob.GetCopies(); len(copies) > 0 {
-				result.PlacementEpoch = computeCopiesEpoch(clusterMap, bucket.GetId(), copies)
-			}
-		}
+	for isMapFresh := false; ; isMapFresh = true {
 		mutation := &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: batch}}
 		work := credit.Work{Class: credit.Job, Cost: uint32(len(batch.Results))}
 		outcome, err := c.applyToShard(credit.WithWork(ctx, work), shardID, mutation, direct)
 		if err != nil {
 			return nil, err
 		}
-		if isMapFresh || !slices.Contains(outcome.GetResultCodes(), metadatapb.Code_CODE_STALE_PLACEMENT) {
-			return convertResultCodes(outcome.GetResultCodes()), nil
+		codes := outcome.GetResultCodes()
+		if position := slices.Index(codes, metadatapb.Code_CODE_INVALID); position >= 0 {
+			return nil, rpc.Errorf(rpc.Invalid, "result %d of the batch: %s", position, outcome.Message)
 		}
-		if clusterMap, err = c.member.RefreshMap(ctx); err != nil {
+		if isMapFresh || !slices.Contains(codes, metadatapb.Code_CODE_STALE_PLACEMENT) {
+			return convertResultCodes(codes), nil
+		}
+		if err := c.refreshPlacementEpochs(ctx, batch); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// refreshPlacementEpochs gives each output the current placement epoch, if the current map allows its copies.
+func (c *Client) refreshPlacementEpochs(ctx context.Context, batch *metadatapb.ResultBatch) error {
+	clusterMap, err := c.member.RefreshMap(ctx)
+	var result metadatapb.NewResult
+	for position := 0; err == nil && position < len(batch.Results); position++ {
+		result.Reset()
+		if err = result.UnmarshalVTUnsafe(batch.Results[position]); err == nil && len(result.Blob.GetCopies()) > 0 {
+			result.PlacementEpoch = computeCopiesEpoch(clusterMap, batch.Naming.GetBucketId(), result.Blob.Copies)
+			batch.Results[position], err = result.MarshalVT()
+		}
+	}
+	return err
 }
 
 func convertResultCodes(codes []metadatapb.Code) (rejections []error) {

@@ -186,7 +186,7 @@ func (c *Client) checkSnapshot(snapshot *Snapshot) error {
 }
 
 // ScanSnapshot streams one shard's pinned objects and absent named keys, each once, in (bucket ID, key) order.
-// It needs no quorum.
+// The objects are as StripForTask leaves them. It needs no quorum.
 func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, visit func(page []*metadatapb.PinnedObject) error) error {
 	if err := c.checkSnapshot(snapshot); err != nil {
 		return err

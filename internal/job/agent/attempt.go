@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -27,13 +28,11 @@ func (replacementError) Error() string { return "the task must be placed again" 
 func (a *Agent) runAttempt(t *attempt) *jobpb.Outcome {
 	t.output = taskOutput{objects: a.config.Objects, attempt: t}
 	outcome, err := a.produceOutcome(t)
-	if err != nil || outcome.Result.Blob == nil {
-		t.output.close()
-	}
 	if err == nil {
 		outcome.IsRetained = t.output.writer != nil || t.duration >= retentionThreshold
 		return outcome
 	}
+	t.output.close()
 	if replacement, ok := errors.AsType[replacementError](err); ok {
 		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_REPLACED, Replacement: replacement.task}
 	}
@@ -65,11 +64,13 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 	if !result.IsReused {
 		result.DurationUs = t.duration.Microseconds()
 	}
-	outcome, err := job.NewOutcome(t.job.plan, &t.task, result)
-	if err != nil || result.Failure != nil || job.IsPassThrough(t.job.plan, t.task.Stage) {
-		return outcome, err
+	var output metadatapb.NewResult
+	if result.Failure != nil || job.IsPassThrough(t.job.plan, t.task.Stage) {
+		t.output.close()
+	} else if err := a.storeOutput(t, &output); err != nil {
+		return nil, err
 	}
-	return outcome, a.attachOutput(t, outcome.Result)
+	return job.NewOutcome(t.job.plan, &t.task, result, &output)
 }
 
 // checkInputLocation returns a task that was placed away from its input to the scheduler if repair has moved the copies.

@@ -72,20 +72,17 @@ func (o *taskOutput) close() {
 	}
 }
 
-// attachOutput adds the attempt's finished output to result. It outlasts the outage of a site, so that finished work is not repeated.
-func (a *Agent) attachOutput(t *attempt, result *metadatapb.NewResult) (err error) {
-	defer job.NameOutput(t.job.plan, &t.task, result)
+// storeOutput makes the attempt's finished output ready to commit, and describes it in result. It outlasts the outage of a site, so that finished work is not repeated.
+func (a *Agent) storeOutput(t *attempt, result *metadatapb.NewResult) (err error) {
 	writer := t.output.writer
 	if writer == nil {
 		digest := md5.Sum(t.output.inline)
 		result.Blob, result.Md5 = metadata.NewInlineBlob(t.task.Shard, t.output.inline), digest[:]
 		return nil
 	}
-	digest := writer.Finish()
-	<-a.joinStoreBatch(t, min(digest.Size, blob.MaxSmallSize))
-	result.Md5, result.Node = digest.MD5, uint32(a.self.ID)
+	<-a.joinStoreBatch(t, min(writer.Finish().Size, blob.MaxSmallSize))
 	for lastOutage := time.Now(); ; {
-		result.Blob, result.Progress, err = writer.StoreUnlinked()
+		err = writer.StoreUnlinked(result)
 		if !rpc.IsTransient(err) || !writer.CanRetryCommit() || t.ctx.Err() != nil {
 			return err
 		}

@@ -1308,8 +1308,11 @@ func (x *Failure) GetStderr() string {
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	InputEtag     string                 `protobuf:"bytes,2,opt,name=input_etag,json=inputEtag,proto3" json:"input_etag,omitempty"`
-	NodeName      string                 `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// Format version 1 has the ETag, and later ones the fields of the input's record that give it.
+	InputEtag      string `protobuf:"bytes,2,opt,name=input_etag,json=inputEtag,proto3" json:"input_etag,omitempty"`
+	InputMd5       []byte `protobuf:"bytes,16,opt,name=input_md5,json=inputMd5,proto3" json:"input_md5,omitempty"`
+	InputPartCount uint32 `protobuf:"varint,17,opt,name=input_part_count,json=inputPartCount,proto3" json:"input_part_count,omitempty"`
+	NodeName       string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// The node had no stored copy of the input.
 	RemoteInput bool     `protobuf:"varint,4,opt,name=remote_input,json=remoteInput,proto3" json:"remote_input,omitempty"`
 	Failure     *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1377,6 +1380,20 @@ func (x *Result) GetInputEtag() string {
 		return x.InputEtag
 	}
 	return ""
+}
+
+func (x *Result) GetInputMd5() []byte {
+	if x != nil {
+		return x.InputMd5
+	}
+	return nil
+}
+
+func (x *Result) GetInputPartCount() uint32 {
+	if x != nil {
+		return x.InputPartCount
+	}
+	return 0
 }
 
 func (x *Result) GetNodeName() string {
@@ -1907,11 +1924,12 @@ type Outcome struct {
 	Message     string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	Replacement *Task                  `protobuf:"bytes,6,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Of the result.
-	HasStderr      bool                  `protobuf:"varint,7,opt,name=has_stderr,json=hasStderr,proto3" json:"has_stderr,omitempty"`
-	StderrLastLine string                `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
-	HasFiles       bool                  `protobuf:"varint,30,opt,name=has_files,json=hasFiles,proto3" json:"has_files,omitempty"`
-	IsReused       bool                  `protobuf:"varint,31,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
-	Result         *metadatapb.NewResult `protobuf:"bytes,20,opt,name=result,proto3" json:"result,omitempty"`
+	HasStderr      bool   `protobuf:"varint,7,opt,name=has_stderr,json=hasStderr,proto3" json:"has_stderr,omitempty"`
+	StderrLastLine string `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
+	HasFiles       bool   `protobuf:"varint,30,opt,name=has_files,json=hasFiles,proto3" json:"has_files,omitempty"`
+	IsReused       bool   `protobuf:"varint,31,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
+	// An encoded mobula.metadata.NewResult.
+	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// The agent keeps the result, and the ticket of its output, until the attempt is revoked.
 	IsRetained    bool `protobuf:"varint,21,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2018,7 +2036,7 @@ func (x *Outcome) GetIsReused() bool {
 	return false
 }
 
-func (x *Outcome) GetResult() *metadatapb.NewResult {
+func (x *Outcome) GetResult() []byte {
 	if x != nil {
 		return x.Result
 	}
@@ -2959,7 +2977,7 @@ var File_internal_job_jobpb_job_proto protoreflect.FileDescriptor
 const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/job/jobpb/job.proto\x12\n" +
-	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a*internal/metadata/metadatapb/command.proto\x1a*internal/metadata/metadatapb/records.proto\"\x8a\x01\n" +
+	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a*internal/metadata/metadatapb/records.proto\"\x8a\x01\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vfirst_phase\x18\x01 \x01(\rR\n" +
 	"firstPhase\x12#\n" +
@@ -3084,11 +3102,13 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xba\x04\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\x81\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"input_etag\x18\x02 \x01(\tR\tinputEtag\x12\x1b\n" +
+	"\tinput_md5\x18\x10 \x01(\fR\binputMd5\x12(\n" +
+	"\x10input_part_count\x18\x11 \x01(\rR\x0einputPartCount\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12!\n" +
 	"\fremote_input\x18\x04 \x01(\bR\vremoteInput\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.mobula.job.FailureR\afailure\x12'\n" +
@@ -3140,7 +3160,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12&\n" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
-	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\xba\x03\n" +
+	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\x9e\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -3153,8 +3173,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"has_stderr\x18\a \x01(\bR\thasStderr\x12(\n" +
 	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\x12\x1b\n" +
 	"\thas_files\x18\x1e \x01(\bR\bhasFiles\x12\x1b\n" +
-	"\tis_reused\x18\x1f \x01(\bR\bisReused\x122\n" +
-	"\x06result\x18\x14 \x01(\v2\x1a.mobula.metadata.NewResultR\x06result\x12\x1f\n" +
+	"\tis_reused\x18\x1f \x01(\bR\bisReused\x12\x16\n" +
+	"\x06result\x18\t \x01(\fR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\"\xef\x01\n" +
 	"\x10ExchangeResponse\x12/\n" +
@@ -3296,7 +3316,6 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*clusterpb.Bucket)(nil),        // 35: mobula.cluster.Bucket
 	(*blobpb.Blob)(nil),             // 36: mobula.blob.Blob
 	(*metadatapb.PinnedObject)(nil), // 37: mobula.metadata.PinnedObject
-	(*metadatapb.NewResult)(nil),    // 38: mobula.metadata.NewResult
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
@@ -3327,21 +3346,20 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	6,  // 25: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
 	1,  // 26: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
 	17, // 27: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	38, // 28: mobula.job.Outcome.result:type_name -> mobula.metadata.NewResult
-	20, // 29: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 30: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	17, // 31: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	13, // 32: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 33: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	31, // 34: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	37, // 35: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	14, // 36: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	15, // 37: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 28: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 29: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	17, // 30: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	13, // 31: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 32: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	31, // 33: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	37, // 34: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	14, // 35: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	15, // 36: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }

@@ -38,7 +38,9 @@ type commit struct {
 	// keeper, unless nil, retains the result until the attempt is revoked in session.
 	keeper  *node
 	session uint64
-	status  commitStatus
+	// The sender sets these two.
+	rowKey []byte
+	status commitStatus
 }
 
 // commitBatch belongs to its sender from flush until handleBatch.
@@ -103,7 +105,7 @@ func (q *commitQueue) isReady() bool {
 func (q *commitQueue) takeCommits() (taken []commit) {
 	count := 0
 	for size := 0; count < min(len(q.commits), metadata.MaxBatchResultCount) && size < maxBatchSize; count++ {
-		size += len(q.commits[count].task.payload) + len(q.commits[count].outcome.GetResult().GetBody())
+		size += max(len(q.commits[count].outcome.GetResult()), len(q.commits[count].task.payload))
 	}
 	taken, q.commits = q.commits[:count:count], q.commits[count:]
 	return taken

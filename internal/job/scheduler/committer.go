@@ -50,11 +50,12 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 			}
 		}
 	}
-	slices.SortFunc(batch.commits, func(first, second commit) int {
-		return bytes.Compare(first.outcome.Result.Task, second.outcome.Result.Task)
-	})
+	for index := range batch.commits {
+		batch.commits[index].rowKey = metadatapb.PeekResultTask(batch.commits[index].outcome.Result)
+	}
+	slices.SortFunc(batch.commits, func(first, second commit) int { return bytes.Compare(first.rowKey, second.rowKey) })
 	request, bucket := job.NewResultBatch(plan, stage, r.initial.Epoch)
-	request.Results = make([]*metadatapb.NewResult, len(batch.commits))
+	request.Results = make([][]byte, len(batch.commits))
 	for index, c := range batch.commits {
 		request.Results[index] = c.outcome.Result
 	}
@@ -63,6 +64,9 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 	}
 	var rejections []error
 	err := r.objects.WithBucket(r.ctx, bucket, func(ctx context.Context, reference *metadatapb.BucketRef) (err error) {
+		if !slices.ContainsFunc(batch.commits, commit.hasSucceeded) {
+			reference = nil // Failures commit whether or not the bucket exists.
+		}
 		rejections, err = r.objects.Metadata.CommitResults(ctx, batch.shard, reference, request)
 		return err
 	})
@@ -92,10 +96,10 @@ func classifyRejection(rejection error) commitStatus {
 	return commitRejected
 }
 
-// failOutputs commits failure in place of each result of the batch that has an output.
+// failOutputs commits failure in place of each successful result of the batch.
 func (r *runner) failOutputs(stage uint32, batch *commitBatch, failure *jobpb.Failure) error {
 	for index := range batch.commits {
-		if c := &batch.commits[index]; c.outcome.Result.Blob != nil {
+		if c := &batch.commits[index]; c.hasSucceeded() {
 			if err := c.replaceResult(r.initial.Plan, failure); err != nil {
 				return err
 			}
@@ -104,12 +108,16 @@ func (r *runner) failOutputs(stage uint32, batch *commitBatch, failure *jobpb.Fa
 	return r.commitResults(stage, batch)
 }
 
+func (c commit) hasSucceeded() bool {
+	return c.outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED
+}
+
 func (c *commit) replaceResult(plan *jobpb.Plan, failure *jobpb.Failure) error {
 	var decoded jobpb.Task
 	if err := decoded.UnmarshalVTUnsafe(c.task.payload); err != nil {
 		return err
 	}
-	outcome, err := job.NewOutcome(plan, &decoded, &jobpb.Result{Failure: failure})
+	outcome, err := job.NewOutcome(plan, &decoded, &jobpb.Result{Failure: failure}, &metadatapb.NewResult{})
 	if err == nil {
 		outcome.Attempt, c.outcome = c.outcome.GetAttempt(), outcome
 	}

@@ -36,7 +36,10 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitBatch f
 	}
 	publications, hasFailed := make([]*job.Publication, len(outcomes)), make([]bool, len(outcomes))
 	err := runPublications(len(outcomes), func(index int) (err error) {
-		result := outcomes[index].Result
+		var result metadatapb.NewResult
+		if err := result.UnmarshalVTUnsafe(outcomes[index].Result); err != nil {
+			return err
+		}
 		if publications[index], err = r.publisher.NewPublication(stage, result.Task, result.Body); publications[index] == nil {
 			return err
 		}

@@ -1465,8 +1465,8 @@ type ResultBatch struct {
 	Phase uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The committer's epoch. The shard rejects a batch of an earlier one than it has seen.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Sorted by task.
-	Results []*NewResult  `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
+	// Encoded NewResult messages, sorted by task. A committer passes them on as it received them.
+	Results [][]byte      `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
 	Naming  *OutputNaming `protobuf:"bytes,5,opt,name=naming,proto3" json:"naming,omitempty"`
 	// The provenance that the outputs share. If unset, they are intermediate, and an inline one gets no record.
 	Provenance    *Provenance `protobuf:"bytes,6,opt,name=provenance,proto3" json:"provenance,omitempty"`
@@ -1525,7 +1525,7 @@ func (x *ResultBatch) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *ResultBatch) GetResults() []*NewResult {
+func (x *ResultBatch) GetResults() [][]byte {
 	if x != nil {
 		return x.Results
 	}
@@ -1549,12 +1549,12 @@ func (x *ResultBatch) GetProvenance() *Provenance {
 // NewResult is one attempt's claim to be its task's result.
 type NewResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Identifies the task among those of its phase and shard. Ordinals are dense.
-	Ordinal uint64 `protobuf:"varint,1,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	// As in TaskResult.
-	Task   []byte `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
-	Failed bool   `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
-	Body   []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	Task   []byte `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	Failed bool   `protobuf:"varint,2,opt,name=failed,proto3" json:"failed,omitempty"`
+	Body   []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// Identifies the task among those of its phase and shard. Ordinals are dense.
+	Ordinal uint64 `protobuf:"varint,4,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	// The output, if any. A blob with copies belongs to an open ticket of the node that ran the task.
 	Blob *blobpb.Blob `protobuf:"bytes,5,opt,name=blob,proto3" json:"blob,omitempty"`
 	Md5  []byte       `protobuf:"bytes,6,opt,name=md5,proto3" json:"md5,omitempty"`
@@ -1600,13 +1600,6 @@ func (*NewResult) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *NewResult) GetOrdinal() uint64 {
-	if x != nil {
-		return x.Ordinal
-	}
-	return 0
-}
-
 func (x *NewResult) GetTask() []byte {
 	if x != nil {
 		return x.Task
@@ -1626,6 +1619,13 @@ func (x *NewResult) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *NewResult) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
 }
 
 func (x *NewResult) GetBlob() *blobpb.Blob {
@@ -2889,21 +2889,21 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x16newer_noncurrent_count\x18\x03 \x01(\rR\x14newerNoncurrentCount\"t\n" +
 	"\fCommitResult\x123\n" +
 	"\x06result\x18\x01 \x01(\v2\x1b.mobula.metadata.TaskResultR\x06result\x12/\n" +
-	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"\xfa\x01\n" +
+	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"\xde\x01\n" +
 	"\vResultBatch\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x124\n" +
-	"\aresults\x18\x04 \x03(\v2\x1a.mobula.metadata.NewResultR\aresults\x125\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aresults\x18\x04 \x03(\fR\aresults\x125\n" +
 	"\x06naming\x18\x05 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12;\n" +
 	"\n" +
 	"provenance\x18\x06 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
 	"provenance\"\xe4\x02\n" +
-	"\tNewResult\x12\x18\n" +
-	"\aordinal\x18\x01 \x01(\x04R\aordinal\x12\x12\n" +
-	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\x12%\n" +
+	"\tNewResult\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\fR\x04task\x12\x16\n" +
+	"\x06failed\x18\x02 \x01(\bR\x06failed\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x18\n" +
+	"\aordinal\x18\x04 \x01(\x04R\aordinal\x12%\n" +
 	"\x04blob\x18\x05 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
 	"\x03md5\x18\x06 \x01(\fR\x03md5\x12\x1f\n" +
 	"\voutput_name\x18\a \x01(\tR\n" +
@@ -3131,38 +3131,37 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	12, // 29: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
 	39, // 30: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
 	37, // 31: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	15, // 32: mobula.metadata.ResultBatch.results:type_name -> mobula.metadata.NewResult
-	40, // 33: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	41, // 34: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	42, // 35: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	43, // 36: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
-	8,  // 37: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	44, // 38: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	34, // 39: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	19, // 40: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	45, // 41: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	43, // 42: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	21, // 43: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	37, // 44: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	38, // 45: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	46, // 46: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	47, // 47: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	46, // 48: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	42, // 49: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	33, // 50: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	33, // 51: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 52: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	37, // 53: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	39, // 54: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
-	28, // 55: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 56: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	29, // 57: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 58: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	40, // 32: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	41, // 33: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	42, // 34: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	43, // 35: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	8,  // 36: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
+	44, // 37: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	34, // 38: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	19, // 39: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	45, // 40: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	43, // 41: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	21, // 42: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	37, // 43: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	38, // 44: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	46, // 45: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	47, // 46: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	46, // 47: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	42, // 48: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	33, // 49: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	33, // 50: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 51: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	37, // 52: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	39, // 53: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
+	28, // 54: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 55: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	29, // 56: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 57: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }

@@ -2,7 +2,6 @@
 package metadatapb
 
 import (
-	"bytes"
 	"encoding/hex"
 	"strconv"
 
@@ -25,19 +24,6 @@ func (o *Object) FormatETag() string {
 // FormatVersion returns a string that no other version of any key has.
 func (o *Object) FormatVersion() string { return formatWriteID(o.Blob.GetId()) }
 
-// AppendOutputKey appends the key of the output of task. name is empty unless the output has a name of its own.
-func (n *OutputNaming) AppendOutputKey(key, task []byte, name string) []byte {
-	key = append(key, n.GetKeyPrefix()...)
-	if name != "" {
-		return append(key, name...)
-	}
-	bucket, inputKey, hasBucket := bytes.Cut(task, []byte{0})
-	if key = append(key, bucket...); hasBucket {
-		key = append(append(key, '/'), inputKey...)
-	}
-	return append(key, n.GetKeySuffix()...)
-}
-
 // DescribeInput returns the URL and the version of the input from which a task made the object, or empty strings.
 func (o *Object) DescribeInput() (url, version string) {
 	origin := o.GetAttributes().GetProvenance()
@@ -48,7 +34,10 @@ func (o *Object) DescribeInput() (url, version string) {
 	return "s3://" + o.Key[start:end], formatWriteID(origin.InputId)
 }
 
-// NeedsRecord reports whether the output of result, which belongs to the batch, becomes an object.
-func (b *ResultBatch) NeedsRecord(result *NewResult) bool {
-	return result.Blob != nil && (b.Provenance != nil || !result.Blob.IsInline())
+// StripForTask clears the fields that tasks do not use, since a scheduler receives and holds a million of them.
+func (p *PinnedObject) StripForTask() *PinnedObject {
+	if object := p.Object; object != nil {
+		p.Object = &Object{Blob: object.Blob, Md5: object.Md5, PartCount: object.PartCount}
+	}
+	return p
 }

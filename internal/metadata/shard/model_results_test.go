@@ -38,7 +38,9 @@ func (m *model) commitBatch(bucket *metadatapb.BucketRef, batch *metadatapb.Resu
 	if job.epoch = batch.Epoch; !m.jobs[batch.JobId] && len(batch.Results) > 0 {
 		return metadatapb.Code_CODE_JOB_CLOSED
 	}
-	for _, result := range batch.Results {
+	for _, encoded := range batch.Results {
+		result := &metadatapb.NewResult{}
+		_ = result.UnmarshalVT(encoded)
 		m.resultCodeCounts[m.commitResult(bucket, job, result)]++
 	}
 	return metadatapb.Code_CODE_OK
@@ -95,7 +97,7 @@ func (s *simulation) addResults(batch *metadatapb.ResultBatch) {
 			// The ordinals span several chunks of the bitmap.
 			result := &metadatapb.NewResult{Ordinal: uint64(position) * 700, Task: []byte(key), OutputName: name}
 			s.generateOutput(result)
-			batch.Results = append(batch.Results, result)
+			batch.Results = append(batch.Results, encodeMessage(s.t, result))
 		}
 	}
 }

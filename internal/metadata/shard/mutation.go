@@ -191,7 +191,7 @@ func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
 				output.Key, mutation.Bucket.GetId(), result.OutputKey, result.OutputBucketId)
 		}
 	case *metadatapb.Mutation_CommitBatch:
-		return m.validateBatch(mutation.Bucket, operation.CommitBatch)
+		return validateBatch(mutation.Bucket, operation.CommitBatch)
 	case *metadatapb.Mutation_PutObject:
 		request := operation.PutObject
 		if count := len(request.Incarnations); count > 0 && (request.Condition != nil || count != len(request.Object.GetBlob().GetCopies())) {

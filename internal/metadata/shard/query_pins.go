@@ -65,7 +65,7 @@ func (q *queryRun) scanPin(pin *metadatapb.Pin) {
 			return false
 		}
 		if pinned != nil {
-			q.answer.Pinned = append(q.answer.Pinned, pinned)
+			q.answer.Pinned = append(q.answer.Pinned, pinned.StripForTask())
 			q.countRow(len(key) + pinned.Object.SizeVT())
 		}
 		return true

@@ -6,6 +6,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,26 +24,12 @@ const (
 	bitmapChunkSize = 256
 )
 
-// validateBatch requires a bucket exactly where the batch may write records, since fences and holds apply through it.
-func (m *Machine) validateBatch(bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch) error {
+func validateBatch(bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch) error {
 	if batch.Epoch == 0 || len(batch.Results) > MaxBatchResultCount {
 		return fmt.Errorf("batch has epoch %d and %d results, expected a positive epoch and at most %d", batch.Epoch, len(batch.Results), MaxBatchResultCount)
 	}
-	for position, result := range batch.Results {
-		if position > 0 && bytes.Compare(batch.Results[position-1].Task, result.Task) >= 0 {
-			return errors.New("the results of the batch are not sorted by task")
-		}
-		if batch.NeedsRecord(result) && (bucket == nil || bucket.Id != batch.Naming.GetBucketId()) {
-			return fmt.Errorf("batch has an output in bucket %d, but names bucket %d", batch.Naming.GetBucketId(), bucket.GetId())
-		}
-		if output := result.Blob; output != nil {
-			if output.Id == nil || output.Id.Shard != m.shard {
-				return fmt.Errorf("blob ID {%v} does not belong to shard %d", output.Id, m.shard)
-			}
-			if err := validateNewBlob(output, output.Id); err != nil {
-				return err
-			}
-		}
+	if bucket != nil && bucket.Id != batch.Naming.GetBucketId() {
+		return fmt.Errorf("batch has its outputs in bucket %d, but names bucket %d", batch.Naming.GetBucketId(), bucket.Id)
 	}
 	return nil
 }
@@ -56,59 +43,107 @@ func (m *Machine) commitBatch(bucket *metadatapb.BucketRef, batch *metadatapb.Re
 	if state.Epoch = batch.Epoch; !state.Open && len(batch.Results) > 0 {
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
-	committed := ordinalBitmap{machine: m, prefix: makeResultKey(batch.JobId, ^batch.Phase, nil), chunks: map[uint64][]byte{}}
-	codes, row := make([]metadatapb.Code, len(batch.Results)), &metadatapb.ResultRow{Naming: batch.Naming}
-	var firstTask []byte
-	outputs := newOutputWriter(m, bucket, batch)
+	w := newBatchApplier(m, bucket, batch, state)
+	outcome := &metadatapb.Outcome{ResultCodes: make([]metadatapb.Code, len(batch.Results))}
 	m.withOutputLookup(bucket, batch, func(getObject func([]byte) *metadatapb.Object) {
-		for position, result := range batch.Results {
-			if committed.contains(result.Ordinal) {
-				codes[position] = metadatapb.Code_CODE_RESULT_EXISTS
-			} else if batch.NeedsRecord(result) {
-				codes[position] = outputs.putOutput(result, getObject)
+		for position, encoded := range batch.Results {
+			if result, err := w.decodeResult(encoded); err != nil {
+				outcome.ResultCodes[position], outcome.Message = metadatapb.Code_CODE_INVALID, cmp.Or(outcome.Message, err.Error())
+			} else {
+				outcome.ResultCodes[position] = w.applyResult(result, getObject)
 			}
-			if codes[position] != metadatapb.Code_CODE_OK {
-				continue
-			}
-			if len(row.Results) == 0 {
-				firstTask = result.Task
-			}
-			committed.insert(result.Ordinal)
-			countResult(state, batch.Phase, result.Failed)
-			row.Results = append(row.Results, m.encodeResult(batch, result))
 		}
 	})
-	if len(row.Results) > 0 {
-		m.putRow(makeResultKey(batch.JobId, batch.Phase, firstTask), row)
-		committed.save()
+	if len(w.row.Results) > 0 {
+		m.putRow(makeResultKey(batch.JobId, batch.Phase, w.firstTask), &w.row)
+		w.committed.save()
 	}
-	if len(row.Results) == len(batch.Results) {
+	if len(w.row.Results) == len(batch.Results) {
 		return nil
 	}
-	return &metadatapb.Outcome{ResultCodes: codes}
+	return outcome
 }
 
-// outputWriter writes the records of one batch. It reuses its buffers, since a record is encoded at once.
-type outputWriter struct {
+// batchApplier applies the results of one batch. It reuses its buffers, since a record is encoded at once.
+type batchApplier struct {
 	*Machine
-	bucket *metadatapb.BucketRef
-	naming *metadatapb.OutputNaming
-	key    []byte
-	record metadatapb.Object
+	bucket    *metadatapb.BucketRef
+	request   *metadatapb.ResultBatch
+	state     *metadatapb.JobState
+	committed ordinalBitmap
+	// row collects the committed results, of which firstTask is the first. previousTask is the last that was decoded.
+	row                     metadatapb.ResultRow
+	firstTask, previousTask []byte
+
+	decoder        metadatapb.ResultDecoder
+	key, rowBuffer []byte
+	record         metadatapb.Object
 }
 
-func newOutputWriter(m *Machine, bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch) *outputWriter {
-	w := &outputWriter{Machine: m, bucket: bucket, naming: batch.Naming, key: makeKey(tableObject, bucket.GetId(), "")}
+func newBatchApplier(m *Machine, bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch, state *metadatapb.JobState) *batchApplier {
+	w := &batchApplier{
+		Machine: m, bucket: bucket, request: batch, state: state, key: makeKey(tableObject, bucket.GetId(), ""),
+		committed: ordinalBitmap{machine: m, prefix: makeResultKey(batch.JobId, ^batch.Phase, nil), chunks: map[uint64][]byte{}},
+		row:       metadatapb.ResultRow{Naming: batch.Naming, Results: make([][]byte, 0, len(batch.Results))},
+	}
 	if w.record.ModifiedUnixMs = m.getTime(); batch.Provenance != nil {
 		w.record.Attributes = &metadatapb.Attributes{Provenance: batch.Provenance}
 	}
 	return w
 }
 
+// decodeResult requires a bucket for an output with a record, since fences and holds apply through it.
+func (w *batchApplier) decodeResult(encoded []byte) (*metadatapb.NewResult, error) {
+	result, err := w.decoder.DecodeResult(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Compare(w.previousTask, result.Task) >= 0 {
+		return nil, errors.New("the results are not sorted by task")
+	}
+	switch w.previousTask = result.Task; {
+	case result.Blob == nil:
+		return result, nil
+	case w.bucket == nil && w.request.NeedsRecord(result):
+		return nil, errors.New("the result has an output, but the batch names no bucket")
+	case result.Blob.Id.Shard != w.shard:
+		return nil, fmt.Errorf("blob ID {%v} does not belong to shard %d", result.Blob.Id, w.shard)
+	}
+	return result, validateNewBlob(result.Blob, result.Blob.Id)
+}
+
+func (w *batchApplier) applyResult(result *metadatapb.NewResult, getObject func(key []byte) *metadatapb.Object) metadatapb.Code {
+	if w.committed.contains(result.Ordinal) {
+		return metadatapb.Code_CODE_RESULT_EXISTS
+	}
+	stored := metadatapb.TaskResult{Task: result.Task, Failed: result.Failed, Body: result.Body}
+	if w.request.NeedsRecord(result) {
+		if code := w.putOutput(result, getObject); code != metadatapb.Code_CODE_OK {
+			return code
+		}
+		stored.OutputKey, stored.OutputBlobId = result.OutputName, result.Blob.Id
+	} else if result.Blob != nil {
+		stored.Output = &metadatapb.Object{Blob: result.Blob}
+	}
+	if w.firstTask == nil {
+		w.firstTask = result.Task
+	}
+	w.committed.insert(result.Ordinal)
+	countResult(w.state, w.request.Phase, result.Failed)
+	size := stored.SizeVT()
+	if size > len(w.rowBuffer) {
+		w.rowBuffer = make([]byte, size*min(cap(w.row.Results)-len(w.row.Results), 64))
+	}
+	_, err := stored.MarshalToSizedBufferVT(w.rowBuffer[:size])
+	w.recordError(err)
+	w.row.Results, w.rowBuffer = append(w.row.Results, w.rowBuffer[:size]), w.rowBuffer[size:]
+	return metadatapb.Code_CODE_OK
+}
+
 // putOutput writes the record of result's output. With CODE_DEFERRED the result must be sent again,
 // because its key has a staged write, and one key may not delay the others of the batch.
-func (w *outputWriter) putOutput(result *metadatapb.NewResult, getObject func(key []byte) *metadatapb.Object) metadatapb.Code {
-	w.key = w.naming.AppendOutputKey(w.key[:numberKeySize], result.Task, result.OutputName)
+func (w *batchApplier) putOutput(result *metadatapb.NewResult, getObject func(key []byte) *metadatapb.Object) metadatapb.Code {
+	w.key = w.request.Naming.AppendOutputKey(w.key[:numberKeySize], result.Task, result.OutputName)
 	if w.pending.queues[objectKey{w.bucket.Id, string(w.key[numberKeySize:])}] != nil {
 		return metadatapb.Code_CODE_DEFERRED
 	}
@@ -143,19 +178,6 @@ func (m *Machine) consumeSequence(id *blobpb.WriteID, node uint32, progress *met
 	}
 	writer.States[position] = sequenceSucceeded
 	return true
-}
-
-// encodeResult returns result as an element of ResultRow.results.
-func (m *Machine) encodeResult(batch *metadatapb.ResultBatch, result *metadatapb.NewResult) []byte {
-	stored := metadatapb.TaskResult{Task: result.Task, Failed: result.Failed, Body: result.Body}
-	if batch.NeedsRecord(result) {
-		stored.OutputKey, stored.OutputBlobId = result.OutputName, result.Blob.Id
-	} else if result.Blob != nil {
-		stored.Output = &metadatapb.Object{Blob: result.Blob}
-	}
-	encoded, err := stored.MarshalVT()
-	m.recordError(err)
-	return encoded
 }
 
 // ordinalBitmap holds the chunks of one phase's bitmap that a batch has read.

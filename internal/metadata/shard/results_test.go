@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -40,20 +41,34 @@ func formatTask(number int) []byte {
 	return fmt.Appendf(nil, "runs\x002027/flowcell-0042/sample-%09d.fastq.gz", number)
 }
 
-// newBatch returns a batch with an inline output for each of the sorted numbers.
-func newBatch(numbers ...int) *metadatapb.Mutation {
+// newResult returns a result with an inline output.
+func newResult(number int) *metadatapb.NewResult {
+	data, random := fmt.Appendf(nil, "%d\n", number), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rand.Uint64()), rand.Uint64())
+	return &metadatapb.NewResult{
+		Ordinal: uint64(number), Task: formatTask(number), Body: append(random, "east-storage-100"...), Md5: random, InputId: &blobpb.WriteID{Writer: 3, Sequence: uint64(number)},
+		Blob: &blobpb.Blob{Id: &blobpb.WriteID{Shard: testShard, Writer: 2, Sequence: uint64(number + 1)}, Size: int64(len(data)), Data: data},
+	}
+}
+
+func encodeBatch(results ...*metadatapb.NewResult) *metadatapb.Mutation {
 	batch := &metadatapb.ResultBatch{
 		JobId: "job", Epoch: 1, Provenance: &metadatapb.Provenance{JobId: "0123456789abcdefghjk", SubmitterId: 2},
 		Naming: &metadatapb.OutputNaming{BucketId: testBucketID, KeyPrefix: "out/0123456789abcdefghjk/", KeySuffix: ".txt"},
 	}
-	for _, number := range numbers {
-		data, random := fmt.Appendf(nil, "%d\n", number), fmt.Appendf(nil, "%016x%016x", rand.Uint64(), rand.Uint64())
-		batch.Results = append(batch.Results, &metadatapb.NewResult{
-			Ordinal: uint64(number), Task: formatTask(number), Body: append(random, "east-storage-100"...), Md5: random[:16], InputId: &blobpb.WriteID{Writer: 3, Sequence: uint64(number)},
-			Blob: &blobpb.Blob{Id: &blobpb.WriteID{Shard: testShard, Writer: 2, Sequence: uint64(number + 1)}, Size: int64(len(data)), Data: data},
-		})
+	for _, result := range results {
+		encoded, _ := result.MarshalVT()
+		batch.Results = append(batch.Results, encoded)
 	}
 	return &metadatapb.Mutation{Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: batch}}
+}
+
+// newBatch returns a batch with an inline output for each of the sorted numbers.
+func newBatch(numbers ...int) *metadatapb.Mutation {
+	var results []*metadatapb.NewResult
+	for _, number := range numbers {
+		results = append(results, newResult(number))
+	}
+	return encodeBatch(results...)
 }
 
 func (w *batchWriter) scanResults(limit uint32) (results []*metadatapb.TaskResult) {
@@ -99,28 +114,26 @@ func TestIntermediateInlineOutputHasNoRecord(t *testing.T) {
 }
 
 func TestPlacementFenceRejectsOnlyOutputsWithCopies(t *testing.T) {
-	w, batch := newBatchWriter(t), newBatch(0, 1, 2)
+	w, results := newBatchWriter(t), []*metadatapb.NewResult{newResult(0), newResult(1), newResult(2)}
 	w.sendMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_FencePlacement{FencePlacement: 5}})
-	for position, result := range batch.GetCommitBatch().Results[1:] {
+	for position, result := range results[1:] {
 		result.Blob, result.PlacementEpoch = newObject(2, uint64(position+1), "").Blob, uint64(4+position)
 		result.Progress = &metadatapb.Progress{Revision: 1, Mark: 3, OpenDistances: []uint64{1, 2}}
 	}
 	expected := []metadatapb.Code{metadatapb.Code_CODE_OK, metadatapb.Code_CODE_STALE_PLACEMENT, metadatapb.Code_CODE_OK}
-	require.Equal(t, expected, w.sendMutation(batch).ResultCodes)
+	require.Equal(t, expected, w.sendMutation(encodeBatch(results...)).ResultCodes)
 }
 
-func TestMalformedBatchIsInvalid(t *testing.T) {
-	for expected, corrupt := range map[string]func(*metadatapb.ResultBatch){
-		"not sorted":     func(batch *metadatapb.ResultBatch) { slices.Reverse(batch.Results) },
-		"positive epoch": func(batch *metadatapb.ResultBatch) { batch.Epoch = 0 },
-		"names bucket":   func(batch *metadatapb.ResultBatch) { batch.Naming.BucketId++ },
-		"belong to":      func(batch *metadatapb.ResultBatch) { batch.Results[1].Blob.Id.Shard++ },
-		"inline bytes":   func(batch *metadatapb.ResultBatch) { batch.Results[1].Blob.Size++ },
+func TestMalformedResultIsInvalid(t *testing.T) {
+	for expected, corrupt := range map[string]func(*metadatapb.NewResult){
+		"not sorted":   func(result *metadatapb.NewResult) { result.Task = formatTask(0) },
+		"belong to":    func(result *metadatapb.NewResult) { result.Blob.Id.Shard++ },
+		"inline bytes": func(result *metadatapb.NewResult) { result.Blob.Size++ },
 	} {
-		w, batch := newBatchWriter(t), newBatch(0, 1)
-		corrupt(batch.GetCommitBatch())
-		require.Contains(t, w.sendMutation(batch).GetMessage(), expected)
-		require.Empty(t, w.scanResults(0))
+		w, result := newBatchWriter(t), newResult(1)
+		corrupt(result)
+		require.Contains(t, w.sendMutation(encodeBatch(newResult(0), result)).GetMessage(), expected)
+		require.Len(t, w.scanResults(0), 1)
 	}
 }
 

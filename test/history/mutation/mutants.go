@@ -87,7 +87,7 @@ var Mutants = []Mutant{
 		// A successor runs every task again, and the shards take each result.
 		Name: "no-result-condition",
 		Edits: []Edit{
-			{"internal/metadata/shard/results.go", "if committed.contains(result.Ordinal) {", "if false {"},
+			{"internal/metadata/shard/results.go", "if w.committed.contains(result.Ordinal) {", "if false {"},
 			{"internal/job/scheduler/stages.go", "finished[string(row.Task)] = struct{}{}", ""},
 		},
 		Checks: []history.Check{history.CheckExactlyOnce}, Faults: []string{"kill-scheduler"},
@@ -97,7 +97,7 @@ var Mutants = []Mutant{
 		Name: "no-output-ticket",
 		Edits: []Edit{
 			{"internal/metadata/shard/results.go", "if !w.consumeSequence(result.Blob.Id, result.Node, result.Progress) {", "if false {"},
-			{"internal/job/agent/attempt.go", "if err != nil || outcome.Result.Blob == nil {", "if true {"},
+			{"internal/job/agent/attempt.go", "outcome.IsRetained = t.output.writer != nil ||", "t.output.close()\noutcome.IsRetained ="},
 		},
 		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"pause-metadata"},
 	},
