@@ -60,6 +60,7 @@ type Agent struct {
 	group     sync.WaitGroup
 	sandboxes *sandboxPool
 	assets    *assetCache
+	chunks    chunkCache
 	// runTask is produceLimitedResult, except in benchmarks of everything around it.
 	runTask func(*attempt, io.Writer) (*jobpb.Result, error)
 

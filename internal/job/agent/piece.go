@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -18,6 +19,40 @@ import (
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+// chunkLifetime bounds the wait of a decompressed chunk for its piece, which may never be requested.
+const chunkLifetime = time.Minute
+
+// chunkCache holds chunks between the count of their lines and their pieces' runs, so that each is decompressed once.
+type chunkCache struct{ spools sync.Map }
+
+// take returns nil if the chunk is absent.
+func (c *chunkCache) take(id uint64) *spool {
+	value, _ := c.spools.LoadAndDelete(id)
+	chunk, _ := value.(*spool)
+	return chunk
+}
+
+func (c *chunkCache) discard(id uint64) {
+	if chunk := c.take(id); chunk != nil {
+		chunk.remove()
+	}
+}
+
+func (a *Agent) countLines(ctx context.Context, id uint64, file *io.SectionReader, chunk split.Chunk) (int64, error) {
+	if !chunk.IsCompressed {
+		return split.CopyChunk(contextWriter{ctx, io.Discard}, file, chunk)
+	}
+	content := a.newSpool()
+	lineCount, err := split.CopyChunk(contextWriter{ctx, content}, file, chunk)
+	if err := errors.Join(err, content.finish(0o444)); err != nil {
+		content.remove()
+		return 0, err
+	}
+	a.chunks.spools.Store(id, content)
+	time.AfterFunc(chunkLifetime, func() { a.chunks.discard(id) })
+	return lineCount, nil
+}
 
 // acquireIdleSlot takes a slot for a piece if no task waits for it, and returns its release or nil.
 func (a *Agent) acquireIdleSlot(j *jobState) (release func()) {
@@ -55,16 +90,22 @@ func getPieceName(key string) string {
 func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceRequest, file *io.SectionReader, input *spool) (response *jobpb.PieceResponse, output *spool, err error) {
 	response = &jobpb.PieceResponse{}
 	piece := split.Piece{
-		Chunk:         split.Chunk{Offset: request.Offset, Size: request.Size, IsCompressed: request.IsCompressed},
+		Chunk:         split.Chunk{Offset: request.Offset, End: request.End, Size: request.Size, IsCompressed: request.IsCompressed},
 		HeadLineCount: request.HeadLineCount, TailLineCount: request.TailLineCount,
 	}
 	if request.CountsLines {
-		response.LineCount, err = split.CountLines(file, piece.Chunk)
+		response.LineCount, err = a.countLines(ctx, request.Id, file, piece.Chunk)
 		return response, nil, err
 	}
 	if input == nil {
 		input = a.newSpool()
-		err = split.CopyPiece(contextWriter{ctx, input}, file, piece)
+		copyPiece := func(content io.Reader) error { return split.CopyPiece(contextWriter{ctx, input}, file, piece, content) }
+		if chunk := a.chunks.take(request.Id); chunk != nil {
+			err = readFile(chunk.getFile(""), func(content *io.SectionReader) error { return copyPiece(content) })
+			chunk.remove()
+		} else {
+			err = copyPiece(nil)
+		}
 	}
 	defer input.remove()
 	if err = errors.Join(err, input.finish(0o444)); err != nil {

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
@@ -30,27 +32,43 @@ const (
 	declineInterval = 500 * time.Millisecond
 )
 
-// pieceRun is one piece, or the count of one chunk's lines.
+// pieceRun is one piece on its way.
 type pieceRun struct {
-	request *jobpb.PieceRequest
-	// input is set if the piece has been cut already.
+	chunk split.Chunk
+	// input is set instead if the piece has been cut already.
 	input *spool
 
-	done chan struct{}
-	// These are valid once done is closed. output is nil for a count.
-	response *jobpb.PieceResponse
-	output   *spool
+	// counted is closed when endLineCount, the newlines up to the chunk's end, is valid.
+	counted      chan struct{}
+	endLineCount int64
+	// done is closed when these are valid.
+	done   chan struct{}
+	result *jobpb.Result
+	output *spool
 }
 
-// splitRun is the state of a split task. Only the goroutine that dispatches pieces uses the fields after file.
+// splitRun is the state of a split task.
 type splitRun struct {
 	*execution
-	file *io.SectionReader
-
+	file   *io.SectionReader
+	remote rpc.NodeID
 	// ownSlot holds a value while the task's own slot is free. remoteSlots has one for each slot that the other holder may have free.
 	ownSlot, remoteSlots chan struct{}
-	remote               rpc.NodeID
-	window               int
+	// slotCount is that of both holders. It bounds the pieces that have been started and are not done.
+	slotCount int
+}
+
+// pieceSlot is where a piece runs. The zero value is no slot.
+type pieceSlot struct {
+	isRemote bool
+	release  func()
+}
+
+func (s *pieceSlot) clear() {
+	if s.release != nil {
+		s.release()
+	}
+	*s = pieceSlot{}
 }
 
 // pieceFailure ends a split task with the failure of a piece.
@@ -91,132 +109,100 @@ func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
 	for range remoteSlotCount {
 		s.remoteSlots <- struct{}{}
 	}
-	s.window = piecesAheadPerSlot * (remoteSlotCount + max(1, int(e.agent.config.Resources.Millicores/job.DefaultMillicores)))
+	s.slotCount = remoteSlotCount + 1
+	if self := member.GetMap().GetNode(e.agent.self.ID); self != nil {
+		s.slotCount += job.CountSlots(self, e.plan.Limits)
+	}
 	return s
 }
 
+// runPieces starts each piece as soon as there is a slot, and collects the finished ones in order.
 func (s *splitRun) runPieces(output io.Writer) error {
-	chunks, cutter, err := split.Divide(s.file, max(s.plan.PieceSize, s.file.Size()/maxPieceCount))
-	if err != nil {
-		return err
-	}
-	pieceIndex := 0
-	collectOutput := func(run *pieceRun) error {
-		pieceIndex++
-		return s.collectPiece(run, pieceIndex, output)
-	}
-	if cutter != nil {
-		return s.dispatch(func(emit func(*pieceRun) error) error { return s.cutStream(cutter, emit) }, collectOutput)
-	}
-	lineCounts := make([]int64, 0, len(chunks))
-	if s.plan.RecordLineCount > 1 {
-		unaligned := make([]split.Piece, len(chunks)-1)
-		for index := range unaligned {
-			unaligned[index].Chunk = chunks[index]
-		}
-		err = s.dispatch(s.listPieces(unaligned, true), func(run *pieceRun) error {
-			lineCounts = append(lineCounts, run.response.LineCount)
-			return nil
-		})
-	}
-	if err != nil {
-		return err
-	}
-	return s.dispatch(s.listPieces(split.Align(chunks, lineCounts[:len(chunks)], s.plan.RecordLineCount), false), collectOutput)
-}
-
-func (s *splitRun) newRun(isFirst bool) *pieceRun {
-	return &pieceRun{done: make(chan struct{}), request: &jobpb.PieceRequest{JobId: s.plan.Id, Input: s.attempt.task.Input, IsFirst: isFirst}}
-}
-
-func (s *splitRun) listPieces(pieces []split.Piece, countsLines bool) func(emit func(*pieceRun) error) error {
-	return func(emit func(*pieceRun) error) error {
-		for index, piece := range pieces {
-			run := s.newRun(index == 0)
-			request := run.request
-			request.Offset, request.Size, request.IsCompressed = piece.Offset, piece.Size, piece.IsCompressed
-			request.HeadLineCount, request.TailLineCount, request.CountsLines = piece.HeadLineCount, piece.TailLineCount, countsLines
-			if err := emit(run); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-}
-
-// cutStream decompresses plain gzip on one core, at most one piece ahead of the slots.
-func (s *splitRun) cutStream(cutter *split.Cutter, emit func(*pieceRun) error) (err error) {
-	for isFirst, hasMore := true, true; hasMore && err == nil; isFirst = false {
-		run := s.newRun(isFirst)
-		run.input = s.agent.newSpool()
-		if hasMore, err = cutter.CopyNext(contextWriter{s.ctx, run.input}, s.plan.RecordLineCount); err == nil {
-			err = emit(run)
-		}
-		if err != nil {
-			run.input.remove()
-		}
-	}
-	return err
-}
-
-// dispatch starts each run that list emits as soon as there is a slot, and passes the finished ones to collect in order.
-func (s *splitRun) dispatch(list func(emit func(*pieceRun) error) error, collect func(*pieceRun) error) error {
 	group, ctx := errgroup.WithContext(s.ctx)
-	started := make(chan *pieceRun, s.window)
+	started, active := make(chan *pieceRun, piecesAheadPerSlot*s.slotCount), semaphore.NewWeighted(int64(s.slotCount))
+	var runs []*pieceRun
+	startRun := func(run *pieceRun) error {
+		var previous *pieceRun
+		if runs = append(runs, run); len(runs) > 1 {
+			previous = runs[len(runs)-2]
+		}
+		run.counted, run.done = make(chan struct{}), make(chan struct{})
+		select {
+		case started <- run:
+		case <-ctx.Done():
+		}
+		if err := active.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		slot, err := s.acquireSlot(ctx, run.input == nil)
+		if err == nil {
+			group.Go(func() error {
+				defer active.Release(1)
+				return s.completeRun(ctx, run, previous, slot)
+			})
+		}
+		return err
+	}
 	group.Go(func() error {
 		defer close(started)
-		return list(func(run *pieceRun) error {
-			select {
-			case started <- run:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			return s.startRun(ctx, group, run, run.input == nil)
-		})
+		return s.listPieces(ctx, startRun)
 	})
-	var uncollected []*pieceRun
-	group.Go(func() error {
-		for run := range started {
-			uncollected = []*pieceRun{run}
-			select {
-			case <-run.done:
-			case <-ctx.Done():
-				return ctx.Err()
+	group.Go(func() (err error) {
+		for number := 1; err == nil; number++ {
+			run, isOpen := <-started
+			if !isOpen {
+				break
 			}
-			if err := collect(run); err != nil {
-				return err
+			if err = waitForClose(ctx, run.done); err == nil {
+				err = s.collectPiece(run, number, output)
+				run.removeFiles()
 			}
-			run.removeOutput()
 		}
-		return nil
+		return err
 	})
 	err := group.Wait()
-	for run := range started {
-		uncollected = append(uncollected, run)
-	}
-	for _, run := range uncollected {
-		run.removeOutput()
+	for _, run := range runs {
+		run.removeFiles()
 	}
 	return err
 }
 
-func (r *pieceRun) removeOutput() {
-	if r.output != nil {
-		r.output.remove()
+func waitForClose(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
-// startRun waits for a slot, and starts run there. A run that the other holder does not finish waits for a slot on this node.
-func (s *splitRun) startRun(ctx context.Context, group *errgroup.Group, run *pieceRun, mayLeaveNode bool) error {
-	runHere := func(release func()) {
-		group.Go(func() (err error) {
-			defer release()
-			if run.response, run.output, err = s.agent.runPiece(ctx, s.attempt.job, run.request, s.file, run.input); err == nil {
-				close(run.done)
-			}
-			return err
-		})
+func (r *pieceRun) removeFiles() {
+	for _, file := range []*spool{r.input, r.output} {
+		if file != nil {
+			file.remove()
+		}
 	}
+	r.input, r.output, r.result = nil, nil, nil
+}
+
+// listPieces decompresses plain gzip on one core, at most one piece ahead of the slots. Other files it only divides.
+func (s *splitRun) listPieces(ctx context.Context, emit func(*pieceRun) error) error {
+	chunks, cutter, err := split.Divide(s.file, max(s.plan.PieceSize, s.file.Size()/maxPieceCount))
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		err = emit(&pieceRun{chunk: chunks[index]})
+	}
+	for hasMore := cutter != nil; hasMore && err == nil; {
+		input := s.agent.newSpool()
+		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}, s.plan.RecordLineCount); err == nil {
+			err = emit(&pieceRun{input: input})
+		} else {
+			input.remove()
+		}
+	}
+	return err
+}
+
+func (s *splitRun) acquireSlot(ctx context.Context, mayLeaveNode bool) (pieceSlot, error) {
 	remoteSlots := s.remoteSlots
 	if !mayLeaveNode {
 		remoteSlots = nil
@@ -224,40 +210,94 @@ func (s *splitRun) startRun(ctx context.Context, group *errgroup.Group, run *pie
 	for {
 		if len(s.ownSlot) == 0 {
 			if release := s.agent.acquireIdleSlot(s.attempt.job); release != nil {
-				runHere(release)
-				return nil
+				return pieceSlot{release: release}, nil
 			}
 		}
 		select {
 		case <-s.ownSlot:
-			runHere(func() { s.ownSlot <- struct{}{} })
-			return nil
+			return pieceSlot{release: func() { s.ownSlot <- struct{}{} }}, nil
 		case <-remoteSlots:
-			group.Go(func() error {
-				if s.runRemotely(ctx, run) {
-					s.remoteSlots <- struct{}{}
-					close(run.done)
-					return nil
-				}
-				time.AfterFunc(declineInterval, func() { s.remoteSlots <- struct{}{} })
-				return s.startRun(ctx, group, run, false)
-			})
-			return nil
+			return pieceSlot{isRemote: true, release: func() { s.remoteSlots <- struct{}{} }}, nil
 		case <-time.After(slotPollInterval):
 		case <-ctx.Done():
-			return ctx.Err()
+			return pieceSlot{}, ctx.Err()
 		}
 	}
 }
 
-// runRemotely reports whether the other holder has finished run, and its output has arrived.
-func (s *splitRun) runRemotely(ctx context.Context, run *pieceRun) bool {
-	objects := s.agent.config.Objects
-	response, err := job.RunPieceMethod.Call(ctx, objects.Member.GetTransport(), s.remote, run.request)
-	if err != nil {
+// completeRun counts the lines of run's chunk if its boundaries depend on that, and runs the piece.
+func (s *splitRun) completeRun(ctx context.Context, run, previous *pieceRun, slot pieceSlot) error {
+	defer slot.clear()
+	id := rand.Uint64()
+	defer s.agent.chunks.discard(id)
+	newRequest := func(piece split.Piece) *jobpb.PieceRequest {
+		return &jobpb.PieceRequest{
+			JobId: s.plan.Id, Input: s.attempt.task.Input, Id: id, IsFirst: previous == nil, Offset: piece.Offset, End: piece.End,
+			Size: piece.Size, IsCompressed: piece.IsCompressed, HeadLineCount: piece.HeadLineCount, TailLineCount: piece.TailLineCount,
+		}
+	}
+	var startLineCount int64
+	if s.plan.RecordLineCount > 1 && run.input == nil {
+		request := newRequest(split.Piece{Chunk: run.chunk})
+		request.CountsLines = true
+		response, err := s.serveRequest(ctx, run, request, &slot)
+		if err != nil {
+			return err
+		}
+		if previous != nil {
+			// An earlier chunk may need this slot to be counted.
+			if !slot.isRemote && !isClosed(previous.counted) {
+				slot.clear()
+			}
+			if err := waitForClose(ctx, previous.counted); err != nil {
+				return err
+			}
+			startLineCount = previous.endLineCount
+		}
+		run.endLineCount = startLineCount + response.LineCount
+		close(run.counted)
+	}
+	response, err := s.serveRequest(ctx, run, newRequest(split.Align(run.chunk, startLineCount, run.endLineCount, s.plan.RecordLineCount)), &slot)
+	if err == nil {
+		run.result = response.Result
+		close(run.done)
+	}
+	return err
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
 		return false
 	}
-	output := s.agent.newSpool()
+}
+
+// serveRequest sets run.output. It moves the piece to a slot of this node if it has none, or if the other holder does not serve it.
+func (s *splitRun) serveRequest(ctx context.Context, run *pieceRun, request *jobpb.PieceRequest, slot *pieceSlot) (response *jobpb.PieceResponse, err error) {
+	if slot.isRemote {
+		if response, run.output, err = s.callRemote(ctx, request); err == nil {
+			return response, nil
+		}
+		defer time.AfterFunc(declineInterval, slot.release) // Until then the piece would only displace another one.
+		*slot = pieceSlot{}
+	}
+	if slot.release == nil {
+		if *slot, err = s.acquireSlot(ctx, false); err != nil {
+			return nil, err
+		}
+	}
+	response, run.output, err = s.agent.runPiece(ctx, s.attempt.job, request, s.file, run.input)
+	return response, err
+}
+
+func (s *splitRun) callRemote(ctx context.Context, request *jobpb.PieceRequest) (response *jobpb.PieceResponse, output *spool, err error) {
+	objects := s.agent.config.Objects
+	if response, err = job.RunPieceMethod.Call(ctx, objects.Member.GetTransport(), s.remote, request); err != nil {
+		return nil, nil, err
+	}
+	output = s.agent.newSpool()
 	if staged := response.StagedOutput; staged != nil {
 		err = job.CopyStagedFile(ctx, objects, s.plan, 0, staged, output)
 		_ = job.DeleteStagedFile(ctx, objects, s.plan, 0, staged) // The job's cleanup does it otherwise.
@@ -266,15 +306,14 @@ func (s *splitRun) runRemotely(ctx context.Context, run *pieceRun) bool {
 	}
 	if err := errors.Join(err, output.finish(0o444)); err != nil {
 		output.remove()
-		return false
+		return nil, nil, err
 	}
-	run.response, run.output, response.Output = response, output, nil
-	return true
+	return response, output, nil
 }
 
 // collectPiece adds the finished piece with this number to the task's output and result.
 func (s *splitRun) collectPiece(run *pieceRun, number int, output io.Writer) error {
-	result := run.response.Result
+	result := run.result
 	s.peakMemoryBytes, s.stderrSize = max(s.peakMemoryBytes, result.GetPeakMemoryKib()<<10), s.stderrSize+result.GetStderrOffset()
 	if failure := result.GetFailure(); failure != nil {
 		failure.Message = fmt.Sprintf("piece %d: %s", number, failure.Message)

@@ -2,7 +2,7 @@
 //
 // Text and BGZF can be read from the middle. Such a file is divided into chunks without reading their bytes, and each piece runs from the
 // first record boundary after its chunk's start to the first after its chunk's end. A boundary is a number of newlines after that offset,
-// so with records of several lines the chunks' newlines are counted first. Plain gzip can only be cut in one pass, by a Cutter.
+// so with records of several lines each chunk's newlines are counted first. Plain gzip can only be cut in one pass, by a Cutter.
 package split
 
 import (
@@ -36,9 +36,9 @@ var (
 
 // Chunk is a range of a file.
 type Chunk struct {
-	// Offset is in the file, and Size counts uncompressed bytes.
-	Offset, Size int64
-	IsCompressed bool
+	// Offset and End are in the file, and Size counts uncompressed bytes.
+	Offset, End, Size int64
+	IsCompressed      bool
 }
 
 // Piece is the records that follow HeadLineCount newlines from the chunk's start, up to TailLineCount newlines after its end.
@@ -47,10 +47,10 @@ type Piece struct {
 	HeadLineCount, TailLineCount int64
 }
 
-// openStream returns the uncompressed bytes from offset to the end of the file.
-func openStream(file *io.SectionReader, offset int64, isCompressed bool) (*bufio.Reader, error) {
-	source := bufio.NewReaderSize(io.NewSectionReader(file, offset, file.Size()-offset), bufferSize)
-	if !isCompressed {
+// openStream returns the uncompressed bytes of the file between two offsets.
+func openStream(file *io.SectionReader, offset, end int64, isCompressed bool) (*bufio.Reader, error) {
+	source := bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), bufferSize)
+	if !isCompressed || offset == end {
 		return source, nil
 	}
 	members, err := gzip.NewReader(source)
@@ -82,7 +82,7 @@ func Divide(file *io.SectionReader, chunkSize int64) ([]Chunk, *Cutter, error) {
 		return nil, nil, err
 	}
 	isCompressed := bytes.Equal(magic, gzipMagic)
-	stream, err := openStream(file, 0, isCompressed)
+	stream, err := openStream(file, 0, file.Size(), isCompressed)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -93,9 +93,10 @@ func Divide(file *io.SectionReader, chunkSize int64) ([]Chunk, *Cutter, error) {
 	case bytes.IndexByte(sample, 0) >= 0:
 		return nil, nil, fmt.Errorf("%w: it has a NUL byte, so it is neither text nor gzip or BGZF of text", ErrMalformed)
 	case !isCompressed:
-		chunks := []Chunk{{Size: min(chunkSize, file.Size())}}
-		for offset := chunkSize; offset < file.Size(); offset += chunkSize {
-			chunks = append(chunks, Chunk{Offset: offset, Size: min(chunkSize, file.Size()-offset)})
+		var chunks []Chunk
+		for offset := int64(0); offset < file.Size() || chunks == nil; offset += chunkSize {
+			size := min(chunkSize, file.Size()-offset)
+			chunks = append(chunks, Chunk{Offset: offset, End: offset + size, Size: size})
 		}
 		return chunks, nil, nil
 	}
@@ -124,6 +125,7 @@ func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk) {
 		}
 		chunks[len(chunks)-1].Size += size
 		offset, count = offset+blockSize, count-len(dataSize)
+		chunks[len(chunks)-1].End = offset
 	}
 	return chunks
 }
@@ -167,38 +169,37 @@ func ignoreEOF(err error) error {
 	return err
 }
 
-// CountLines returns the number of newlines in chunk.
-func CountLines(file *io.SectionReader, chunk Chunk) (int64, error) {
-	stream, err := openStream(file, chunk.Offset, chunk.IsCompressed)
+// CopyChunk writes the chunk's uncompressed bytes, and returns the number of its newlines.
+func CopyChunk(output io.Writer, file *io.SectionReader, chunk Chunk) (lineCount int64, err error) {
+	stream, err := openStream(file, chunk.Offset, chunk.End, chunk.IsCompressed)
 	if err != nil {
 		return 0, err
 	}
-	_, lineCount, err := copyBytes(io.Discard, stream, chunk.Size)
+	_, lineCount, err = copyBytes(output, stream, math.MaxInt64)
 	return lineCount, err
 }
 
-// Align returns the piece of each chunk. lineCounts has each chunk's newlines but the last's, or zeros for records of one line.
-func Align(chunks []Chunk, lineCounts []int64, recordLineCount int64) []Piece {
-	pieces := make([]Piece, len(chunks))
-	var headLineCount, totalLineCount int64
-	for index, chunk := range chunks {
-		pieces[index] = Piece{Chunk: chunk, HeadLineCount: headLineCount}
-		if index < len(chunks)-1 {
-			totalLineCount += lineCounts[index]
-			headLineCount = recordLineCount - totalLineCount%recordLineCount
-		} else {
-			headLineCount = 1 // Reading to the end checks the file's last trailer.
-		}
-		pieces[index].TailLineCount = headLineCount
+// Align returns the piece of a chunk that has this many newlines before its start and before its end. For records of one line any counts do.
+func Align(chunk Chunk, startLineCount, endLineCount, recordLineCount int64) Piece {
+	piece := Piece{Chunk: chunk, TailLineCount: recordLineCount - endLineCount%recordLineCount}
+	if chunk.Offset > 0 {
+		piece.HeadLineCount = recordLineCount - startLineCount%recordLineCount
 	}
-	return pieces
+	return piece
 }
 
-// CopyPiece writes the piece's bytes. It is empty if one record covers its whole chunk.
-func CopyPiece(output io.Writer, file *io.SectionReader, piece Piece) error {
-	stream, err := openStream(file, piece.Offset, piece.IsCompressed)
+// CopyPiece writes the piece's bytes. It is empty if one record covers its whole chunk. content, unless nil, is what CopyChunk has written.
+func CopyPiece(output io.Writer, file *io.SectionReader, piece Piece, content io.Reader) error {
+	offset := piece.Offset
+	if content != nil {
+		offset = piece.End
+	}
+	stream, err := openStream(file, offset, file.Size(), piece.IsCompressed)
 	if err != nil {
 		return err
+	}
+	if content != nil {
+		stream = bufio.NewReaderSize(io.MultiReader(content, stream), bufferSize)
 	}
 	// If the first boundary lies beyond the chunk, it is the next piece's first too.
 	headSize, remainingLineCount, err := copyLines(io.Discard, stream, piece.HeadLineCount, piece.Size)

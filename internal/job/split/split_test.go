@@ -41,16 +41,20 @@ func listPieces(data []byte, size, recordLineCount int64) (pieces []string, isSe
 		hasMore, err = cutter.CopyNext(&piece, recordLineCount)
 		pieces = append(pieces, piece.String())
 	}
-	lineCounts := make([]int64, len(chunks))
-	for index := 0; index < len(chunks) && err == nil && recordLineCount > 1; index++ {
-		lineCounts[index], err = CountLines(file, chunks[index])
-	}
-	for _, aligned := range Align(chunks, lineCounts, recordLineCount) {
-		var piece strings.Builder
-		if err == nil {
-			err = CopyPiece(&piece, file, aligned)
+	var lineCount int64
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		var content, piece bytes.Buffer
+		var kept io.Reader
+		var chunkLineCount int64
+		if recordLineCount > 1 {
+			if chunkLineCount, err = CopyChunk(&content, file, chunks[index]); index%2 == 0 {
+				kept = &content
+			}
 		}
-		pieces = append(pieces, piece.String())
+		if err == nil {
+			err = CopyPiece(&piece, file, Align(chunks[index], lineCount, lineCount+chunkLineCount, recordLineCount), kept)
+		}
+		pieces, lineCount = append(pieces, piece.String()), lineCount+chunkLineCount
 	}
 	return pieces, cutter == nil, err
 }
@@ -98,7 +102,9 @@ func TestMalformedFilesAreRefused(t *testing.T) {
 		files = append(files, damaged)
 	}
 	for index, file := range files {
-		_, _, err := listPieces(file, 1000, 1)
-		require.ErrorIs(t, err, ErrMalformed, index)
+		for _, recordLineCount := range []int64{1, 4} {
+			_, _, err := listPieces(file, 1000, recordLineCount)
+			require.ErrorIs(t, err, ErrMalformed, index)
+		}
 	}
 }
