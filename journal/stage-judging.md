@@ -61,6 +61,8 @@ Generated commands nest 17 constructs three deep. Plain bash is the oracle for o
 - Bash 5.2 reprints each `$(...)` from its syntax tree, and loses the semicolon after a here-document, also in a user's own command. A dummy redirection resets that state.
 - Inside `$((...))` the reprinted `case` pattern has an unbalanced parenthesis, and bash then runs the arithmetic as a command. There the checks use no `case` patterns.
 - Between nested backquotes, the parser's offsets lie between a backslash and its character.
+- A review found what the generator had missed, because its programs named their input: `cat | wc -l & wait` printed 0. Bash gives a background group `/dev/null` as stdin,
+  but not a background pipeline. A table of 15 jobs in 23 contexts then showed 130 differences of that kind, all through the inserted groups; those now carry `<&0`.
 - A function in a pipeline lost `PIPESTATUS` to the subshell's entry.
 
 A backslash that ends the command is literal, but would quote the inserted text, so it is doubled first. A second test runs 300 seeded commands directly and in bash,

@@ -2803,8 +2803,10 @@ type PieceRequest struct {
 	HeadLineCount int64                    `protobuf:"varint,6,opt,name=head_line_count,json=headLineCount,proto3" json:"head_line_count,omitempty"`
 	TailLineCount int64                    `protobuf:"varint,7,opt,name=tail_line_count,json=tailLineCount,proto3" json:"tail_line_count,omitempty"`
 	IsFirst       bool                     `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
-	// Count the chunk's newlines, and run nothing.
-	CountsLines   bool `protobuf:"varint,9,opt,name=counts_lines,json=countsLines,proto3" json:"counts_lines,omitempty"`
+	// Count the chunk's newlines, and run nothing. A compressed chunk is kept for the next request with this id.
+	CountsLines   bool   `protobuf:"varint,9,opt,name=counts_lines,json=countsLines,proto3" json:"counts_lines,omitempty"`
+	Id            uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
+	End           int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2900,6 +2902,20 @@ func (x *PieceRequest) GetCountsLines() bool {
 		return x.CountsLines
 	}
 	return false
+}
+
+func (x *PieceRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PieceRequest) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
 }
 
 type PieceResponse struct {
@@ -3230,7 +3246,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\aR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xb9\x02\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xdb\x02\n" +
 	"\fPieceRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x12\x16\n" +
@@ -3240,7 +3256,10 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fhead_line_count\x18\x06 \x01(\x03R\rheadLineCount\x12&\n" +
 	"\x0ftail_line_count\x18\a \x01(\x03R\rtailLineCount\x12\x19\n" +
 	"\bis_first\x18\b \x01(\bR\aisFirst\x12!\n" +
-	"\fcounts_lines\x18\t \x01(\bR\vcountsLines\"\xaf\x01\n" +
+	"\fcounts_lines\x18\t \x01(\bR\vcountsLines\x12\x0e\n" +
+	"\x02id\x18\n" +
+	" \x01(\x06R\x02id\x12\x10\n" +
+	"\x03end\x18\v \x01(\x03R\x03end\"\xaf\x01\n" +
 	"\rPieceResponse\x12\x1d\n" +
 	"\n" +
 	"line_count\x18\x01 \x01(\x03R\tlineCount\x12*\n" +

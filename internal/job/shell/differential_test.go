@@ -69,9 +69,9 @@ func (g *commandGenerator) generatePipeline(depth int, isTested bool) string {
 	case 9:
 		return "{ { " + list() + "; } & wait; }"
 	case 10:
-		return "{ " + list() + "; } | cat"
+		return g.pick("{ "+list()+"; }", "( "+list()+" )") + " | cat"
 	case 11:
-		return "true | { " + tail() + "; }"
+		return "true | " + g.pick("{ "+tail()+"; }", "( "+tail()+" )")
 	case 12:
 		return "{ ! " + g.generatePipeline(depth-1, true) + "; }"
 	case 13:
@@ -123,4 +123,22 @@ func TestGeneratedCommandsMatchBash(t *testing.T) {
 		require.Equal(t, "zcat", failure.Program, text)
 		require.Equal(t, 1, failure.Status, text)
 	})
+}
+
+// Bash gives a background job /dev/null as stdin, except in some contexts, which the inserted text must not change.
+func TestBackgroundJobsGetTheSameStdin(t *testing.T) {
+	var commands []string
+	for _, job := range []string{
+		"wc -c", "cat | wc -c", "{ cat; } | wc -c", "! cat | wc -c", "time -p cat | wc -c", "true && cat | wc -c", "{ wc -c; }", "(wc -c)", "wc -c <&0",
+		"{ wc -c & wait; }", "{ wc -c & wait; } | cat", "(wc -c & wait) <$F", "r", "r | cat", "n=$(wc -c >&2) 2>&1",
+	} {
+		for _, context := range []string{
+			"JOB", "kill -0 $$; JOB", "{ JOB; } <$F", "( JOB )", "( JOB ) <$F", "( JOB ) 3>&1", "cat | { JOB; }", "cat | ( JOB )", "cat | ( JOB ) 3>&1", "( JOB ) | cat",
+			"{ ( JOB ); } <$F", "echo $(JOB)", "cat <(JOB)", "f() { JOB; }; f <$F", "f() { JOB; }; cat | f", "f() ( JOB ) <$F; f", "f() ( JOB ); cat | f",
+			"for i in 1; do JOB; done <$F", "cat | if true; then JOB; fi", "exec <$F; JOB", "cat | eval 'JOB'", "cat | echo $(JOB)", "true | true; JOB",
+		} {
+			commands = append(commands, "r() { wc -c; }; exec 2>/dev/null; "+strings.Replace(context, "JOB", job+" & wait", 1))
+		}
+	}
+	runEach(t, commands, func(t *testing.T, text string) { requireSameAsBash(t, text, smallInput) })
 }

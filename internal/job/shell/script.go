@@ -15,6 +15,9 @@ import (
 const (
 	// keepStatus follows a call whose status must neither trigger set -e nor an ERR trap.
 	keepStatus = " && case _ in esac"
+	// keepStdin follows a command that a group now surrounds. Bash gives a background job /dev/null as stdin unless it
+	// is a pipeline, or it or the subshell around it has its own stdin. The group would hide each of these.
+	keepStdin = " <&0"
 	// callDepth is an expansion that is valid at any depth under set -u.
 	callDepth = "${#BASH_LINENO[@]}"
 )
@@ -35,6 +38,8 @@ type position struct {
 	isFinal bool
 	// isInFunction is set in a function's body, outside subshells.
 	isInFunction bool
+	// isPiped is set for a stage that reads an earlier one.
+	isPiped bool
 }
 
 // withTested returns the position of a statement that is not the last of the one at p.
@@ -204,13 +209,27 @@ func (b *scriptBuilder) returnsLastStatus(statement *syntax.Stmt) bool {
 }
 
 func (b *scriptBuilder) addStatement(statement *syntax.Stmt, at position) {
-	if !statement.Background {
+	start, end := statement.Pos().Offset(), getEndOffset(statement)
+	switch {
+	case !statement.Background:
 		b.addForeground(statement, at)
-	} else if !b.killsJobs {
-		b.addSubshell(statement.Pos().Offset(), getEndOffset(statement), untested, false, func(inner position) { b.addForeground(statement, inner) })
-	} else if !b.addKillableJob(statement) {
-		b.wrap(statement.Pos().Offset(), getEndOffset(statement), "{ ", "; }", func() { b.addForeground(statement, position{tested: untested}) })
+		return
+	case !b.killsJobs:
+		b.addSubshell(start, end, untested, false, func(inner position) { b.addForeground(statement, inner) })
+	case b.addKillableJob(statement):
+		return
+	default:
+		b.wrap(start, end, "{ ", "; }", func() { b.addForeground(statement, position{tested: untested}) })
 	}
+	if stages, _ := flattenPipeline(statement); len(stages) > 1 || redirectsStdin(statement) {
+		b.insert(end, keepStdin)
+	}
+}
+
+func redirectsStdin(statement *syntax.Stmt) bool {
+	return slices.ContainsFunc(statement.Redirs, func(redirect *syntax.Redirect) bool {
+		return strings.HasPrefix(redirect.Op.String(), "<") && (redirect.N == nil || redirect.N.Value == "0")
+	})
 }
 
 func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
@@ -274,12 +293,16 @@ func (b *scriptBuilder) addSubshellList(statements []*syntax.Stmt, tested string
 
 // addContents adds the statements and substitutions within one stage.
 func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
+	isPiped := at.isPiped
+	at.isPiped = false
 	condition, loopBody := at.withTested(alwaysTested), at.withTested(untested)
 	switch command := stage.Cmd.(type) {
 	case *syntax.Block:
 		b.addList(command.Stmts, at)
 	case *syntax.Subshell:
-		b.addSubshellList(command.Stmts, at.tested)
+		if b.addSubshellList(command.Stmts, at.tested); isPiped || redirectsStdin(stage) {
+			b.insert(command.End().Offset(), keepStdin)
+		}
 	case *syntax.IfClause:
 		for clause := command; clause != nil; clause = clause.Else {
 			b.addList(clause.Cond, condition)

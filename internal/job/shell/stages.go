@@ -125,13 +125,18 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 			if !isLast && !b.setsPipefail {
 				tested = untested
 			}
-			switch {
+			switch subshell, _ := stage.Cmd.(*syntax.Subshell); {
 			case !plans[index].runsShellCode:
 				b.addSubstitutions(stage, at)
+			case subshell != nil && len(stage.Redirs) == 0 && (isLast || tested == untested):
+				b.addSubshellList(subshell.Stmts, tested) // A group around it would cost a second fork.
 			case isLast && b.setsLastpipe:
 				b.addCommand(stage, at.withTested(tested))
 			default:
-				b.addSubshell(getStartOffset(stage), getEndOffset(stage), tested, !isLast, func(inner position) { b.addCommand(stage, inner) })
+				b.addSubshell(getStartOffset(stage), getEndOffset(stage), tested, !isLast, func(inner position) {
+					inner.isPiped = index > 0
+					b.addCommand(stage, inner)
+				})
 			}
 		}
 	})
