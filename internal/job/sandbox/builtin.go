@@ -3,14 +3,14 @@ package sandbox
 import (
 	"bytes"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
 )
 
 // The runner itself plays a pipeline's first stage if that only copies or decompresses a small input. It computes the whole output
@@ -20,10 +20,6 @@ const (
 	maxBuiltinCompressedBytes = 256 << 10
 	maxBuiltinOutputBytes     = 1 << 20
 
-	gzipMagic = "\x1f\x8b"
-	// gzipFlagsOffset is the position of a member's flags, of which gzip refuses gzipReservedFlags.
-	gzipFlagsOffset   = 3
-	gzipReservedFlags = 0xe0
 	// gnuGzipMarker is in the help text of GNU gzip. Other implementations accept other formats.
 	gnuGzipMarker = "bug-gzip@gnu.org"
 )
@@ -55,14 +51,8 @@ var gzipLongOptions = map[string]string{
 	"--stdout": "-c", "--to-stdout": "-c", "--decompress": "-d", "--uncompress": "-d", "--force": "-f", "--quiet": "-q",
 }
 
-// builtinRunner holds the buffers of the runner's own stage.
-type builtinRunner struct {
-	decompressor gzip.Reader
-	output       []byte
-}
-
-// computeOutput returns what the program would print, if it would succeed. input is the content of inputFile, which is the stage's stdin.
-func (b *builtinRunner) computeOutput(kind builtinKind, call program, inputFile string, input []byte) (output []byte, ok bool) {
+// computeBuiltinOutput returns what the program would print, if it would succeed. input is the content of inputFile, which is the stage's stdin.
+func (r *runner) computeBuiltinOutput(kind builtinKind, call program, inputFile string, input []byte) (output []byte, ok bool) {
 	arguments := call.arguments[1:]
 	hasOperand := len(arguments) > 0 && arguments[len(arguments)-1] == inputFile
 	if hasOperand || len(arguments) > 0 && arguments[len(arguments)-1] == "-" {
@@ -88,36 +78,13 @@ func (b *builtinRunner) computeOutput(kind builtinKind, call program, inputFile 
 		return nil, false
 	}
 	// gzip's other formats start with 0x1f too, or with PK.
-	if len(input) > 1 && input[0] != gzipMagic[0] && input[0] != 0 && !bytes.HasPrefix(input, []byte("PK")) {
+	if len(input) > 1 && input[0] != gunzip.Magic[0] && input[0] != 0 && !bytes.HasPrefix(input, []byte("PK")) {
 		return input, hasOption('f') && hasOption('c')
 	}
-	return b.decompress(input)
-}
-
-// decompress accepts one or more intact gzip members and nothing after them.
-func (b *builtinRunner) decompress(input []byte) (output []byte, ok bool) {
-	if len(input) == 0 || len(input) > maxBuiltinCompressedBytes {
+	if len(input) > maxBuiltinCompressedBytes {
 		return nil, false
 	}
-	if b.output == nil {
-		b.output = make([]byte, maxBuiltinOutputBytes)
-	}
-	size := 0
-	for reader := bytes.NewReader(input); reader.Len() > 0; {
-		member := input[len(input)-reader.Len():]
-		err := b.decompressor.Reset(reader)
-		if err != nil || member[gzipFlagsOffset]&gzipReservedFlags != 0 {
-			return nil, false
-		}
-		b.decompressor.Multistream(false)
-		for count := 0; err == nil && size < len(b.output); size += count {
-			count, err = b.decompressor.Read(b.output[size:])
-		}
-		if err != io.EOF { //nolint:errorlint // Only the unwrapped value is the end of a member.
-			return nil, false
-		}
-	}
-	return b.output[:size], true
+	return r.decoder.Decompress(input, maxBuiltinOutputBytes)
 }
 
 // pipeFeeder writes the output of the runner's own stage. The pipe refers to the pages of data, so those must not change until the task ends.

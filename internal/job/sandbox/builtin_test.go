@@ -1,18 +1,16 @@
 package sandbox
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
 )
 
 func TestBuiltinStagesEqualThePrograms(t *testing.T) {
@@ -20,7 +18,7 @@ func TestBuiltinStagesEqualThePrograms(t *testing.T) {
 	text := generateReads(1, 5000)
 	member := compressBytes(text[:6100])
 	withReservedFlag := slices.Clone(member)
-	withReservedFlag[gzipFlagsOffset] |= 0x40
+	withReservedFlag[len(gunzip.Magic)] |= 0x40
 	inputs := [][]byte{
 		nil, {'A'}, text, member, compressBytes(text), compressBytes(nil), compressBytes(make([]byte, 2*maxBuiltinOutputBytes)),
 		member[:len(member)-1], member[:100], member[:2], withReservedFlag,
@@ -67,27 +65,4 @@ func TestToolDirectoryOverridesBuiltinStage(t *testing.T) {
 	require.NoError(t, errors.Join(os.Chmod(directory, 0o755), os.Mkdir(directory+"/bin", 0o755), os.WriteFile(filepath.Join(directory, "bin", "cat"), program, 0o755)))
 	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
 	s.requireTaskOutput(newTask("cat | xargs", []byte("text\n")), "1 1 5\n")
-}
-
-// Whatever damaged input the runner accepts, gzip must accept silently, with the same output.
-func TestDecompressAcceptsOnlyWhatGzipAccepts(t *testing.T) {
-	t.Parallel()
-	random := rand.New(rand.NewPCG(3, 4))
-	var builtins builtinRunner
-	acceptedCount := 0
-	for index := range 3000 {
-		input := compressBytes([]byte(strings.Repeat(string(generateReads(uint64(index), random.IntN(4))), 1+random.IntN(3))))
-		input[random.IntN(len(input))] ^= 1 << random.IntN(8)
-		output, ok := builtins.decompress(input)
-		if !ok {
-			continue
-		}
-		acceptedCount++
-		command := exec.Command("gzip", "-cd")
-		command.Stdin = bytes.NewReader(input)
-		expected, err := command.CombinedOutput()
-		require.NoError(t, err, "%x", input)
-		require.Equal(t, string(expected), string(output), "%x", input)
-	}
-	require.Greater(t, acceptedCount, 50)
 }

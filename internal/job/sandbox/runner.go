@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -37,7 +38,7 @@ type runner struct {
 	inputs    inputStore
 	workspace workspace
 	pool      persistentPool
-	builtins  builtinRunner
+	decoder   gunzip.Decoder
 	// lastCheck is when a watchdog last looked at the sandbox's processes.
 	lastCheck time.Time
 	// stdout and stderr are reused by each task.

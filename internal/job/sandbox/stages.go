@@ -94,7 +94,7 @@ func (e *execution) runBuiltin() (output []byte, ok bool) {
 	if readsStdin && !e.isStdinUnread() {
 		return nil, false
 	}
-	if output, ok = e.builtins.computeOutput(first.builtin, first.program, e.variables.InputFile, e.request.Files[0].Data); ok && readsStdin {
+	if output, ok = e.computeBuiltinOutput(first.builtin, first.program, e.variables.InputFile, e.request.Files[0].Data); ok && readsStdin {
 		closeAll(e.stdin)
 		e.stdin, e.isStdinConsumed = -1, true
 	}
