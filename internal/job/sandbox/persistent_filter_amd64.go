@@ -15,16 +15,16 @@ var reversibleSyscalls = []uint32{
 	unix.SYS_CLOSE, unix.SYS_CLOSE_RANGE, unix.SYS_RECVMSG,
 	unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_STATFS, unix.SYS_FSTATFS,
 	unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_GETCWD,
-	unix.SYS_BRK, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MINCORE, unix.SYS_FUTEX,
+	unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MINCORE, unix.SYS_FUTEX,
 	unix.SYS_RT_SIGPROCMASK, unix.SYS_SIGALTSTACK, unix.SYS_RT_SIGRETURN, unix.SYS_RESTART_SYSCALL,
 	unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETGID, unix.SYS_GETEGID, unix.SYS_GETGROUPS, unix.SYS_GETPPID, unix.SYS_GETPGRP,
 	unix.SYS_UNAME, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_GETCPU, unix.SYS_GETRANDOM, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME,
 }
 
-// buildPersistentFilter returns the filter of a persistent process, which adds to the runner's. exit_group enters the stub.
+// buildPersistentFilter returns the filter of a persistent process, which adds to the runner's. exit_group and brk(0) enter the stub.
 // A call that the stub could not undo, or whose result could differ in a new process, kills the process.
 func buildPersistentFilter(allowsGetpid bool) []bpf.Instruction {
-	allow, kill := allowSyscall, bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}
+	allow, kill, trap := allowSyscall, bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRAP}
 	allowed := reversibleSyscalls
 	if allowsGetpid {
 		allowed = append(slices.Clip(allowed), unix.SYS_GETPID)
@@ -32,20 +32,21 @@ func buildPersistentFilter(allowsGetpid bool) []bpf.Instruction {
 	// SIGSYS is the last standard signal. The disposition of any signal may be read.
 	signalTests := slices.Concat(
 		returnIf(bpf.JumpLessThan, allow, uint32(unix.SIGSYS)),
-		[]bpf.Instruction{loadArgument(1, 0)}, allowIfEqual(1, 0))
+		[]bpf.Instruction{loadArgument(1, 0)}, returnIfArgument(1, 0, allow))
 	const temporaryFileFlag = unix.O_TMPFILE &^ unix.O_DIRECTORY
 	return slices.Concat(
 		[]bpf.Instruction{bpf.LoadAbsolute{Off: seccompNumberOffset, Size: 4}},
 		checkArgument(unix.SYS_RT_SIGACTION, 0, signalTests, kill),
 		checkArgument(unix.SYS_OPENAT, 2, returnIf(bpf.JumpBitsSet, kill, unix.O_CREAT|unix.O_TRUNC|temporaryFileFlag), allow),
 		checkArgument(unix.SYS_MMAP, 3, returnIf(bpf.JumpBitsSet, kill, unix.MAP_FIXED), allow),
-		checkArgument(unix.SYS_PRLIMIT64, 2, allowIfEqual(2, 0), kill),
+		checkArgument(unix.SYS_PRLIMIT64, 2, returnIfArgument(2, 0, allow), kill),
 		checkArgument(unix.SYS_IOCTL, 1, returnIf(bpf.JumpEqual, allow, unix.TCGETS, unix.TCGETS2, unix.TIOCGWINSZ), kill),
 		checkArgument(unix.SYS_FCNTL, 1, returnIf(bpf.JumpEqual, allow,
 			unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC, unix.F_GETPIPE_SZ), kill),
 		// The other clocks include those of the process's CPU time.
 		checkArgument(unix.SYS_CLOCK_GETTIME, 0, returnIf(bpf.JumpEqual, allow, unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC), kill),
-		returnIf(bpf.JumpEqual, bpf.RetConstant{Val: unix.SECCOMP_RET_TRAP}, unix.SYS_EXIT_GROUP),
+		checkArgument(unix.SYS_BRK, 0, returnIfArgument(0, 0, trap), allow),
+		returnIf(bpf.JumpEqual, trap, unix.SYS_EXIT_GROUP),
 		returnIf(bpf.JumpEqual, allow, allowed...),
 		[]bpf.Instruction{kill})
 }

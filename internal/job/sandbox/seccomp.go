@@ -72,11 +72,11 @@ func checkArgument(number, argumentIndex uint32, tests []bpf.Instruction, otherw
 	}, tests, []bpf.Instruction{otherwise})
 }
 
-// allowIfEqual are tests that allow the call if all 64 bits of an argument, whose low half is loaded, equal value.
-func allowIfEqual(argumentIndex uint32, value uint64) []bpf.Instruction {
+// returnIfArgument returns result if all 64 bits of an argument, whose low half is loaded, equal value.
+func returnIfArgument(argumentIndex uint32, value uint64, result bpf.Instruction) []bpf.Instruction {
 	return slices.Concat(
 		[]bpf.Instruction{bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(value), SkipFalse: 3}, loadArgument(argumentIndex, 1)},
-		returnIf(bpf.JumpEqual, allowSyscall, uint32(value>>32)))
+		returnIf(bpf.JumpEqual, result, uint32(value>>32)))
 }
 
 // buildSeccompFilter returns a filter that the runner and its tasks share. Mounting
@@ -96,7 +96,7 @@ func buildSeccompFilter() []bpf.Instruction {
 		returnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
 		checkArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
 		checkArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
-		checkArgument(unix.SYS_PTRACE, ptraceKeyArgument, allowIfEqual(ptraceKeyArgument, ptraceKey), fail(unix.ENOSYS)),
+		checkArgument(unix.SYS_PTRACE, ptraceKeyArgument, returnIfArgument(ptraceKeyArgument, ptraceKey, allow), fail(unix.ENOSYS)),
 		// A process may change the resource limits of any other of its user, the runner included.
 		checkArgument(unix.SYS_PRLIMIT64, 0, returnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
 		checkArgument(unix.SYS_IOPRIO_SET, 2, returnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),

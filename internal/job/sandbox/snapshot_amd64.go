@@ -66,6 +66,9 @@ func installStub(pid int, allowsGetpid bool) (stackLayout, error) {
 	t.unregisterRseq()
 	t.injectSyscall(unix.SYS_DUP3, 0, controlDescriptor, 0)
 	s.programBreak = t.injectSyscall(unix.SYS_BRK, 0)
+	if t.err == nil && s.programBreak%uint64(pageBytes) != 0 {
+		t.err = errors.New("the program's heap is not empty")
+	}
 	if t.err == nil {
 		t.err = s.readMemory(t)
 	}
@@ -74,7 +77,7 @@ func installStub(pid int, allowsGetpid bool) (stackLayout, error) {
 	}
 
 	size := s.getStubSize()
-	s.layout.memoryBytes = int64(size + s.writableBytes)
+	s.layout.memoryBytes = int64(size + s.writableBytes + retainedHeapBytes)
 	base := t.injectSyscall(unix.SYS_MMAP, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, ^uint64(0), 0)
 	stub, err := generateStub(s, addressRange{base, base + size}, allowsGetpid)
 	if err != nil {

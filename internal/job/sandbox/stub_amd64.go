@@ -1,11 +1,9 @@
 package sandbox
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -25,21 +23,23 @@ const (
 	// maxStubCodeBytes bounds the constants besides the saved memory.
 	maxStubCodeBytes = 32 << 10
 
+	// The start of the heap is zeroed rather than unmapped, which saves its page faults. Its size is malloc's first request.
+	// The kernel's break is then at retainedBreakOffset, where no allocator would put it, and brk(0) reports an empty heap.
+	retainedHeapBytes   = 132 << 10
+	retainedBreakOffset = retainedHeapBytes - 7
+
 	standardSignalCount = 31
 	signalMaskBytes     = 8
 	// Values of the kernel's signal interface on amd64.
-	signalIgnoreHandler   = 1
-	signalInfoFlag        = 0x4
-	signalRestorerFlag    = 0x4000000
-	signalStackDisable    = 2
-	seccompSignalCode     = 1
-	signalCodeOffset      = 8
-	contextArgumentOffset = 104
-)
-
-// The numbers of the registers in an instruction.
-const (
-	rax, rcx, rdx, rsp, rsi, rdi, r8, r9, r10 = 0, 1, 2, 4, 6, 7, 8, 9, 10
+	signalIgnoreHandler = 1
+	signalInfoFlag      = 0x4
+	signalRestorerFlag  = 0x4000000
+	signalStackDisable  = 2
+	seccompSignalCode   = 1
+	signalCodeOffset    = 8
+	signalSyscallOffset = 24
+	// The offsets of rdi and rax in struct ucontext.
+	contextArgumentOffset, contextResultOffset = 104, 144
 )
 
 func (s *snapshot) getStubSize() uint64 {
@@ -91,8 +91,10 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 	reset.callKernel(unix.SYS_CLOSE_RANGE, 0, controlDescriptor-1, 0)
 	reset.callKernel(unix.SYS_CLOSE_RANGE, controlDescriptor+1, math.MaxUint32, 0)
 	s.resetSignals(&reset)
-	reset.callKernel(unix.SYS_BRK, saved.programBreak)
-	reset.unmapOthers(append(saved.mappings, mapping))
+	heap := addressRange{saved.programBreak, saved.programBreak + retainedHeapBytes}
+	reset.callKernel(unix.SYS_BRK, heap.start+retainedBreakOffset)
+	reset.unmapOthers(append(saved.mappings, mapping, heap))
+	reset.zeroMemory(heap)
 	reset.code = append(reset.code, restoration.code...)
 	reset.callKernel(unix.SYS_GETRANDOM, saved.randomAddress, 16, 0)
 	reset.callKernel(unix.SYS_WRITE, controlDescriptor, status, 1)
@@ -102,13 +104,12 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 	reset.jumpTo(saved.resumeAddress)
 	resetAddress := s.addConstant(reset.code)
 
-	var handler assembler
-	handler.saveExitStatus(status)
+	var handler, restorer assembler
+	handler.handleTrap(heap.start, status)
 	handler.jumpTo(resetAddress)
-	handlerAddress := s.addConstant(handler.code)
+	restorer.callKernel(unix.SYS_RT_SIGRETURN)
 
-	// The handler never returns, but the kernel demands a restorer.
-	action := s.addVariable(handlerAddress, signalInfoFlag|signalRestorerFlag, handlerAddress, math.MaxUint64)
+	action := s.addVariable(s.addConstant(handler.code), signalInfoFlag|signalRestorerFlag, s.addConstant(restorer.code), math.MaxUint64)
 	var start assembler
 	start.callKernel(unix.SYS_RT_SIGACTION, uint64(unix.SIGSYS), action, 0, signalMaskBytes)
 	start.callKernel(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, filter)
@@ -152,70 +153,4 @@ func (s *stub) resetSignals(a *assembler) {
 	}
 	a.callKernel(unix.SYS_SIGALTSTACK, s.addConstant(appendWords(nil, 0, signalStackDisable, 0)), 0)
 	a.callKernel(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, zeros, 0, signalMaskBytes)
-}
-
-// assembler emits amd64 code that uses no stack and no relative address outside itself.
-type assembler struct{ code []byte }
-
-func (a *assembler) emit(code ...byte) { a.code = append(a.code, code...) }
-
-func (a *assembler) loadRegister(register byte, value uint64) {
-	a.emit(0x48|register>>3, 0xb8|register&7) // movabs $value,%register
-	a.code = appendWords(a.code, value)
-}
-
-// abortUnless ends the process unless the short conditional jump with this opcode is taken.
-func (a *assembler) abortUnless(jumpOpcode byte) {
-	a.emit(jumpOpcode, 7)
-	a.emit(0xb8, unix.SYS_EXIT, 0, 0, 0, 0x0f, 0x05) // mov $SYS_exit,%eax; syscall
-}
-
-// callKernel ends the process if the system call fails.
-func (a *assembler) callKernel(number uint64, arguments ...uint64) {
-	for index, argument := range arguments {
-		a.loadRegister([]byte{rdi, rsi, rdx, r10, r8, r9}[index], argument)
-	}
-	a.loadRegister(rax, number)
-	a.emit(0x0f, 0x05, 0x48, 0x85, 0xc0) // syscall; test %rax,%rax
-	a.abortUnless(0x79)                  // jns
-}
-
-func (a *assembler) jumpTo(address uint64) {
-	a.loadRegister(rcx, address)
-	a.emit(0xff, 0xe1) // jmp *%rcx
-}
-
-func (a *assembler) copyMemory(destination addressRange, source uint64) {
-	a.loadRegister(rdi, destination.start)
-	a.loadRegister(rcx, destination.end-destination.start)
-	a.loadRegister(rsi, source)
-	a.emit(0xf3, 0xa4) // rep movsb
-}
-
-func (a *assembler) zeroMemory(destination addressRange) {
-	a.loadRegister(rdi, destination.start)
-	a.loadRegister(rcx, destination.end-destination.start)
-	a.loadRegister(rax, 0)
-	a.emit(0xf3, 0xaa) // rep stosb
-}
-
-// unmapOthers unmaps all addresses outside kept.
-func (a *assembler) unmapOthers(kept []addressRange) {
-	slices.SortFunc(kept, func(first, second addressRange) int { return cmp.Compare(first.start, second.start) })
-	var start uint64
-	for _, next := range append(kept, addressRange{start: userAddressLimit}) {
-		if next.start > start {
-			a.callKernel(unix.SYS_MUNMAP, start, next.start-start)
-		}
-		start = next.end
-	}
-}
-
-// saveExitStatus, at the start of a signal handler, stores the argument of the system call that the filter trapped.
-func (a *assembler) saveExitStatus(address uint64) {
-	a.emit(0x83, 0x7e, signalCodeOffset, seccompSignalCode) // cmpl $seccompSignalCode,signalCodeOffset(%rsi)
-	a.abortUnless(0x74)                                     // je
-	a.emit(0x48, 0x8b, 0x42, contextArgumentOffset)         // mov contextArgumentOffset(%rdx),%rax
-	a.loadRegister(rcx, address)
-	a.emit(0x48, 0x89, 0x01) // mov %rax,(%rcx)
 }
