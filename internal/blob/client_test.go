@@ -46,7 +46,7 @@ func TestWriteAndReadRangesOnDisk(t *testing.T) {
 		if size > MaxSmallSize {
 			requirePlainFile(t, node.store, sequence, data)
 		} else {
-			actual, err := node.store.ReadSmall(blob.Id)
+			actual, err := node.store.ReadSmall(blob.Id, nil)
 			require.NoError(t, err)
 			requireSameBytes(t, data, actual)
 		}
@@ -116,7 +116,7 @@ func TestComposeOnDisk(t *testing.T) {
 		if len(expected) > MaxSmallSize {
 			requirePlainFile(t, node.store, sequence, expected)
 		} else {
-			actual, err := node.store.ReadSmall(makeID(sequence))
+			actual, err := node.store.ReadSmall(makeID(sequence), nil)
 			require.NoError(t, err)
 			requireSameBytes(t, expected, actual)
 		}

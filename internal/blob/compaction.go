@@ -195,7 +195,7 @@ func (s *Store) relocateRecords(g *segment, entries []entry) error {
 	done := func(err error) { results <- err }
 	requests := make([]appendRequest, 0, len(entries))
 	for i, e := range entries {
-		data, sum, err := g.readRecord(e)
+		data, sum, err := g.readRecord(e, nil)
 		if err != nil {
 			readError = s.recordCorruption(e, err)
 			continue

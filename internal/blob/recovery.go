@@ -184,7 +184,7 @@ func (s *Store) recoverSmallEntry(e entry) {
 	if !replaced {
 		return
 	}
-	if _, _, err := s.segments[previous.number].readRecord(previous); err == nil || e.isCorrupt() {
+	if _, _, err := s.segments[previous.number].readRecord(previous, nil); err == nil || e.isCorrupt() {
 		previous, _ = s.index.insert(previous)
 	}
 	s.discardEntry(nil, previous)

@@ -3,6 +3,7 @@ package blob
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -77,10 +78,12 @@ func (g *segment) release() {
 }
 
 // readRecord returns the verified data and the checksum of e.
-func (g *segment) readRecord(e entry) ([]byte, uint64, error) {
-	record := make([]byte, e.getRecordSize())
-	if err := readFull(g.file, record, e.getOffset()); err != nil {
-		return nil, 0, classifyReadError(g.path+segmentSuffix, err)
+func (g *segment) readRecord(e entry, buffer []byte) ([]byte, uint64, error) {
+	record := slices.Grow(buffer[:0], int(e.getRecordSize()))[:e.getRecordSize()]
+	if !readCached(g.file, record, e.getOffset()) {
+		if err := readFull(g.file, record, e.getOffset()); err != nil {
+			return nil, 0, classifyReadError(g.path+segmentSuffix, err)
+		}
 	}
 	header, valid := decodeRecordHeader(record, g.salt)
 	data := record[recordHeaderSize:]

@@ -18,7 +18,10 @@ type openCopy struct {
 	large    *largeCopy
 }
 
-func (s *Store) open(k key) (openCopy, error) {
+func (s *Store) open(k key) (openCopy, error) { return s.openWithBuffer(k, nil) }
+
+// openWithBuffer reads a small copy into buffer, if that has room for its record.
+func (s *Store) openWithBuffer(k key, buffer []byte) (openCopy, error) {
 	s.mutex.RLock()
 	e, err := s.findEntry(k)
 	if err != nil {
@@ -37,7 +40,7 @@ func (s *Store) open(k key) (openCopy, error) {
 	g.references.Add(1)
 	s.mutex.RUnlock()
 	defer g.release()
-	data, sum, err := g.readRecord(e)
+	data, sum, err := g.readRecord(e, buffer)
 	if err != nil {
 		s.mutex.RLock()
 		isCurrent := s.findCurrent(e) != nil
@@ -111,9 +114,9 @@ func (o openCopy) compareContent(size int64, sum uint64) error {
 	return compareChecksums(o.key, o.checksum, sum)
 }
 
-// ReadSmall returns the verified bytes of a copy of at most MaxSmallSize.
-func (s *Store) ReadSmall(id *blobpb.WriteID) ([]byte, error) {
-	o, err := s.open(makeKey(id))
+// ReadSmall returns the verified bytes of a copy of at most MaxSmallSize. They may lie in buffer, which may be nil.
+func (s *Store) ReadSmall(id *blobpb.WriteID, buffer []byte) ([]byte, error) {
+	o, err := s.openWithBuffer(makeKey(id), buffer)
 	if err != nil {
 		return nil, err
 	}

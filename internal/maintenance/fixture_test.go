@@ -174,7 +174,7 @@ func (f *fixture) checkCopies(t require.TestingT, expectedCounts map[string]int)
 		for _, stored := range record.Blob.Copies {
 			holder := f.GetNode(f.getNodeName(stored))
 			require.NotNil(t, holder, "%s has a copy on the stopped node %s", key, f.getNodeName(stored))
-			actual, err := holder.Store.ReadSmall(stored.Id)
+			actual, err := holder.Store.ReadSmall(stored.Id, nil)
 			if rpc.GetCode(err) == rpc.Invalid {
 				file, openErr := holder.Store.OpenFile(f.ctx, stored.Id)
 				require.NoError(t, openErr)

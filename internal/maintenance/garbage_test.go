@@ -85,7 +85,7 @@ func TestCollectionSparesPinnedVersionsAndReadsInProgress(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, md5.Sum(streamed), [md5.Size]byte(digest.Sum(nil)))
 	for _, stored := range pinnedBlob.Copies {
-		actual, err := f.GetNode(f.getNodeName(stored)).Store.ReadSmall(stored.Id)
+		actual, err := f.GetNode(f.getNodeName(stored)).Store.ReadSmall(stored.Id, nil)
 		require.NoError(t, err)
 		require.Equal(t, pinned, actual)
 	}

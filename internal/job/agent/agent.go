@@ -153,26 +153,41 @@ func (a *Agent) dropJob(j *jobState) {
 	a.startAttempts()
 }
 
-// startAttempts admits queued attempts while they fit. The caller holds the mutex.
+// startAttempts runs queued attempts while they fit. The caller holds the mutex.
 func (a *Agent) startAttempts() {
-	for a.ctx.Err() == nil && a.storingCount < maxStoringCount && a.storingSize < maxStoringSize {
-		j := a.ledger.chooseJob(a.jobs)
-		if j == nil {
-			return
-		}
-		t := j.queue[0]
-		j.queue[0], j.queue = nil, j.queue[1:]
-		t.charge, t.startedAt = a.ledger.acquire(j), time.Now()
-		t.ctx, t.cancel = context.WithCancel(j.ctx)
-		j.started = append(j.started, t.id)
-		a.markYoung(t)
-		a.scheduleResponse(j)
+	for t := a.admitAttempt(); t != nil; t = a.admitAttempt() {
+		a.group.Go(func() { a.runAttempts(t) })
+	}
+}
+
+// runAttempts also runs each attempt that the last one's end admits. A new goroutine would wake another thread, and grow its stack again.
+func (a *Agent) runAttempts(t *attempt) {
+	for t != nil {
 		run := a.runAttempt
-		if j.shell != nil {
+		if t.job.shell != nil {
 			run = a.runShell
 		}
-		a.group.Go(func() { a.finishAttempt(t, run(t)) })
+		t = a.finishAttempt(t, run(t))
 	}
+}
+
+// admitAttempt returns the next queued attempt if it fits, or nil. The caller holds the mutex.
+func (a *Agent) admitAttempt() *attempt {
+	if a.ctx.Err() != nil || a.storingCount >= maxStoringCount || a.storingSize >= maxStoringSize {
+		return nil
+	}
+	j := a.ledger.chooseJob(a.jobs)
+	if j == nil {
+		return nil
+	}
+	t := j.queue[0]
+	j.queue[0], j.queue = nil, j.queue[1:]
+	t.charge, t.startedAt = a.ledger.acquire(j), time.Now()
+	t.ctx, t.cancel = context.WithCancel(j.ctx)
+	j.started = append(j.started, t.id)
+	a.markYoung(t)
+	a.scheduleResponse(j)
+	return t
 }
 
 // releaseSlot returns a running attempt's share of the node. The caller holds the mutex.
@@ -184,7 +199,8 @@ func (a *Agent) releaseSlot(t *attempt) {
 	}
 }
 
-func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) {
+// finishAttempt returns an attempt for the caller to run, or nil.
+func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) (next *attempt) {
 	t.cancel()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -207,7 +223,9 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) {
 	case !outcome.IsRetained:
 		delete(j.orphans, t.orphanKey)
 	}
+	next = a.admitAttempt()
 	a.startAttempts()
+	return next
 }
 
 // runExpiry releases what is idle, and the jobs whose end message was lost.

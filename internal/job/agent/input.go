@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,11 @@ const (
 	verifyLag          = 64 << 20
 	verifyPollInterval = 10 * time.Millisecond
 )
+
+// inputBuffer holds a typical small input, which would otherwise be most of what a task allocates.
+type inputBuffer [128 << 10]byte
+
+var inputBuffers = sync.Pool{New: func() any { return new(inputBuffer) }}
 
 // errUnreadable means that this node's copy failed, which says nothing of the other copies.
 var errUnreadable = errors.New("the local copy is unreadable")
@@ -51,7 +57,9 @@ func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, e
 		}
 		return file.getFile(name), file.finish(0o444)
 	case source.Size <= blob.MaxSmallSize:
-		data, err := store.ReadSmall(id)
+		buffer := inputBuffers.Get().(*inputBuffer)
+		e.cleanups = append(e.cleanups, func() { inputBuffers.Put(buffer) })
+		data, err := store.ReadSmall(id, buffer[:])
 		if err == nil && int64(len(data)) != source.Size {
 			err = fmt.Errorf("it has %d bytes, expected %d", len(data), source.Size)
 		}

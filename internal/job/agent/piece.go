@@ -182,7 +182,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	}
 	if source.Size > blob.MaxSmallSize {
 		err = a.readVerified(ctx, id, run)
-	} else if data, readErr := a.config.Store.ReadSmall(id); readErr != nil || int64(len(data)) != source.Size {
+	} else if data, readErr := a.config.Store.ReadSmall(id, nil); readErr != nil || int64(len(data)) != source.Size {
 		err = errors.Join(errUnreadable, readErr)
 	} else {
 		err = run(bytes.NewReader(data))

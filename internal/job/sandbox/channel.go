@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,7 +49,10 @@ func sendAll(socket int, data []byte, descriptors []int) error {
 		rights = unix.UnixRights(descriptors...)
 	}
 	for len(data) > 0 {
-		count, err := unix.SendmsgN(socket, data, rights, nil, unix.MSG_NOSIGNAL)
+		count, _, err := tryTransfer(unix.SYS_SENDMSG, socket, data, rights, unix.MSG_NOSIGNAL)
+		if errors.Is(err, unix.EAGAIN) {
+			count, err = unix.SendmsgN(socket, data, rights, nil, unix.MSG_NOSIGNAL)
+		}
 		if errors.Is(err, unix.EINTR) {
 			continue
 		}
@@ -58,6 +62,17 @@ func sendAll(socket int, data []byte, descriptors []int) error {
 		data, rights = data[count:], nil
 	}
 	return nil
+}
+
+// tryTransfer calls sendmsg or recvmsg without blocking, and so without telling the Go
+// scheduler. That would wake its monitor thread, which then polls until the process is idle again.
+func tryTransfer(call uintptr, socket int, data, control []byte, flags uintptr) (count, controlCount int, err error) {
+	header := unix.Msghdr{Iov: new(newIovec(data)), Iovlen: 1, Control: unsafe.SliceData(control), Controllen: uint64(len(control))}
+	result, _, errno := unix.RawSyscall(call, uintptr(socket), uintptr(unsafe.Pointer(&header)), flags|unix.MSG_DONTWAIT)
+	if errno != 0 {
+		return 0, 0, errno
+	}
+	return int(result), int(header.Controllen), nil
 }
 
 // frameReader receives frames. It relies on the protocol: a frame is followed at once by

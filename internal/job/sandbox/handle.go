@@ -163,7 +163,7 @@ func (h *runnerHandle) launch(launcher *launcher, directory string) error {
 	}
 	h.replies.receive = func(data, control []byte) (count, controlCount int, err error) {
 		pollErr := connection.Read(func(socket uintptr) bool {
-			count, controlCount, err = receiveMessage(int(socket), data, control)
+			count, controlCount, err = tryTransfer(unix.SYS_RECVMSG, int(socket), data, control, unix.MSG_CMSG_CLOEXEC)
 			return !errors.Is(err, unix.EAGAIN)
 		})
 		return count, controlCount, errors.Join(pollErr, err)
