@@ -20,8 +20,6 @@ const (
 	// A batch is full at maxBatchItemCount items or maxBatchSize bytes.
 	maxBatchItemCount = 256
 	maxBatchSize      = 256 << 10
-	// mutationPacingInterval separates the batches of a busy client.
-	mutationPacingInterval = 4 * time.Millisecond
 )
 
 // batcher sends the items that have queued as one request. Apart from the pacer and
@@ -31,11 +29,12 @@ type batcher[Item, Response any] struct {
 	ctx  context.Context
 	send func(ctx context.Context, items []Item, recordFailure func(error)) (Response, error)
 	// pacer, if set, is shared by the batchers of all shards.
-	pacer *rpc.Pacer
+	pacer *pacer
 
-	mutex       sync.Mutex
-	queue       []*batch[Item, Response]
-	senderCount int
+	mutex sync.Mutex
+	queue []*batch[Item, Response]
+	// senderCount includes the waitingSenderCount senders that have not taken their first batch.
+	senderCount, waitingSenderCount int
 	// cause is the most telling failure of an attempt since the last success.
 	cause error
 }
@@ -63,6 +62,7 @@ func (b *batcher[Item, Response]) submitItem(ctx context.Context, item Item, siz
 
 // enqueueItem does not block. Either waitForBatch or leaveBatch follows its success.
 func (b *batcher[Item, Response]) enqueueItem(item Item, size int) (current *batch[Item, Response], position int, err error) {
+	isPaced := b.pacer != nil && b.pacer.recordItems(1)
 	b.mutex.Lock()
 	if last := len(b.queue) - 1; last < 0 || len(b.queue[last].items) == maxBatchItemCount || b.queue[last].size+size > maxBatchSize {
 		if len(b.queue) == maxQueuedBatchCount {
@@ -72,7 +72,8 @@ func (b *batcher[Item, Response]) enqueueItem(item Item, size int) (current *bat
 		b.queue = append(b.queue, &batch[Item, Response]{done: make(chan struct{})})
 		if b.senderCount < maxBatchesInFlight {
 			b.senderCount++
-			go b.sendBatches(b.senderCount > maxImmediateBatchCount)
+			b.waitingSenderCount++
+			go b.sendBatches(isPaced, b.senderCount > maxImmediateBatchCount)
 		}
 	}
 	current = b.queue[len(b.queue)-1]
@@ -102,16 +103,16 @@ func (b *batcher[Item, Response]) leaveBatch(current *batch[Item, Response]) {
 	}
 }
 
-func (b *batcher[Item, Response]) sendBatches(isBurst bool) {
-	start := time.Now()
-	if b.pacer != nil {
-		b.pacer.WaitForSlot(mutationPacingInterval)
-	}
-	if isBurst {
-		time.Sleep(burstDelay - time.Since(start))
+func (b *batcher[Item, Response]) sendBatches(isPaced, isBurst bool) {
+	if isPaced {
+		waitForSlot()
+	} else if isBurst {
+		time.Sleep(burstDelay)
 	}
 	b.mutex.Lock()
-	for len(b.queue) > 0 {
+	b.waitingSenderCount--
+	// A paced batch is left to the sender that waits for its slot, which would otherwise carry fewer items and need a packet of its own.
+	for len(b.queue) > b.waitingSenderCount || len(b.queue) > 0 && !isPaced {
 		current := b.queue[0]
 		b.queue[0], b.queue = nil, b.queue[1:]
 		if current.callerCount == 0 {

@@ -45,7 +45,7 @@ const (
 // failovers until ctx ends. Mutations apply at most once and are durable in both sites on success.
 // Reads are linearizable. A transient error (rpc.IsTransient) leaves the outcome unknown.
 type Client struct {
-	pacer     rpc.Pacer
+	pacer     pacer
 	member    *cluster.Member
 	transport *rpc.Transport
 	router    *consensus.Router
@@ -84,7 +84,12 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 	for position := range c.shards {
 		shardID, state := uint32(position), &c.shards[position]
 		state.writer.id = writerID
-		state.resolutions.flush = func() { c.flushResolutions(shardID) }
+		state.resolutions.flush = func() {
+			if c.pacer.recordItems(0) {
+				waitForSlot()
+			}
+			c.flushResolutions(shardID)
+		}
 		state.mutations.ctx, state.lookups.ctx, state.mutations.pacer = c.ctx, c.ctx, &c.pacer
 		state.mutations.send = func(ctx context.Context, mutations [][]byte, recordFailure func(error)) (*metadatapb.Reply, error) {
 			return c.sendCommand(ctx, shardID, mutations, consensus.AllSites, recordFailure)

@@ -19,12 +19,8 @@ const (
 	busyFraction = 0.6
 	// A network device can saturate while cores are idle, so pacing also starts at busyWriteRate socket
 	// writes a second. Pacing itself lowers the rate, and so it ends only below quietWriteRate.
-	busyWriteRate  = 5000
-	quietWriteRate = 2000
-	// A Pacer's calls are frequent while the mean of about gapSampleCount gaps between them, each up to maxPacerGap, is below busyCallGap.
-	busyCallGap        = time.Second / 800
-	gapSampleCount     = 128
-	maxPacerGap        = 50 * time.Millisecond
+	busyWriteRate      = 5000
+	quietWriteRate     = 2000
 	loadSampleInterval = 250 * time.Millisecond
 )
 
@@ -70,25 +66,4 @@ func parseCPUTicks(stat string) (idleTicks, totalTicks uint64) {
 		}
 	}
 	return idleTicks, totalTicks
-}
-
-// Pacer makes concurrent senders proceed together under load, so that their calls share packets.
-type Pacer struct {
-	lastCall atomic.Int64
-	// meanGap is a moving average of the time between calls. A lost concurrent update is harmless.
-	meanGap atomic.Int64
-}
-
-// WaitForSlot returns at once, unless calls are frequent, or the machine is busy and the previous call was less than interval
-// ago. It then waits for the next multiple of interval on the wall clock, so that the calls of other nodes tend to arrive with it.
-func (p *Pacer) WaitForSlot(interval time.Duration) {
-	now := time.Since(processStart)
-	gap, meanGap := min(now-time.Duration(p.lastCall.Swap(int64(now))), maxPacerGap), time.Duration(p.meanGap.Load())
-	if meanGap == 0 {
-		meanGap = maxPacerGap
-	}
-	p.meanGap.Store(int64(meanGap + (gap-meanGap)/gapSampleCount))
-	if meanGap < busyCallGap && gap < maxPacerGap || gap < interval && IsMachineBusy() {
-		time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
-	}
 }
