@@ -186,8 +186,11 @@ func (k *markKeeper) acceptSuccessors(report *consensuspb.MarkReport, reply *con
 		if k.marks[group] != previous || successor.Nonce == previous.Nonce && successor.Index == previous.Index {
 			continue
 		}
-		if shardID, isShard := cluster.GetShard(group); isShard && k.store != nil && !isContinuous(previous, successor) {
-			k.keepCopies(shardID)
+		if shardID, isShard := cluster.GetShard(group); isShard {
+			k.objects.Metadata.RecordConfirmedEntry(shardID, successor.Term, successor.Index)
+			if k.store != nil && !isContinuous(previous, successor) {
+				k.keepCopies(shardID)
+			}
 		}
 		k.marks[group] = successor
 		wait.Notify(k.changed)

@@ -51,6 +51,8 @@ type Client struct {
 	router    *consensus.Router
 	logger    *slog.Logger
 	shards    []shardClient
+	// recoveryCount is the value of GetRecoveryCount.
+	recoveryCount atomic.Uint64
 	// While isReporterIdle is set, a new ticket wakes the progress reporter.
 	isReporterIdle atomic.Bool
 	wakeReporter   chan struct{}
@@ -230,7 +232,7 @@ func (c *Client) sendCommand(ctx context.Context, shardID uint32, mutations [][]
 	}
 	w.recordReply(command, reply)
 	c.shards[shardID].clock.recordTime(response.TimeMs)
-	c.shards[shardID].confirmed.recordEntry(response.ConfirmedTerm, response.ConfirmedIndex)
+	c.RecordConfirmedEntry(shardID, response.ConfirmedTerm, response.ConfirmedIndex)
 	return reply, nil
 }
 

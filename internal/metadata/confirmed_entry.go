@@ -1,18 +1,27 @@
 package metadata
 
-import "sync"
+import (
+	"sync"
 
-// confirmedEntry is the latest entry of a shard that a reply has named as durable in both sites.
+	"github.com/mobula-store/mobula/internal/consensus"
+)
+
+// confirmedEntry is the latest entry of a shard that is known to be durable in both sites.
 type confirmedEntry struct {
 	mutex       sync.Mutex
 	term, index uint64
 }
 
-func (e *confirmedEntry) recordEntry(term, index uint64) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if term > e.term || term == e.term && index > e.index {
-		e.term, e.index = term, index
+// RecordConfirmedEntry takes note of an entry of the shard that is durable in both sites.
+func (c *Client) RecordConfirmedEntry(shardID uint32, term, index uint64) {
+	entry := &c.shards[shardID].confirmed
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	if entry.term != 0 && consensus.GetEpoch(term) > consensus.GetEpoch(entry.term) {
+		c.recoveryCount.Add(1)
+	}
+	if term > entry.term || term == entry.term && index > entry.index {
+		entry.term, entry.index = term, index
 	}
 }
 
@@ -24,3 +33,6 @@ func (c *Client) GetConfirmedEntry(shardID uint32) (term, index uint64) {
 	defer entry.mutex.Unlock()
 	return entry.term, entry.index
 }
+
+// GetRecoveryCount grows when the client learns of a shard's restore or forced recovery, which may have lost its confirmed writes.
+func (c *Client) GetRecoveryCount() uint64 { return c.recoveryCount.Load() }

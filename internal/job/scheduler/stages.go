@@ -25,6 +25,14 @@ const (
 // run claims the job and drives it to a final state. After an error a later claim continues from the rows.
 func (r *runner) run() error {
 	var group sync.WaitGroup
+	recoveryCount := r.objects.Metadata.GetRecoveryCount()
+	group.Go(func() {
+		for wait.Sleep(r.ctx, checkpointInterval) == nil {
+			if err := r.checkRecoveries(recoveryCount); err != nil {
+				r.stop(err)
+			}
+		}
+	})
 	group.Go(r.runLoop)
 	group.Go(r.runSender)
 	group.Go(r.watchRights)
@@ -35,10 +43,18 @@ func (r *runner) run() error {
 		}
 		r.stop(err)
 	})
-	err := r.runStages()
+	err := r.runStages(recoveryCount)
 	r.stop(err)
 	group.Wait()
 	return err
+}
+
+// checkRecoveries fails if a shard has been restored since recoveryCount was read. It may lack results that the machine has counted.
+func (r *runner) checkRecoveries(recoveryCount uint64) error {
+	if r.objects.Metadata.GetRecoveryCount() != recoveryCount {
+		return errors.New("a shard has been restored, so the job's results must be scanned again")
+	}
+	return nil
 }
 
 func (r *runner) claimJob() error {
@@ -114,7 +130,7 @@ func (r *runner) fencePredecessors() error {
 	return err
 }
 
-func (r *runner) runStages() error {
+func (r *runner) runStages(recoveryCount uint64) error {
 	if err := r.fencePredecessors(); err != nil {
 		return err
 	}
@@ -138,6 +154,9 @@ func (r *runner) runStages() error {
 			return err
 		}
 		if err := r.waitForUnfinished(0); err != nil {
+			return err
+		}
+		if err := r.checkRecoveries(recoveryCount); err != nil {
 			return err
 		}
 		if counts[stage], err = queryLoop(r, func() stageCounts { return r.machine.counts }); err != nil {
