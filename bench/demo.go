@@ -25,7 +25,7 @@ func (t *Target) RunDemo(ctx context.Context, inputCount int, output io.Writer) 
 		return err
 	}
 	t.logStep("%d map tasks and 1 reduce task took %.2f s", status.SucceededCount, time.Since(start).Seconds())
-	expected := inputs.formatExpectedOutput(inputCount, true)
+	expected := inputs.formatExpectedOutput(inputCount, true, 0)
 	if err := t.verifyOutputs(ctx, status, expected); err != nil {
 		return err
 	}

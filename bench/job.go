@@ -28,7 +28,11 @@ type JobOptions struct {
 	Dataset
 	// Command must print, for each input, the number of its lines that contain Motif.
 	Command string
-	Reduce  bool
+	// OutputSize, unless zero, makes a further program pad each output to this many bytes.
+	OutputSize int
+	Reduce     bool
+	// ReducerCount, if above 1, adds a shuffle to that many reducers before the last.
+	ReducerCount int
 	// RunCount is the number of timed jobs. With 0 the inputs are only stored.
 	RunCount int
 	// SkipUpload uses the inputs that an earlier run with the same seed stored.
@@ -47,6 +51,12 @@ func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error
 	}
 	report := t.newReport("job")
 	spec := t.newJobSpec(options.Command, client.FormatURL(t.bucket, inputPrefix))
+	if options.OutputSize > 0 {
+		spec.Phases[0].Command += fmt.Sprintf(` | awk '{for (s = " "; length(s) < %d;) s = s s; print $0 substr(s, 1, %d - length($0))}'`, options.OutputSize, options.OutputSize-1)
+	}
+	if options.Reduce && options.ReducerCount > 1 {
+		spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand, ReducerCount: options.ReducerCount})
+	}
 	if options.Reduce {
 		spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand})
 	}
@@ -61,7 +71,7 @@ func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error
 		report.Figures[getName("retry_count")] = float64(status.RetryCount)
 		report.Figures[getName("remote_input_count")] = float64(status.RemoteInputCount)
 		start := time.Now()
-		if err := t.verifyOutputs(ctx, status, inputs.formatExpectedOutput(inputs.Count, options.Reduce)); err != nil {
+		if err := t.verifyOutputs(ctx, status, inputs.formatExpectedOutput(inputs.Count, options.Reduce, options.OutputSize)); err != nil {
 			return nil, err
 		}
 		report.Figures[getName("cat_seconds")], start = time.Since(start).Seconds(), time.Now()
@@ -151,12 +161,12 @@ func (t *Target) timeJob(ctx context.Context, spec *api.JobSpec, figures map[str
 }
 
 // formatExpectedOutput returns what "job cat" prints for a job over the first count inputs.
-func (s *inputSet) formatExpectedOutput(count int, reduced bool) (expected []byte) {
+func (s *inputSet) formatExpectedOutput(count int, reduced bool, outputSize int) (expected []byte) {
 	if reduced {
 		return fmt.Appendln(nil, s.sumMatches())
 	}
 	for _, matchCount := range s.matchCounts[:count] {
-		expected = fmt.Appendln(expected, matchCount)
+		expected = fmt.Appendf(expected, "%-*d\n", max(0, outputSize-1), matchCount)
 	}
 	return expected
 }

@@ -43,7 +43,7 @@ func (t *Target) RunJobLatency(ctx context.Context, options JobLatencyOptions) (
 			return err
 		}
 		report.recordRequest(start, nil, "job", "job "+t.getSite(run))
-		return t.verifyOutputs(ctx, status, inputs.formatExpectedOutput(inputs.Count, false))
+		return t.verifyOutputs(ctx, status, inputs.formatExpectedOutput(inputs.Count, false, 0))
 	})
 	if err := errors.Join(err, stopBackgroundJob()); err != nil {
 		return nil, err

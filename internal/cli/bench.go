@@ -118,6 +118,8 @@ func newBenchJobCommand(name, summary string, options bench.JobOptions) *cobra.C
 	flags.IntVar(&options.MaxSize, "max-size", options.MaxSize, "largest input in bytes")
 	flags.StringVar(&options.Command, "map", options.Command, "a command that counts the lines with "+bench.Motif)
 	flags.BoolVar(&options.Reduce, "reduce", false, "sum the counts in a reduce phase")
+	flags.IntVar(&options.ReducerCount, "reducers", 1, "with --reduce, first sum in this many reducers")
+	flags.IntVar(&options.OutputSize, "output-size", 0, "pad each map output to this many bytes")
 	flags.IntVar(&options.RunCount, "runs", 1, "timed jobs; 0 only stores this machine's share of the inputs")
 	flags.BoolVar(&options.SkipUpload, "skip-upload", false, "use the inputs that runs with the same --seed have stored")
 	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second beside the job")

@@ -27,6 +27,8 @@ const (
 	maxClockStep = 500 * time.Millisecond
 )
 
+var exchangeWithoutPings = job.ExchangeMethod.WithoutPings()
+
 var errSuperseded = errors.New("another scheduler has claimed the job")
 
 // runner connects one job's machine to the network. The machine and the fields after it belong
@@ -218,11 +220,12 @@ func (r *runner) sendExchange(sent exchange, outputQuota *jobpb.OutputQuota) {
 		_ = job.EndMethod.Send(transport, node, &jobpb.EndRequest{JobId: r.initial.Plan.Id})
 		return
 	}
-	session := request.Session
+	// A session has its own timeout. The pings of its first request close a connection that has gone silent.
+	session, method := request.Session, exchangeWithoutPings
 	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
-		request.Plan = r.initial.Plan
+		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}
-	job.ExchangeMethod.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
+	method.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
 		if err != nil {
 			response = nil
 		}
