@@ -30,3 +30,16 @@ ID derives from the token. A reused token would therefore have started a job tha
 **Cancellation** writes a `Cancelled` row for each input that has none, instead of deriving those lines from the snapshot.
 Results then outlive the pins, and one count check covers all three final states. The price is time: a million failure rows
 took 23 s on the loaded machine above.
+
+## A long list of named inputs
+
+`job submit --inputs-from` with 200,000 URLs in random order, 16 shards, the whole local cluster on four cores and the schedulers
+stopped, three runs each. Each replica stores one row for each key, and inserted them in the user's order.
+
+| Keys sent | Submit, s | Metadata CPU of all replicas, s | Gateway CPU, s |
+| --- | --- | --- | --- |
+| In the list's order | 2.04, 1.70, 1.65 | 5.0, 4.1, 4.2 | 0.7, 0.7, 0.6 |
+| Sorted for each shard | 1.28, 1.28, 1.06 | 2.4, 2.4, 2.0 | 0.7, 0.8, 0.7 |
+
+The second row also has no pacing of socket writes, which does not matter for a few hundred large entries. One row for a run of keys
+would remove most of the rest, and was not built: it needs a second stored form beside the one that old pins have, and a prefix costs nothing for each key.

@@ -65,3 +65,12 @@ One shard streamed 239,000 to 312,000 rows/s to a client in four runs (`Benchmar
 ## Staged writes
 
 A small unconditional PUT no longer pays the resend; see [parallel-commit.md](parallel-commit.md).
+
+## What ten submissions a second still cost
+
+With staged writes and 16 shards on four otherwise idle cores, one run of 4 s, the benchmark above gave a write p99 of 36 ms without
+submissions and 56 ms with ten a second (86 ms for unstaged writes, which pay the resend). The difference is one round trip, and that is the
+barrier's floor (reasoned): a write that follows the pin of its shard may not be confirmed before its site knows that every shard has pinned.
+Sending that news outside the log would spare three of the four combinations of writer's site and leader's site, but the fourth is still more than
+1% of the writes, so the p99 would stay. It was not built. On a whole cluster the rest is CPU: one submitted and cancelled job cost
+48 ms on the metadata nodes and about 300 ms on six storage nodes, mostly for its sandboxes.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -111,6 +112,10 @@ func (c *Client) addPinKeys(ctx context.Context, request SnapshotRequest) ([][]*
 			return nil
 		}
 		keysByShard[shardID] = nil
+		// Sorted rows are cheaper to insert, and to compact.
+		slices.SortFunc(keys, func(first, second *metadatapb.NamedKey) int {
+			return cmp.Or(cmp.Compare(first.Bucket.GetId(), second.Bucket.GetId()), cmp.Compare(first.Key, second.Key))
+		})
 		// The hold comes later in the log, and makes these entries durable in both sites.
 		return forEachChunk(ctx, keys, maxPinKeysPerEntry, func(ctx context.Context, chunk []*metadatapb.NamedKey) error {
 			_, err := c.applyToShard(withRowCost(ctx, credit.Job, len(chunk)), shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_AddPinKeys{

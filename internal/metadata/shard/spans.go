@@ -62,7 +62,7 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 		return append(spans, makePrefixSpan(bucketID, operation.CommitBatch.GetNaming().GetKeyPrefix()))
 	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
 		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob, *metadatapb.Mutation_SetClock,
-		*metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
+		*metadatapb.Mutation_AddPinKeys, *metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
 		return spans
 	default:
 		// A fence or the end of a hold can change any answer.
