@@ -64,3 +64,24 @@ average and two streams on one device, are the next 35 ms.
 
 On eight-core hosts the network saturated at 50% CPU, so pacing now also starts at 5,000 socket writes a second and ends below 2,000.
 Its own gain was within the noise of that run; see [full-layout.md](full-layout.md).
+
+## Removing the pacing of socket writes
+
+The Raft loop now paces itself under load, and gateways batch their blobs and commands, so the 2 ms between a connection's writes delayed
+the same messages a second time. `bench write --size 4096 --shards 16 --costs` on a shared machine that counted as busy throughout, two
+alternating runs of 4 s. The counts are reliable and the times are not.
+
+| Writes/s | Variant | p50, ms | p99, ms | Metadata socket writes for a write | Metadata CPU for a write, µs |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 | As above | 44, 49 | 70, 111 | 1.86, 1.69 | 747, 657 |
+| 6,000 | No pacing of socket writes | 37, 40 | 56, 68 | 2.11, 2.03 | 875, 772 |
+| 6,000 | Nor a grid that depends on the machine's load | 36, 44 | 50, 79 | 2.21, 1.86 | 904, 686 |
+| 1,500 | As above | 39, 29 | 57, 41 | 5.97, 6.96 | 2,113, 3,003 |
+| 1,500 | No pacing of socket writes | 32, 28 | 49, 39 | 8.53, 9.72 | 2,367, 2,751 |
+
+It still saved a seventh of the metadata nodes' packets and CPU at 6,000 writes a second, for 6 to 9 ms of every write. It was removed, and with it
+the reading of `/proc/stat` and its four thresholds; commit b615119 has them. A client's 4 ms grid now depends only on that client's own rate.
+
+Kept: the 1.5 ms for a burst's later batches (DeleteObjects of 1,000 keys on four cores: p50 59 and 84 ms with it, 77 and 82 without; [overload.md](overload.md)
+has its gain with cores to spare). Kept without a new measurement: the factors by which a large cluster's storage nodes stretch their heartbeats and
+maintenance passes, because that traffic is the node count times a fixed rate and no credit applies to it.

@@ -78,8 +78,7 @@ func (t *Transport) serveStream(stream *stream, from NodeID) {
 	ctx, cancel := context.WithCancel(context.WithValue(t.ctx, controlPlaneKey{}, stream.isControlPlane()))
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
-	peer, _ := t.GetPeer(from)
-	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue(peer.Site != t.config.Self.Site)}
+	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue()}
 	go func() {
 		_ = connection.queue.writeFrames(ctx, stream) // The caller sees the failure as a closed connection.
 		cancel()

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -49,16 +48,11 @@ type sendQueue struct {
 	mutex     sync.Mutex
 	buffers   [][]byte
 	byteCount int
-	// wake announces the first frame, and urgent the first one that pacing must not defer.
-	wake, urgent chan struct{}
-	isUrgent     bool
-	// crossesSites makes every small frame deferrable. Within a site only one-way messages are.
-	crossesSites bool
+	// wake announces the first frame.
+	wake chan struct{}
 }
 
-func newSendQueue(crossesSites bool) *sendQueue {
-	return &sendQueue{wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), crossesSites: crossesSites}
-}
+func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
 
 // enqueueFrame encodes a frame without blocking on the network. Pings, pongs and
 // errors are exempt from the bound: each answers something that the peer sent.
@@ -90,10 +84,6 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 		wait.Notify(q.wake)
 	}
 	q.byteCount += size
-	if isDeferrable := q.crossesSites || header.kind == oneWayFrame; !q.isUrgent && (!isDeferrable || q.byteCount >= smallBufferSize) {
-		q.isUrgent = true
-		wait.Notify(q.urgent)
-	}
 	return nil
 }
 
@@ -115,29 +105,15 @@ func (q *sendQueue) appendSmallFrame(size int, header frameHeader, payload encod
 // writeFrames moves queued frames to stream until ctx ends or a write fails.
 func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
 	var buffers [][]byte
-	var lastWrite time.Time
-	pacing := time.NewTimer(0)
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-q.wake:
 		}
-		if delay := pacingInterval - time.Since(lastWrite); delay > 0 && len(q.urgent) == 0 && IsMachineBusy() {
-			pacing.Reset(delay)
-			select {
-			case <-pacing.C:
-			case <-q.urgent:
-			}
-		}
-		lastWrite = time.Now()
-		loadMonitor.writeCount.Add(1)
 		socketWriteCount.Add(1)
 		q.mutex.Lock()
-		buffers, q.buffers, q.byteCount, q.isUrgent = q.buffers, buffers[:0], 0, false
-		if len(q.urgent) > 0 {
-			<-q.urgent
-		}
+		buffers, q.buffers, q.byteCount = q.buffers, buffers[:0], 0
 		q.mutex.Unlock()
 		for index, buffer := range buffers {
 			if err := stream.writeBuffer(buffer); err != nil {

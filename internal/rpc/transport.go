@@ -3,7 +3,7 @@
 // A Transport keeps one outbound connection for each peer and Class (several
 // for Bulk). Calls are multiplexed as frames; whatever has queued while one
 // write was in progress goes out in the next, so concurrent calls share TLS
-// records and system calls. Only a busy machine adds a delay (pacing.go).
+// records and system calls.
 //
 // There are no streams. Large transfers are pipelined calls with a window that
 // the caller bounds, which leaves flow control with the code that owns the memory.

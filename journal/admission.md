@@ -1,0 +1,63 @@
+# Making jobs yield to writes
+
+## Problem
+
+Job commits bypassed the gateways' limiter. With metadata hosts short of CPU, tasks ran on at full speed, the users' writes were refused,
+and hedges and retries more than doubled the requests until shards lost their leaders. Spacing commits and retries by the node count had not helped.
+
+## The rig
+
+A local cluster of four shards on four cores, with all seven metadata processes pinned to two of them (or to one), and the scheduler elsewhere.
+A job names a million absent objects, so it commits results as fast as the shards take them and runs no program. The writes, 4 KB each and without
+retries, run during the job's first 8 s (15 s on one core). Each figure is one run.
+
+| Metadata cores; results; writes/s | Version | Write p50, ms | p99 | Job, s | Elections |
+| --- | --- | --- | --- | --- | --- |
+| 1; 300,000; 500 | The first release | 347 | 1,658 | 37 | 2 |
+| | Bulk commit and credit | 39 | 200 | 25 | 0 |
+| 2; 1,000,000; 700 | No job | 24 to 32 | 30 to 62 | | |
+| | Bulk commit alone, four runs | 58 to 77 | 269 to 416 | 18 to 23 | 0 |
+| | A rate alone, threshold 25 ms, three runs | 36 to 51 | 117 to 223 | 25 to 28 | 0 |
+| | The same at 15 ms | 31 | 83 | 23 | 0 |
+| | With the plateau and the bound in flight, 25 ms; 20 ms | 30; 34 | 83; 87 | 23; 23 | 0 |
+| | **And ignoring short stalls, 20 ms** | 36 | 94 | 20 | 0 |
+
+No write failed in any run. On one core, the p99 just after the job was 60 ms, against 57 before it.
+
+## The signal (reasoned)
+
+Run-queue delay, from the Go runtime or the kernel, sees only this host's CPU. The applier's lag misses the log's disk and the network. The latency of
+a write that both sites acknowledge, less the lowest recent one of its group, covers every replica and device that a user waits for, and a failover's backlog
+looks like any other queue. It misses the applier of the other site's lease holder, so hosts put their verdict in the Raft packets that they send anyway.
+
+## The controller
+
+`internal/credit` has a simulated host: one queue, 64 batches on offer, users who take 10% or 50% of it.
+
+| Controller | Users' p99, ms | Job's share of the free capacity |
+| --- | --- | --- |
+| A rate: three quarters when congested, accelerating growth otherwise | 124, 128 | 59%, 61% |
+| Growing a third as fast | 86, 99 | 62%, 59% |
+| A plateau below the last congested rate, as in CUBIC | 60, 104 | 91%, 92% |
+| The first, and a bound on the cost in flight | 69, 68 | 78%, 76% |
+| **Plateau and bound** | 47, 50 | 94%, 98% |
+
+A rate alone integrates its error for the 100 ms that feedback takes. A bound alone cannot go below one batch of 512 in flight, which on a few hosts is a job's full speed.
+
+**A wrong guess.** Any congested interval at first lowered the rate. Real hosts stall for reasons that no throttling removes, and a stall of 45 ms every 0.3 s
+drove the simulated job down to a sixth. Congestion must now also hold on average over about four intervals, and the job keeps 88%.
+
+**No starvation without weights.** Weighted queues would give maintenance a share, but a page that waits for its share can outlast its caller's timeout, forever.
+A bound of 2 s on the wait gives every client a floor instead: about 1,000 results a second for each job and shard. Many large jobs at once add their floors up.
+
+**Not covered.** Compactions have their own slots ([compaction.md](compaction.md)), and take no credit; their cost shows in the signal. Repair and lifecycle
+mutations travel in the users' batches, within their own rates.
+
+## Retries
+
+A request was hedged through all five replicas, and a refusal went straight to the next. Now only an attempt on a failed node is replaced freely. 5,000 requests to
+a group that answers pings and nothing else could cause 20,000 hedges, and now cause fewer than 500. A lagging replica says "overloaded", which pins the retry to it, only if it
+knows of no replica that keeps up. Requests that may be waiting for credit are not hedged for those 2 s.
+
+Copies of small blobs keep their own hedge, after three times the mean latency. That already adds nothing in a general overload, and a budget would be wrong there:
+a stalled disk that answers pings can need a hedge for a third of all writes.
