@@ -241,6 +241,9 @@ func (c *contents) describe() (d description) {
 		d.Listing[index].ModifiedAt = entry.ModifiedAt.Truncate(time.Second)
 		d.Records[entry.Key], err = c.West.StatObject(ctx, bucket, entry.Key)
 		require.NoError(t, err)
+		if provenance := d.Records[entry.Key].Provenance; provenance != nil {
+			provenance.Limits = nil // Version 1 stored them in the job, but did not report them here.
+		}
 		slices.SortFunc(d.Records[entry.Key].Copies, func(a, b api.Copy) int { return strings.Compare(a.Node, b.Node) })
 	}
 	for _, job := range jobs {
