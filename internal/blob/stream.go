@@ -109,3 +109,8 @@ func (s *Stream) CopyTo(ctx context.Context, output io.Writer) error {
 
 // Close releases the copy. It is called once, after CopyTo has returned.
 func (s *Stream) Close() { s.large.release() }
+
+// VerifyUncached is Verify for a range that starts at a block boundary and that nobody is going to read.
+func (f *File) VerifyUncached(ctx context.Context, offset, length int64) error {
+	return f.large.scanChunks(ctx, offset, offset+length, func([]byte, int64) error { return nil })
+}

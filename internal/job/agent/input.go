@@ -96,10 +96,12 @@ func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <
 		if err := waitUntilCached(ctx, handle, min(offset+length+verifyLag, size)-1, commandEnded); err != nil {
 			return err
 		}
-		if skipsUnread && !mayHaveBeenRead(handle, offset, length) {
-			continue
+		if mayHaveBeenRead(handle, offset, length) {
+			err = file.Verify(ctx, offset, length)
+		} else if !skipsUnread {
+			err = file.VerifyUncached(ctx, offset, length)
 		}
-		if err := file.Verify(ctx, offset, length); err != nil {
+		if err != nil {
 			return err
 		}
 	}

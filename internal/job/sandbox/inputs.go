@@ -73,8 +73,9 @@ func (s *inputStore) replaceInput(files []*sandboxpb.File) (err error) {
 	}
 	if s.reusedName = string(files[0].Name); previousName == "" {
 		s.reusedFile, err = s.createFile(s.reusedName)
-	} else {
-		err = unix.Renameat(s.memory, previousName, s.memory, s.reusedName)
+	} else if s.reusedName != previousName {
+		// A rename would take a lock of the whole kernel.
+		err = errors.Join(unix.Linkat(s.memory, previousName, s.memory, s.reusedName, 0), unix.Unlinkat(s.memory, previousName, 0))
 	}
 	if err != nil {
 		return err

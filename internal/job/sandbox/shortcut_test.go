@@ -74,7 +74,7 @@ func (g interpretedGenerator) generateWord(depth int) string {
 
 func (g interpretedGenerator) generateStatement(depth int) string {
 	word := func() string { return g.generateWord(depth) }
-	switch choice := g.IntN(13); {
+	switch choice := g.IntN(14); {
 	case choice < 3:
 		return g.pick("echo ", "echo ", "echo -n ", "echo -e ") + word() + " " + word()
 	case choice < 5:
@@ -91,6 +91,8 @@ func (g interpretedGenerator) generateStatement(depth int) string {
 		return g.generateStatement(depth-1) + g.pick(" && ", " || ") + g.generateStatement(depth-1)
 	case choice < 11 && depth > 0:
 		return "for " + g.pick("a", "b") + " in " + word() + " " + word() + "; do " + g.generateList(depth-1) + "; done"
+	case choice < 12 && depth > 0:
+		return fmt.Sprintf(g.pick("{ %s; }", "( %s )", "! { %s; }", "! ( %s )", "! grep X | wc -l || { %s; }"), g.generateList(depth-1))
 	}
 	return g.pick("grep -c X", "grep -c A | cat", "head -n 1", "cat | wc -l", "wc -c", "cmp -s - /dev/null", "true", "printenv TZ | wc -c", "set -e", "set -o pipefail", "grep X | wc -l")
 }

@@ -27,7 +27,7 @@ type Host interface {
 	HasEnvironmentVariable(name string) bool
 }
 
-// Interpret runs a command without bash, for as long as it uses only lists, if, for, pipelines of programs, variables, $(...),
+// Interpret runs a command without bash, for as long as it uses only lists, groups, if, for, pipelines of programs, variables, $(...),
 // $((...)), echo, printf and test, and no stage fails. If it returns true, the task has succeeded with bash's output.
 // Otherwise the caller must undo what has run, and run bash, so nothing here handles or reports an error.
 func (c *Command) Interpret(variables Variables, host Host) bool {
@@ -68,8 +68,13 @@ func (i *interpreter) runList(statements []*syntax.Stmt, isTested bool) (status 
 }
 
 func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) int {
-	if i.statementCount++; !i.require(i.statementCount <= maxStatementCount && !statement.Negated && !statement.Background && !statement.Coprocess) {
+	if i.statementCount++; !i.require(i.statementCount <= maxStatementCount && !statement.Background && !statement.Coprocess) {
 		return 0
+	}
+	if statement.Negated {
+		plain := *statement
+		plain.Negated = false
+		return 1 - min(i.runStatement(&plain, true), 1)
 	}
 	switch command := statement.Cmd.(type) {
 	case *syntax.CallExpr:
@@ -87,6 +92,12 @@ func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) int {
 			return status
 		}
 		return i.runStatement(command.Y, isTested)
+	case *syntax.Block:
+		i.require(len(statement.Redirs) == 0)
+		return i.runList(command.Stmts, isTested)
+	case *syntax.Subshell:
+		i.require(len(statement.Redirs) == 0)
+		return i.runSubshell(command.Stmts)
 	case *syntax.IfClause:
 		i.require(len(statement.Redirs) == 0)
 		// An else branch is a clause without a condition.
@@ -103,6 +114,13 @@ func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) int {
 		i.require(false)
 	}
 	return 0
+}
+
+func (i *interpreter) runSubshell(statements []*syntax.Stmt) int {
+	outer := i.assigned
+	defer func() { i.assigned = outer }()
+	i.assigned = maps.Clone(outer)
+	return i.runList(statements, false)
 }
 
 func (i *interpreter) runLoop(loop *syntax.WordIter, body []*syntax.Stmt) (status int) {
@@ -195,10 +213,9 @@ func (i *interpreter) setVariable(name, value string) {
 // substituteCommand returns what the statements print, without its last newlines.
 func (i *interpreter) substituteCommand(substitution *syntax.CmdSubst) string {
 	i.require(!substitution.Backquotes && !substitution.TempFile && !substitution.ReplyVar && len(substitution.Stmts) > 0)
-	outer, output := i.assigned, i.host.GetOutput()
+	output := i.host.GetOutput()
 	start := len(*output)
-	i.assigned = maps.Clone(outer)
-	i.substitutionStatus, i.assigned = i.runList(substitution.Stmts, false), outer
+	i.substitutionStatus = i.runSubshell(substitution.Stmts)
 	if i.needsBash || !i.require(bytes.IndexByte((*output)[start:], 0) < 0) {
 		return ""
 	}

@@ -13,10 +13,11 @@ var (
 	sequentialReaders = strings.Fields(`cat head cut tr sed awk gawk mawk sort uniq grep egrep fgrep zgrep
 		gzip gunzip zcat pigz unpigz bzip2 bzcat xz xzcat zstd zstdcat md5sum sha1sum sha256sum sha512sum cksum`)
 	singleCountPattern = regexp.MustCompile(`^-[lwcm]$`)
-	// nonReaders are builtins that leave stdin alone.
-	nonReaders = strings.Fields(`echo printf true false : test [ set exit`)
+	// nonReaders leave stdin alone.
+	nonReaders = strings.Fields(`echo printf true false : test [ set exit pwd
+		date sleep basename dirname hostname uname nproc id printenv seq expr ls stat mkdir touch`)
 	// inputAliases are ways to reach the input other than reading stdin.
-	inputAliases = []string{InputFileVariable, "/input", "/dev/stdin", "/dev/fd", "/proc", "<&"}
+	inputAliases = []string{InputFileVariable, "/input", "/dev/stdin", "/dev/fd", "/proc/", "<&"}
 )
 
 // ReadsStdinOnce reports whether a pipe can stand in for the input file as the command's stdin: at most

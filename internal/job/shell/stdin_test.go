@@ -13,6 +13,7 @@ func TestReadsStdinOnce(t *testing.T) {
 		"zcat | while read -r line; do wc; done":  true,
 		`n=$(zcat | wc -l); echo "$MOBULA_INPUT"`: true,
 		"wc -l || true":                           true,
+		"date +%s; wc -c":                         true,
 		"wc":                                      false,
 		"head -1; sort":                           false,
 		"(head -1; sort) | uniq":                  false,
