@@ -102,7 +102,10 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 	return copyExtents(ctx, objects, func(ctx context.Context, emit func(Extent) error) error {
 		var rowCount int64
 		skipSize := selection.Offset
-		err := scanRows(ctx, objects.Metadata, selection.Plan.Id, selection.Stage, true, func(rows []*metadatapb.TaskResult) error {
+		scanOutputs := func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error {
+			return objects.Metadata.ScanOutputs(ctx, selection.Plan.Id, selection.Stage, selection.Partition, visit)
+		}
+		err := metadata.ScanWithTimeout(ctx, requestTimeout, scanOutputs, func(rows []*metadatapb.TaskResult) error {
 			rowCount += int64(len(rows))
 			extents, err := selection.listExtents(ctx, objects.Metadata, rows)
 			if err != nil {
@@ -118,6 +121,12 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 			}
 			return nil
 		})
+		if err == nil && GetPartitionCount(selection.Plan, selection.Stage) > 1 {
+			// The scan has skipped rows. They are only ever deleted together with their counts.
+			var counts map[uint32]metadata.PhaseCounts
+			counts, err = objects.Metadata.CountResults(ctx, selection.Plan.Id)
+			rowCount = counts[selection.Stage].Succeeded + counts[selection.Stage].Failed
+		}
 		if err == nil && rowCount != selection.RowCount {
 			err = fmt.Errorf("stage %d of job %s has %d result rows, expected %d", selection.Stage, selection.Plan.Id, rowCount, selection.RowCount)
 		}
@@ -141,24 +150,33 @@ func (s StageRange) listExtents(ctx context.Context, records *metadata.Client, r
 		}
 		extent := Extent{Blob: row.Output.Blob, Length: row.Output.Blob.GetSize(), Source: source}
 		if partitionCount > 1 {
-			result, err := DecodeResult(row)
+			selected, err := s.findPartition(row)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("%s: %w", source, err)
 			}
-			if len(result.PartitionSizes) != partitionCount {
-				return nil, fmt.Errorf("%s has %d partitions, expected %d", source, len(result.PartitionSizes), partitionCount)
-			}
-			for _, size := range result.PartitionSizes[:s.Partition] {
-				extent.Offset += size
-			}
-			extent.Length = result.PartitionSizes[s.Partition]
-			if len(result.PartitionChecksums) == partitionCount {
-				extent.Checksum = result.PartitionChecksums[s.Partition]
-			}
+			extent.Offset, extent.Length, extent.Checksum = selected.GetOffset(), selected.GetLength(), selected.GetChecksum()
 		}
 		extents = append(extents, extent)
 	}
 	return extents, nil
+}
+
+// findPartition returns nil for an empty partition. A row of format version 1 has its index in its body.
+func (s StageRange) findPartition(row *metadatapb.TaskResult) (*metadatapb.OutputRange, error) {
+	if row.Range != nil {
+		if end := row.Range.Offset + row.Range.Length; end > row.Output.Blob.GetSize() {
+			return nil, fmt.Errorf("partition %d ends at byte %d of %d", s.Partition, end, row.Output.Blob.GetSize())
+		}
+		return row.Range, nil
+	}
+	result, err := DecodeResult(row)
+	if err != nil {
+		return nil, err
+	}
+	if expected := GetPartitionCount(s.Plan, s.Stage); len(result.PartitionSizes) != expected {
+		return nil, fmt.Errorf("the index has %d partitions, expected %d", len(result.PartitionSizes), expected)
+	}
+	return metadatapb.FindPartition(metadatapb.EncodePartitions(result.PartitionSizes, result.PartitionChecksums), s.Partition), nil
 }
 
 // listInputExtents returns the pinned inputs that the rows of a pass-through stage stand for.

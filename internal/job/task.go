@@ -168,6 +168,10 @@ func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output
 			result.InputVersion = input.FormatVersion()
 		}
 	}
+	if len(result.PartitionSizes) > 0 {
+		output.Partitions = metadatapb.EncodePartitions(result.PartitionSizes, result.PartitionChecksums)
+		result.PartitionSizes, result.PartitionChecksums = nil, nil
+	}
 	if output.Body, err = result.MarshalVT(); err != nil {
 		return nil, err
 	}
@@ -201,6 +205,9 @@ func DecodeResult(row *metadatapb.TaskResult) (*jobpb.Result, error) {
 	}
 	if err := format.CheckVersion("a job's result", result.FormatVersion); err != nil {
 		return nil, fmt.Errorf("job %s: %w", row.JobId, err)
+	}
+	if len(row.Partitions) > 0 {
+		result.PartitionSizes, result.PartitionChecksums = metadatapb.DecodePartitions(row.Partitions)
 	}
 	return result, nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // resultPageRowCount is the size of the pages that ScanResults visits.
-const resultPageRowCount = 8192
+const resultPageRowCount = 16384
 
 // jobBucketID stands for the bucket in the hash of a job's ID. No bucket has it.
 const jobBucketID = 0
@@ -103,9 +103,16 @@ func (c *Client) CountResults(ctx context.Context, id string) (map[uint32]PhaseC
 
 // ScanResults streams a phase's rows in task order, merged over all shards, in bounded memory.
 func (c *Client) ScanResults(ctx context.Context, jobID string, phase uint32, withOutputs bool, visit func(page []*metadatapb.TaskResult) error) error {
-	query := &metadatapb.Query{Operation: &metadatapb.Query_ScanResults{
-		ScanResults: &metadatapb.ScanResults{JobId: jobID, Phase: phase, WithOutputs: withOutputs},
-	}}
+	return c.scanResults(ctx, &metadatapb.ScanResults{JobId: jobID, Phase: phase, WithOutputs: withOutputs}, visit)
+}
+
+// ScanOutputs is ScanResults with outputs, for a caller that only reads one partition of them. See metadatapb.ScanResults.
+func (c *Client) ScanOutputs(ctx context.Context, jobID string, phase, partition uint32, visit func(page []*metadatapb.TaskResult) error) error {
+	return c.scanResults(ctx, &metadatapb.ScanResults{JobId: jobID, Phase: phase, WithOutputs: true, ReadPartition: &partition}, visit)
+}
+
+func (c *Client) scanResults(ctx context.Context, request *metadatapb.ScanResults, visit func(page []*metadatapb.TaskResult) error) error {
+	query := &metadatapb.Query{Operation: &metadatapb.Query_ScanResults{ScanResults: request}}
 	// Rows of one task under different output keys would be a caller's bug; they must stay visible.
 	m := newMerger(c, query, (*metadatapb.Answer).GetResults, func(first, second *metadatapb.TaskResult) int {
 		if order := bytes.Compare(first.Task, second.Task); order != 0 {

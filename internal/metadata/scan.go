@@ -12,7 +12,7 @@ import (
 )
 
 // maxMergePageRowCount bounds the rows that a merge buffers for one shard in one request.
-const maxMergePageRowCount = 1024
+const maxMergePageRowCount = 2048
 
 // pager reads a scan of one shard page by page. Once a page has given an applied index,
 // later ones need no quorum: they come from any replica that is as current as that.

@@ -1317,6 +1317,7 @@ type Result struct {
 	RemoteInput bool     `protobuf:"varint,4,opt,name=remote_input,json=remoteInput,proto3" json:"remote_input,omitempty"`
 	Failure     *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The index of a shuffle output: the blob is the concatenation of partitions of these sizes.
+	// Since format version 2 it is stored in TaskResult.partitions, with the next field.
 	PartitionSizes []int64 `protobuf:"varint,6,rep,packed,name=partition_sizes,json=partitionSizes,proto3" json:"partition_sizes,omitempty"`
 	// The CRC-32C of each partition, if that saves reducers a read of the whole blob.
 	PartitionChecksums []uint32 `protobuf:"fixed32,7,rep,packed,name=partition_checksums,json=partitionChecksums,proto3" json:"partition_checksums,omitempty"`

@@ -1562,6 +1562,8 @@ type NewResult struct {
 	OutputName string `protobuf:"bytes,7,opt,name=output_name,json=outputName,proto3" json:"output_name,omitempty"`
 	// As in Provenance.
 	InputId *blobpb.WriteID `protobuf:"bytes,8,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	// As in TaskResult.
+	Partitions []byte `protobuf:"bytes,12,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// For a blob with copies: what a Command of its writer would report, and Mutation.placement_epoch.
 	Progress       *Progress `protobuf:"bytes,9,opt,name=progress,proto3" json:"progress,omitempty"`
 	Node           uint32    `protobuf:"fixed32,10,opt,name=node,proto3" json:"node,omitempty"`
@@ -1652,6 +1654,13 @@ func (x *NewResult) GetOutputName() string {
 func (x *NewResult) GetInputId() *blobpb.WriteID {
 	if x != nil {
 		return x.InputId
+	}
+	return nil
+}
+
+func (x *NewResult) GetPartitions() []byte {
+	if x != nil {
+		return x.Partitions
 	}
 	return nil
 }
@@ -2898,7 +2907,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06naming\x18\x05 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12;\n" +
 	"\n" +
 	"provenance\x18\x06 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\xe4\x02\n" +
+	"provenance\"\x84\x03\n" +
 	"\tNewResult\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\fR\x04task\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\bR\x06failed\x12\x12\n" +
@@ -2908,7 +2917,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x03md5\x18\x06 \x01(\fR\x03md5\x12\x1f\n" +
 	"\voutput_name\x18\a \x01(\tR\n" +
 	"outputName\x12/\n" +
-	"\binput_id\x18\b \x01(\v2\x14.mobula.blob.WriteIDR\ainputId\x125\n" +
+	"\binput_id\x18\b \x01(\v2\x14.mobula.blob.WriteIDR\ainputId\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\f \x01(\fR\n" +
+	"partitions\x125\n" +
 	"\bprogress\x18\t \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x12\n" +
 	"\x04node\x18\n" +
 	" \x01(\aR\x04node\x12'\n" +

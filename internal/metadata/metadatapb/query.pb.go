@@ -1009,10 +1009,13 @@ func (x *ListJobs) GetActiveOnly() bool {
 }
 
 type ScanResults struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	WithOutputs   bool                   `protobuf:"varint,3,opt,name=with_outputs,json=withOutputs,proto3" json:"with_outputs,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	JobId       string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase       uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	WithOutputs bool                   `protobuf:"varint,3,opt,name=with_outputs,json=withOutputs,proto3" json:"with_outputs,omitempty"`
+	// The caller only reads this partition of the outputs. The scan leaves out the shuffle outputs in which
+	// it is empty, and the bodies of results. Those of format version 1 are returned whole.
+	ReadPartition *uint32 `protobuf:"varint,4,opt,name=read_partition,json=readPartition,proto3,oneof" json:"read_partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1069,13 @@ func (x *ScanResults) GetWithOutputs() bool {
 		return x.WithOutputs
 	}
 	return false
+}
+
+func (x *ScanResults) GetReadPartition() uint32 {
+	if x != nil && x.ReadPartition != nil {
+		return *x.ReadPartition
+	}
+	return 0
 }
 
 // Lookup is the answer for one key of get_objects.
@@ -1552,11 +1562,13 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\bListJobs\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vactive_only\x18\x02 \x01(\bR\n" +
-	"activeOnly\"]\n" +
+	"activeOnly\"\x9c\x01\n" +
 	"\vScanResults\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12!\n" +
-	"\fwith_outputs\x18\x03 \x01(\bR\vwithOutputs\"d\n" +
+	"\fwith_outputs\x18\x03 \x01(\bR\vwithOutputs\x12*\n" +
+	"\x0eread_partition\x18\x04 \x01(\rH\x00R\rreadPartition\x88\x01\x01B\x11\n" +
+	"\x0f_read_partition\"d\n" +
 	"\x06Lookup\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\"\xf7\x01\n" +
@@ -1747,6 +1759,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_WaitForMutation)(nil),
 		(*Query_ListVersions)(nil),
 	}
+	file_internal_metadata_metadatapb_query_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -948,6 +948,11 @@ func (m *ScanResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadPartition != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReadPartition))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WithOutputs {
 		i--
 		if m.WithOutputs {
@@ -1900,6 +1905,9 @@ func (m *ScanResults) SizeVT() (n int) {
 	}
 	if m.WithOutputs {
 		n += 2
+	}
+	if m.ReadPartition != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReadPartition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4113,6 +4121,26 @@ func (m *ScanResults) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.WithOutputs = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadPartition", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadPartition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7465,6 +7493,26 @@ func (m *ScanResults) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.WithOutputs = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadPartition", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadPartition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

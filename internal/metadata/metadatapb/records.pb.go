@@ -1113,7 +1113,11 @@ type TaskResult struct {
 	// Encoded by package job.
 	Body []byte `protobuf:"bytes,8,opt,name=body,proto3" json:"body,omitempty"`
 	// A scan with outputs sets it if output_key still holds output_blob_id. Only an output without a record is stored here.
-	Output        *Object `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
+	Output *Object `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
+	// The index of a shuffle output. See EncodePartitions.
+	Partitions []byte `protobuf:"bytes,10,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	// Never stored. A scan for a reader sets it in place of partitions and body.
+	Range         *OutputRange `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1215,82 @@ func (x *TaskResult) GetOutput() *Object {
 	return nil
 }
 
+func (x *TaskResult) GetPartitions() []byte {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *TaskResult) GetRange() *OutputRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+// OutputRange is one partition of a shuffle output.
+type OutputRange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// The CRC-32C, or zero.
+	Checksum      uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputRange) Reset() {
+	*x = OutputRange{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputRange) ProtoMessage() {}
+
+func (x *OutputRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
+func (*OutputRange) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OutputRange) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *OutputRange) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *OutputRange) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // OutputNaming gives the keys of a batch's outputs: key_prefix and the output's name. An output
 // without a name of its own has that of its task, with a slash for the first NUL, followed by key_suffix.
 type OutputNaming struct {
@@ -1224,7 +1304,7 @@ type OutputNaming struct {
 
 func (x *OutputNaming) Reset() {
 	*x = OutputNaming{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1316,7 @@ func (x *OutputNaming) String() string {
 func (*OutputNaming) ProtoMessage() {}
 
 func (x *OutputNaming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1329,7 @@ func (x *OutputNaming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputNaming.ProtoReflect.Descriptor instead.
 func (*OutputNaming) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutputNaming) GetBucketId() uint64 {
@@ -1374,7 +1454,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body\"\xaf\x02\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\"\x83\x03\n" +
 	"\n" +
 	"TaskResult\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
@@ -1386,7 +1466,16 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"output_key\x18\x06 \x01(\tR\toutputKey\x12:\n" +
 	"\x0eoutput_blob_id\x18\a \x01(\v2\x14.mobula.blob.WriteIDR\foutputBlobId\x12\x12\n" +
 	"\x04body\x18\b \x01(\fR\x04body\x12/\n" +
-	"\x06output\x18\t \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"i\n" +
+	"\x06output\x18\t \x01(\v2\x17.mobula.metadata.ObjectR\x06output\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\n" +
+	" \x01(\fR\n" +
+	"partitions\x122\n" +
+	"\x05range\x18\v \x01(\v2\x1c.mobula.metadata.OutputRangeR\x05range\"Y\n" +
+	"\vOutputRange\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"i\n" +
 	"\fOutputNaming\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +
@@ -1406,7 +1495,7 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_records_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*BucketRef)(nil),         // 0: mobula.metadata.BucketRef
 	(*Pair)(nil),              // 1: mobula.metadata.Pair
@@ -1423,34 +1512,36 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*PinnedObject)(nil),      // 12: mobula.metadata.PinnedObject
 	(*Job)(nil),               // 13: mobula.metadata.Job
 	(*TaskResult)(nil),        // 14: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),      // 15: mobula.metadata.OutputNaming
-	(clusterpb.Versioning)(0), // 16: mobula.cluster.Versioning
-	(*blobpb.WriteID)(nil),    // 17: mobula.blob.WriteID
-	(*blobpb.Blob)(nil),       // 18: mobula.blob.Blob
+	(*OutputRange)(nil),       // 15: mobula.metadata.OutputRange
+	(*OutputNaming)(nil),      // 16: mobula.metadata.OutputNaming
+	(clusterpb.Versioning)(0), // 17: mobula.cluster.Versioning
+	(*blobpb.WriteID)(nil),    // 18: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),       // 19: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	16, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
-	17, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
+	17, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	18, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
 	1,  // 2: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
 	1,  // 3: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
 	2,  // 4: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
 	3,  // 5: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	18, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	19, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
 	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
 	6,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
 	4,  // 9: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	18, // 10: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	19, // 10: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
 	2,  // 11: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
 	0,  // 12: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
 	0,  // 13: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
 	5,  // 14: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	17, // 15: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	18, // 15: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
 	5,  // 16: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 17: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -1464,7 +1555,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

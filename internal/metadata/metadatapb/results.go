@@ -8,7 +8,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 )
 
-// PeekResultTask returns the task of an encoded NewResult, which is its first field. It returns nil for a malformed one.
+// PeekResultTask returns the task of an encoded NewResult or element of a ResultRow, which is its first field. It returns nil for a malformed one.
 func PeekResultTask(encoded []byte) []byte {
 	_, _, tagSize := protowire.ConsumeTag(encoded)
 	task, _ := protowire.ConsumeBytes(encoded[max(0, tagSize):])

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -18,12 +19,19 @@ type resultMerge struct {
 	request   *metadatapb.ScanResults
 	afterTask []byte
 
-	candidates    []*metadatapb.TaskResult
+	candidates    []resultCandidate
 	candidateSize int
 	// lastTask is set once the candidates fill a page, and is then the last task that can be in it.
 	lastTask []byte
 	// rows has the first and last task of each row that has been read.
 	rows [][2][]byte
+}
+
+// resultCandidate is an encoded TaskResult. Only those that remain in the page are decoded.
+type resultCandidate struct {
+	task, encoded []byte
+	// naming is nil for a row of format version 1.
+	naming *metadatapb.OutputNaming
 }
 
 func (q *queryRun) scanResults(request *metadatapb.ScanResults) {
@@ -53,7 +61,8 @@ func (q *queryRun) scanResults(request *metadatapb.ScanResults) {
 	if merge.trimCandidates(); merge.lastTask != nil {
 		q.answer.Cursor = merge.encodeCursor()
 	}
-	if q.answer.Results = merge.candidates; request.WithOutputs {
+	q.answer.Results = merge.decodeCandidates(prefix)
+	if request.WithOutputs {
 		q.addOutputs()
 	}
 }
@@ -65,31 +74,58 @@ func (m *resultMerge) isBeyondPage(task []byte) bool {
 func (m *resultMerge) addRow(key, value []byte) {
 	var row metadatapb.ResultRow
 	if m.recordDecodeError(key, row.UnmarshalVTUnsafe(value)); len(row.Results) == 0 {
-		m.addCandidate(decodeRow[metadatapb.TaskResult](&m.rowReader, key, value), len(value))
+		m.addCandidate(resultCandidate{task: decodeRow[metadatapb.TaskResult](&m.rowReader, key, value).Task, encoded: bytes.Clone(value)})
 		return
 	}
-	decodeResult := func(position int) *metadatapb.TaskResult {
-		return decodeRow[metadatapb.TaskResult](&m.rowReader, key, row.Results[position])
+	getTask := func(position int) []byte { return metadatapb.PeekResultTask(row.Results[position]) }
+	m.rows = append(m.rows, [2][]byte{bytes.Clone(getTask(0)), bytes.Clone(getTask(len(row.Results) - 1))})
+	naming := &metadatapb.OutputNaming{
+		BucketId: row.Naming.GetBucketId(), KeyPrefix: strings.Clone(row.Naming.GetKeyPrefix()), KeySuffix: strings.Clone(row.Naming.GetKeySuffix()),
 	}
-	m.rows = append(m.rows, [2][]byte{decodeResult(0).Task, decodeResult(len(row.Results) - 1).Task})
-	position := sort.Search(len(row.Results), func(position int) bool { return bytes.Compare(decodeResult(position).Task, m.afterTask) > 0 })
-	for ; position < len(row.Results); position++ {
-		result := decodeResult(position)
-		if m.isBeyondPage(result.Task) {
-			return
+	position := sort.Search(len(row.Results), func(position int) bool { return bytes.Compare(getTask(position), m.afterTask) > 0 })
+	for ; position < len(row.Results) && !m.isBeyondPage(getTask(position)); position++ {
+		if !m.isEmptyForReader(row.Results[position]) {
+			encoded := bytes.Clone(row.Results[position])
+			m.addCandidate(resultCandidate{metadatapb.PeekResultTask(encoded), encoded, naming})
+		}
+	}
+}
+
+func (m *resultMerge) isEmptyForReader(encoded []byte) bool {
+	if m.request.ReadPartition == nil {
+		return false
+	}
+	index := metadatapb.PeekPartitions(encoded)
+	return index != nil && metadatapb.FindPartition(index, *m.request.ReadPartition) == nil
+}
+
+// decodeCandidates returns the candidates with the fields that their rows leave out. prefix names the rows in an error.
+func (m *resultMerge) decodeCandidates(prefix []byte) []*metadatapb.TaskResult {
+	storage, results := make([]metadatapb.TaskResult, len(m.candidates)), make([]*metadatapb.TaskResult, len(m.candidates))
+	var key []byte
+	for position, candidate := range m.candidates {
+		result := &storage[position]
+		results[position] = result
+		if m.recordDecodeError(prefix, result.UnmarshalVTUnsafe(candidate.encoded)); candidate.naming == nil {
+			continue
 		}
 		if result.JobId, result.Phase = m.request.JobId, m.request.Phase; result.OutputBlobId != nil {
-			result.OutputBucketId, result.OutputKey = row.Naming.GetBucketId(), string(row.Naming.AppendOutputKey(nil, result.Task, result.OutputKey))
+			key = candidate.naming.AppendOutputKey(key[:0], result.Task, result.OutputKey)
+			result.OutputBucketId, result.OutputKey = candidate.naming.BucketId, string(key)
 		}
 		if !m.request.WithOutputs {
 			result.Output = nil
 		}
-		m.addCandidate(result, len(row.Results[position]))
+		if m.request.ReadPartition != nil {
+			result.Range = metadatapb.FindPartition(result.Partitions, *m.request.ReadPartition)
+			result.JobId, result.Body, result.Partitions = "", nil, nil
+		}
 	}
+	return results
 }
 
-func (m *resultMerge) addCandidate(result *metadatapb.TaskResult, size int) {
-	m.candidates, m.candidateSize = append(m.candidates, result), m.candidateSize+size
+func (m *resultMerge) addCandidate(candidate resultCandidate) {
+	m.candidates, m.candidateSize = append(m.candidates, candidate), m.candidateSize+len(candidate.encoded)
 	if len(m.candidates) >= 2*m.getPageLimit() || m.candidateSize >= 2*maxPageSize {
 		m.trimCandidates()
 	}
@@ -97,11 +133,11 @@ func (m *resultMerge) addCandidate(result *metadatapb.TaskResult, size int) {
 
 // trimCandidates sorts the candidates, and keeps those that fit in a page.
 func (m *resultMerge) trimCandidates() {
-	slices.SortFunc(m.candidates, func(first, second *metadatapb.TaskResult) int { return bytes.Compare(first.Task, second.Task) })
+	slices.SortFunc(m.candidates, func(first, second resultCandidate) int { return bytes.Compare(first.task, second.task) })
 	m.rowCount, m.pageSize = 0, 0
-	for position, result := range m.candidates {
-		if m.countRow(result.SizeVT()); m.isPageFull() {
-			m.candidates, m.lastTask = m.candidates[:position+1], result.Task
+	for position, candidate := range m.candidates {
+		if m.countRow(len(candidate.encoded)); m.isPageFull() {
+			m.candidates, m.lastTask = m.candidates[:position+1], candidate.task
 			break
 		}
 	}

@@ -116,7 +116,7 @@ func (w *batchApplier) applyResult(result *metadatapb.NewResult, getObject func(
 	if w.committed.contains(result.Ordinal) {
 		return metadatapb.Code_CODE_RESULT_EXISTS
 	}
-	stored := metadatapb.TaskResult{Task: result.Task, Failed: result.Failed, Body: result.Body}
+	stored := metadatapb.TaskResult{Task: result.Task, Failed: result.Failed, Body: result.Body, Partitions: result.Partitions}
 	if w.request.NeedsRecord(result) {
 		if code := w.putOutput(result, getObject); code != metadatapb.Code_CODE_OK {
 			return code

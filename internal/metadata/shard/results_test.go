@@ -103,6 +103,29 @@ func TestScanMergesOverlappingRowsOfBothFormats(t *testing.T) {
 	}
 }
 
+func TestScanForAReaderSkipsEmptyPartitions(t *testing.T) {
+	w := newBatchWriter(t)
+	var expected, actual []string
+	for remainder := range 3 {
+		var results []*metadatapb.NewResult
+		for number := remainder; number < 300; number += 3 {
+			result := newResult(number)
+			result.Partitions, results = metadatapb.EncodePartitions([]int64{1, int64(number % 7 / 6)}, nil), append(results, result)
+		}
+		require.Nil(t, w.sendMutation(encodeBatch(results...)))
+	}
+	for number := 6; number < 300; number += 7 {
+		expected = append(expected, fmt.Sprint(formatTask(number), 1, 1))
+	}
+	scan := &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: "job", ReadPartition: new(uint32(1))}}
+	for _, page := range w.runQuery(&metadatapb.Query{Limit: 5, Operation: scan}) {
+		for _, result := range page.Results {
+			actual = append(actual, fmt.Sprint(result.Task, result.Range.Offset, result.Range.Length))
+		}
+	}
+	require.Equal(t, expected, actual)
+}
+
 func TestIntermediateInlineOutputHasNoRecord(t *testing.T) {
 	w, batch := newBatchWriter(t), newBatch(7)
 	batch.GetCommitBatch().Provenance = nil
@@ -162,6 +185,37 @@ func BenchmarkApplyResults(b *testing.B) {
 			}
 			require.NoError(b, w.database.Flush())
 			b.ReportMetric(float64((readCPUTime(b)-start).Nanoseconds())/1000/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
+
+// BenchmarkScanResults reads a shard's 12,500 shuffle outputs, each of which has one line, as one of several reducers.
+func BenchmarkScanResults(b *testing.B) {
+	const resultCount = 12_500
+	for _, reducerCount := range []int{1, 16, 256} {
+		w := newBatchWriter(b)
+		numbers := rand.Perm(resultCount)
+		slices.SortStableFunc(numbers, func(first, second int) int { return first/4096 - second/4096 })
+		for chunk := range slices.Chunk(numbers, 128) {
+			var results []*metadatapb.NewResult
+			for _, number := range slices.Sorted(slices.Values(chunk)) {
+				result, sizes := newResult(number), make([]int64, reducerCount)
+				sizes[number%reducerCount] = result.Blob.Size
+				result.Partitions, results = metadatapb.EncodePartitions(sizes, nil), append(results, result)
+			}
+			batch := encodeBatch(results...)
+			batch.GetCommitBatch().Provenance = nil
+			require.Nil(b, w.sendMutation(batch))
+		}
+		b.Run(fmt.Sprint(reducerCount, "-reducers"), func(b *testing.B) {
+			scan := &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: "job", WithOutputs: true, ReadPartition: new(uint32(0))}}
+			start := readCPUTime(b)
+			for b.Loop() {
+				for _, page := range w.runQuery(&metadatapb.Query{Limit: 1150, Operation: scan}) {
+					encodeMessage(b, page)
+				}
+			}
+			b.ReportMetric(float64((readCPUTime(b)-start).Nanoseconds())/float64(b.N*resultCount), "cpu-ns/result")
 		})
 	}
 }
