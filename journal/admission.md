@@ -61,3 +61,11 @@ knows of no replica that keeps up. Requests that may be waiting for credit are n
 
 Copies of small blobs keep their own hedge, after three times the mean latency. That already adds nothing in a general overload, and a budget would be wrong there:
 a stalled disk that answers pings can need a hedge for a third of all writes.
+
+## Small batches, and an overload by users
+
+Batches of up to 32 results at first passed without waiting, for the sake of small jobs. But a hundred jobs at once send only such batches, and each costs a
+log entry. They now wait too, in a level of their own that larger work cannot overdraw, and every request is charged for its entry.
+
+With all metadata processes of 16 shards on one core, 12,000 writes a second were offered for 20 s, far above capacity. Another client's p99 was 1.4 s
+meanwhile, with 10% refused. No election happened. Its p99 was 555 ms in the first 2 s afterwards, and 74 ms in the next 2 s, against 98 ms before (one run).

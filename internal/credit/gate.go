@@ -29,19 +29,24 @@ type Gate struct {
 	mutex sync.Mutex
 	controller
 	intervalEnd time.Time
-	// balance is the credit at balanceTime. Work starts unless it is negative, and may overdraw it.
-	balance     float64
+	levels      [levelCount]level
 	balanceTime time.Time
 	// inFlightCost is bounded by the rate times the target latency, so a queue stops new work before the controller has seen it.
 	inFlightCost float64
 	lastBaseline time.Duration
-	// queues holds each class's waiting work, oldest first.
-	queues [classCount][]*waiter
-	timer  *time.Timer
+	timer        *time.Timer
+}
+
+// level is one priority. Its work is charged to it and to all later levels, which therefore get what it leaves.
+type level struct {
+	// balance is the credit at balanceTime. Work starts unless it is negative, and may overdraw it.
+	balance float64
+	// queue holds the waiting work, oldest first.
+	queue []*waiter
 }
 
 type waiter struct {
-	cost     uint32
+	cost     float64
 	deadline time.Time
 	admitted chan struct{}
 }
@@ -63,7 +68,9 @@ func (g *Gate) advanceTime() (now time.Time) {
 		}
 		g.intervalEnd = now.Add(controlInterval - elapsed%controlInterval)
 	}
-	g.balance = min(g.balance+g.rate*now.Sub(g.balanceTime).Seconds(), g.rate*controlInterval.Seconds())
+	for index := range g.levels {
+		g.levels[index].balance = min(g.levels[index].balance+g.rate*now.Sub(g.balanceTime).Seconds(), g.rate*controlInterval.Seconds())
+	}
 	g.balanceTime = now
 	return now
 }
@@ -96,18 +103,13 @@ func (g *Gate) RecordPeerCongestion() {
 
 // Acquire returns once work may start, and Release must then follow. It fails only if ctx ends.
 func (g *Gate) Acquire(ctx context.Context, work Work) error {
-	if work.Class == User {
+	if !work.MayWait() {
 		return nil
 	}
 	g.mutex.Lock()
-	start := g.advanceTime()
-	if !work.MayWait() {
-		g.chargeCost(work.Cost)
-		g.mutex.Unlock()
-		return nil
-	}
-	w := &waiter{cost: work.Cost, deadline: start.Add(MaxWait), admitted: make(chan struct{})}
-	g.queues[work.Class] = append(g.queues[work.Class], w)
+	start, own := g.advanceTime(), &g.levels[work.getLevel()]
+	w := &waiter{cost: work.getTotalCost(), deadline: start.Add(MaxWait), admitted: make(chan struct{})}
+	own.queue = append(own.queue, w)
 	g.admitWaiters(start)
 	g.mutex.Unlock()
 	select {
@@ -117,11 +119,11 @@ func (g *Gate) Acquire(ctx context.Context, work Work) error {
 	case <-ctx.Done():
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		position := slices.Index(g.queues[work.Class], w)
+		position := slices.Index(own.queue, w)
 		if position < 0 {
 			return nil // It has been admitted meanwhile.
 		}
-		g.queues[work.Class] = slices.Delete(g.queues[work.Class], position, position+1)
+		own.queue = slices.Delete(own.queue, position, position+1)
 		return ctx.Err()
 	}
 }
@@ -131,39 +133,39 @@ func (g *Gate) Release(work Work) {
 	if work.MayWait() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		g.inFlightCost -= float64(work.Cost)
+		g.inFlightCost -= work.getTotalCost()
 		g.admitWaiters(g.advanceTime())
 	}
 }
 
-func (g *Gate) hasCredit() bool {
-	return g.balance >= 0 && g.inFlightCost < g.rate*(g.lastBaseline+g.maxQueueDelay).Seconds()
+func (g *Gate) hasCredit(index int) bool {
+	return g.levels[index].balance >= 0 && (index == smallLevel || g.inFlightCost < g.rate*(g.lastBaseline+g.maxQueueDelay).Seconds())
 }
 
-// chargeCost limits the debt to what minRate repays within MaxWait.
-func (g *Gate) chargeCost(cost uint32) {
-	g.usedCost += float64(cost)
-	g.balance = max(g.balance-float64(cost), -minRate*MaxWait.Seconds())
+// chargeCost limits a debt to what minRate repays within MaxWait.
+func (g *Gate) chargeCost(index int, cost float64) {
+	g.usedCost, g.inFlightCost = g.usedCost+cost, g.inFlightCost+cost
+	for ; index < levelCount; index++ {
+		g.levels[index].balance = max(g.levels[index].balance-cost, -minRate*MaxWait.Seconds())
+	}
 }
 
 // admitWaiters starts the work that has credit or is overdue, and schedules its next call. The caller holds mutex.
 func (g *Gate) admitWaiters(now time.Time) {
-	hasWaiters := false
-	for class, queue := range g.queues {
-		for len(queue) > 0 && (g.hasCredit() || !now.Before(queue[0].deadline)) {
-			g.chargeCost(queue[0].cost)
-			g.inFlightCost += float64(queue[0].cost)
-			close(queue[0].admitted)
-			queue = queue[1:]
+	hasWaiters, delay := false, controlInterval
+	for index := range g.levels {
+		l := &g.levels[index]
+		for len(l.queue) > 0 && (g.hasCredit(index) || !now.Before(l.queue[0].deadline)) {
+			g.chargeCost(index, l.queue[0].cost)
+			close(l.queue[0].admitted)
+			l.queue = l.queue[1:]
 		}
-		g.queues[class], hasWaiters = queue, hasWaiters || len(queue) > 0
+		if hasWaiters = hasWaiters || len(l.queue) > 0; len(l.queue) > 0 && l.balance < 0 {
+			delay = min(time.Duration(-l.balance/g.rate*float64(time.Second))+time.Microsecond, delay)
+		}
 	}
 	if !hasWaiters {
 		return
-	}
-	delay := controlInterval
-	if g.balance < 0 {
-		delay = min(time.Duration(-g.balance/g.rate*float64(time.Second))+time.Microsecond, delay)
 	}
 	if g.timer != nil {
 		g.timer.Reset(delay)

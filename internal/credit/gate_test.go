@@ -21,8 +21,9 @@ const (
 
 // testHost is one first-in-first-out processor behind a Gate, in simulated time.
 type testHost struct {
-	gate     *Gate
-	baseline Baseline
+	gate      *Gate
+	baseline  Baseline
+	batchCost uint32
 
 	mutex         sync.Mutex
 	busyUntil     time.Time
@@ -31,7 +32,9 @@ type testHost struct {
 	userLatencies []time.Duration
 }
 
-func newTestHost() *testHost { return &testHost{gate: NewGate(0), roundTrip: testRoundTrip} }
+func newTestHost() *testHost {
+	return &testHost{gate: NewGate(0), roundTrip: testRoundTrip, batchCost: batchCost}
+}
 
 func (h *testHost) runWrite(ctx context.Context, work Work) {
 	if h.gate.Acquire(ctx, work) != nil {
@@ -40,6 +43,9 @@ func (h *testHost) runWrite(ctx context.Context, work Work) {
 	start := time.Now()
 	h.mutex.Lock()
 	h.busyUntil = start.Add(max(h.busyUntil.Sub(start), 0) + time.Duration(work.Cost)*costDuration)
+	if work.MayWait() {
+		h.busyUntil = h.busyUntil.Add(requestCost * costDuration)
+	}
 	latency := h.busyUntil.Sub(start) + h.roundTrip
 	h.mutex.Unlock()
 	time.Sleep(latency)
@@ -63,7 +69,7 @@ func (h *testHost) runLoad(t *testing.T, duration time.Duration, userShare float
 		for range count {
 			requests.Go(func() {
 				for ctx.Err() == nil {
-					h.runWrite(ctx, Work{class, batchCost})
+					h.runWrite(ctx, Work{class, h.batchCost})
 				}
 			})
 		}
@@ -93,6 +99,19 @@ func TestJobTakesWhatUsersLeave(t *testing.T) {
 			require.Greater(t, float64(rates[Job]), 0.8*(1-userShare)*float64(hostRate))
 		})
 	}
+}
+
+func TestManySmallBatchesYieldToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newTestHost()
+		host.batchCost = 2
+		host.runLoad(t, time.Second, 0.5, nil)
+		host.runLoad(t, 3*time.Second, 0.5, map[Class]int{Job: 1000})
+		p99, rates := host.runLoad(t, 10*time.Second, 0.5, map[Class]int{Job: 1000})
+		t.Logf("p99 %v, rates %v", p99, rates)
+		require.Less(t, p99, 5*testRoundTrip)
+		require.Positive(t, rates[Job])
+	})
 }
 
 // A hypervisor or a garbage collector stalls a host that has capacity to spare, and slowing the job would not help.

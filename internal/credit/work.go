@@ -25,11 +25,27 @@ type Work struct {
 	Cost  uint32
 }
 
-// maxSmallCost bounds the work that is charged without waiting, so that a small job never queues behind a large one.
-const maxSmallCost = 32
+const (
+	// requestCost is added to each request's cost, for its log entry and packets.
+	requestCost = 16
+	// Work of up to maxSmallCost goes first, so that a small job never queues behind a large one.
+	maxSmallCost = 32
+	// The levels are small work, and then the other work of each class.
+	smallLevel = 0
+	levelCount = int(classCount)
+)
 
 // MayWait reports whether a Gate can delay the work.
-func (w Work) MayWait() bool { return w.Class != User && w.Class < classCount && w.Cost > maxSmallCost }
+func (w Work) MayWait() bool { return w.Class != User && w.Class < classCount }
+
+func (w Work) getLevel() int {
+	if w.Cost <= maxSmallCost {
+		return smallLevel
+	}
+	return int(w.Class)
+}
+
+func (w Work) getTotalCost() float64 { return float64(w.Cost) + requestCost }
 
 type contextKey struct{}
 
