@@ -2,11 +2,14 @@ package invocation
 
 import (
 	"context"
+	"errors"
 	"net"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/rawtcp"
 )
 
 type connectionKey struct{}
@@ -30,15 +33,10 @@ func inspectConnection(connection syscall.RawConn) (isOpen bool, silence time.Du
 	if connection == nil {
 		return true, 0
 	}
-	var info *unix.TCPInfo
-	var infoErr error
-	if err := connection.Control(func(descriptor uintptr) {
-		info, infoErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	}); err != nil {
-		return false, 0
-	}
-	if infoErr != nil { // The socket is not TCP.
-		return true, 0
+	info, err := rawtcp.GetInfo(connection)
+	if err != nil {
+		_, isOtherProtocol := errors.AsType[syscall.Errno](err)
+		return isOtherProtocol, 0
 	}
 	return info.State == unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv) * time.Millisecond
 }

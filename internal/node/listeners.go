@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rawtcp"
 )
 
 // runListener runs serve in the background. Its error stops the node.
@@ -33,6 +34,9 @@ func (n *Node) openListeners() (err error) {
 	}
 	if n.config.HTTPListener, err = n.openListener(n.config.HTTPListener, n.config.HTTPListenAddress); err != nil {
 		return fmt.Errorf("HTTP listener: %w", err)
+	}
+	if n.config.usesRawTCP() {
+		n.config.HTTPListener = rawtcp.WrapListener(n.config.HTTPListener)
 	}
 	plainListener, scheme := n.config.HTTPListener, "https"
 	if err := n.secureHTTPListener(); err != nil {
@@ -64,3 +68,6 @@ type onceClosedListener struct {
 }
 
 func (l *onceClosedListener) Close() error { return l.closeOnce() }
+
+// usesRawTCP is false for a node that blocks on its disk: it needs the runtime's monitor thread to be awake, and gained nothing under load.
+func (c *Config) usesRawTCP() bool { return c.countSyncingRoles() == 0 }

@@ -157,7 +157,7 @@ func (n *Node) createMember() error {
 		ID: rpc.ComputeNodeID(n.config.Name), Name: n.config.Name, Site: n.config.Site,
 		Address: n.config.resolveAdvertiseAddress(n.clusterConfig, n.config.Listener),
 	}
-	n.transport = rpc.NewTransport(rpc.Config{Self: self, GetTLS: certificates.GetConfig, Dial: dial, Logger: n.logger})
+	n.transport = rpc.NewTransport(rpc.Config{Self: self, GetTLS: certificates.GetConfig, Dial: dial, Logger: n.logger, UsesRawTCP: n.config.usesRawTCP()})
 	n.addCloser(n.transport.Close)
 	n.Member, err = cluster.NewMember(cluster.MemberConfig{
 		Cluster: n.clusterConfig, Transport: n.transport, Address: self.Address, Roles: n.config.Roles, Logger: n.logger,

@@ -45,7 +45,7 @@ func (t *Transport) Serve(listener net.Listener) error {
 }
 
 func (t *Transport) serveConnection(connection net.Conn) {
-	stream := newStream(connection)
+	stream := t.newStream(connection)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	period := t.history.Load()
 	own := greeting{Version: protocolVersion, Peer: t.config.Self, History: period.History}

@@ -11,7 +11,7 @@ func TestOnlyMonitoredCallsAndLongSilenceCausePings(t *testing.T) {
 	countTicksUntilPing := func(isUnmonitored bool) (tickCount int) {
 		transport := &Transport{ctx: t.Context()}
 		c := newOutboundConnection(transport.addPeer(Peer{ID: 1}), Control, nil)
-		c.stream.Store(newStream(nil))
+		c.stream.Store(new(Transport).newStream(nil))
 		_, err := c.startCall(frameHeader{}, isUnmonitored, &Empty{}, func([]byte, error) {})
 		require.NoError(t, err)
 		for sleepTicks := 1; c.pingTicks == 0; {

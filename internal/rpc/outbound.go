@@ -70,8 +70,8 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 	}
 	if peer.ID == transport.config.Self.ID {
 		clientEnd, serverEnd := net.Pipe()
-		go transport.serveStream(newStream(serverEnd), peer.ID)
-		return newStream(clientEnd), nil
+		go transport.serveStream(transport.newStream(serverEnd), peer.ID)
+		return transport.newStream(clientEnd), nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
@@ -79,7 +79,7 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := newStream(connection)
+	stream := transport.newStream(connection)
 	period := transport.history.Load()
 	own := greeting{Version: protocolVersion, Peer: transport.config.Self, Class: c.class, History: period.History}
 	received, err := stream.performHandshake(ctx, tls.Client(stream.socket, transport.config.GetTLS()), own)

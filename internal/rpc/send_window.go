@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/rawtcp"
 )
 
 // initialWindowSegments is TCP_INIT_CWND.
@@ -29,17 +31,14 @@ func (t *Transport) GetSendWindow(id NodeID, class Class) int {
 	if stream == nil {
 		return math.MaxInt
 	}
-	window := math.MaxInt
 	if socket, hasDescriptor := stream.socket.Conn.(syscall.Conn); hasDescriptor {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { // A closed connection has no window.
-				if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					window = computeSendWindow(info, restartsIdleConnections())
-				}
-			})
+			if info, err := rawtcp.GetInfo(raw); err == nil {
+				return computeSendWindow(&info, restartsIdleConnections())
+			}
 		}
 	}
-	return window
+	return math.MaxInt
 }
 
 // computeSendWindow anticipates the restart of RFC 5681, section 4.1, which the kernel applies only at the next send.

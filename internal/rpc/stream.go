@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/rawtcp"
 )
 
 const (
@@ -76,7 +78,10 @@ type greeting struct {
 	History History
 }
 
-func newStream(connection net.Conn) *stream {
+func (t *Transport) newStream(connection net.Conn) *stream {
+	if t.config.UsesRawTCP {
+		connection = rawtcp.Wrap(connection)
+	}
 	s := &socket{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferSize)}
 	return &stream{socket: s, plaintext: s, frames: frameReader{source: s}}
 }

@@ -73,6 +73,8 @@ type Config struct {
 	// Dial opens a TCP connection to a peer. The default dials peer.Address.
 	Dial   func(ctx context.Context, peer Peer) (net.Conn, error)
 	Logger *slog.Logger
+	// UsesRawTCP passes each connection through rawtcp.Wrap.
+	UsesRawTCP bool
 }
 
 // Transport is a node's server and its pool of client connections.
