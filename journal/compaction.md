@@ -8,16 +8,18 @@ Flushes and compactions are now logged at debug level, write stalls as warnings,
 
 ## The guess was right
 
-`BenchmarkCompactionLatency` in `internal/consensus`: one host with 8 single-voter groups on four reserved cores, 60,000 rows of 250 bytes a second for 30 s, 8 MiB memtables, tmpfs. One run each.
+`BenchmarkCompactionLatency` in `internal/consensus`: one host with 8 single-voter groups on four cores of an otherwise idle machine, 60,000 rows of 250 bytes a second for 30 s, 8 MiB memtables, ext4.
+Three alternating runs of commits 9dcabc8 and e04c06e. Their CPU times were within 5% of each other.
 
 | | Share of requests | p50 ms | p99 ms |
 | --- | --- | --- | --- |
-| Before, sent while up to 3 tables were being written | 96% | 0.24 | 5.5 |
-| Before, sent while 4 or more were | 4% | 67 | 210 |
-| Before, all | | 0.25 | 102 |
-| With one slot for flushes and one for compactions | | 0.29 | 4.2 |
+| Before, sent while up to 3 tables were being written | 96 to 97% | 0.7 | 4.1, 4.4, 3.7 |
+| Before, sent while 4 or more were | 3 to 4% | 35 to 40 | 107, 154, 111 |
+| Before, all | | 0.7 to 0.8 | 55, 66, 50 |
+| With one slot for flushes and one for compactions | | 0.7 to 0.8 | 3.2, 3.4, 2.8 |
 
-On a disk that other work was using heavily, the same pair gave 104 and 117 ms, with the same split before (15 and 158 ms). So the slots remove the contention for cores, and not that for a busy disk.
+That shows the mechanism on one host. How much of the p99 on 300 nodes it explains was not measured by itself.
+On a disk that other work was using heavily, one run of the same pair gave 104 and 117 ms, with the same split before (15 and 158 ms). So the slots remove the contention for cores, and not that for a busy disk.
 
 | Option | Verdict |
 | --- | --- |

@@ -38,10 +38,13 @@ All reasoned; the last two were built, and complement each other.
 - **IDs.** A separate "restore" command in the control group would leave a gap in which a running gateway could create a bucket. The map instead
   jumps to a version derived from the epoch, in the entry that starts the epoch's first term.
 
-## A mistake
+## Mistakes
 
 The first renewal loop only repeated the groups that had not answered. While one group had no quorum, the others were never reported again, so a promoted
 control replica waited for marks for ever. The existing test of a forced site removal found it.
+
+The simulation found a second one. A replica that had been removed from a running group logged a loss, because marks were newer than its last survey. It stopped nothing. A loss is now reported only
+with replies from a majority, none of which has a leader.
 
 ## Evidence
 

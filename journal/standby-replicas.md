@@ -39,6 +39,15 @@ So the stall is no shorter, and the gain is only the longer tolerance. The libra
 The first ranking put the other site's standby first. It lacked the last entries, lost to the lease holder, and took over in a second change 2 s later. The holder now comes first.
 On a local cluster of 16 shards on four cores at 1,000 PUT/s, a killed or paused metadata node stalled writes for 1.07 to 1.15 s, with no failed request (three runs).
 
+At 15,000 PUT/s of 4 KiB, on a local cluster of 16 shards on an otherwise idle 32-core machine, with one metadata node killed or paused. Three alternating runs; the second row includes all other changes up to its commit.
+
+| Longest stall, ms | Killed | Paused | Elections in a run |
+| --- | --- | --- | --- |
+| Version 1 | 1,302 (2,168 requests not sent), 966, 994 | 1,145, 1,010, 1,055 | 4 to 6 |
+| Commit fcb6293 | 984, 968, 1,000 | 988, 983, 1,019 | 3 to 4 |
+
+That is the lease. The longer stalls of six saturated servers did not appear here, and were not measured again. With the whole cluster on four cores and 8,192 requests in flight, neither version held an election (one run each).
+
 ## Switches
 
 `--no-commit-notices` and `--no-read-leases` were removed in commit 985db50, and its parent has both. `test/model/combined.pml` checks leases, notices and one restart together (4.7 million states), with time left to `leases.pml`.
