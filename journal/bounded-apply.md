@@ -43,7 +43,7 @@ format 2 ends that, also for pins that format 1 stored. The shard's model test u
 | Holds tested for each mutation | Unbounded, with their globs | 1,024, by filter |
 | Ending a hold | Queued holds x waiters x holds | Holds x waiters, at most 262,144; past that the shard answers "overloaded" |
 | Expiring holds | All in one entry | One for each entry |
-| Staged and deferred writes | 16,384 and 32,768 | Unchanged |
+| Staged and deferred writes | 16,384 and 32,768 | The same, and 32,768 for the parts and results of the deferred ones |
 
 Queries still evaluate globs. A page of a pin's scan ends after 100 ms, and so does the search for each selector's first match,
 which had no bound and no way to stop.

@@ -18,7 +18,7 @@ import (
 // across shards, and a mutation's youngest blocker never gets younger, which excludes starvation.
 
 const (
-	// maxDeferredCount bounds the mutations that wait for holds.
+	// maxDeferredCount bounds the mutations that wait for holds, and their results and parts, all of which one entry may apply.
 	maxDeferredCount = 1 << 15
 	// maxHoldCount bounds the holds, each of which is tested against every mutation.
 	maxHoldCount = 1024
@@ -56,10 +56,19 @@ func (m *Machine) listHolds() []Hold {
 }
 
 func (m *Machine) loadDeferred() {
-	m.deferred = nil
+	m.deferred, m.deferredItemCount = nil, 0
 	m.scanPrefix([]byte{tableDeferred}, func(key, value []byte) {
-		m.deferred = append(m.deferred, deferredMutation{parseNumber(key), decodeRow[metadatapb.Mutation](&m.rowReader, key, value)})
+		m.addDeferred(parseNumber(key), decodeRow[metadatapb.Mutation](&m.rowReader, key, value))
 	})
+}
+
+func (m *Machine) addDeferred(number uint64, mutation *metadatapb.Mutation) {
+	m.deferred = append(m.deferred, deferredMutation{number, mutation})
+	m.deferredItemCount += countItems(mutation)
+}
+
+func countItems(mutation *metadatapb.Mutation) int {
+	return len(mutation.GetCommitBatch().GetResults()) + len(mutation.GetCompleteUpload().GetParts())
 }
 
 // changesPinnedKey reports whether mutation can change the version of a key that pin covers.
@@ -106,12 +115,13 @@ func (m *Machine) areHoldsFull() bool {
 }
 
 func (m *Machine) deferMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
-	if len(m.deferred) >= maxDeferredCount || m.areHoldsFull() {
+	hasTooManyItems := countItems(mutation) > 0 && m.deferredItemCount >= maxDeferredCount && !m.isReplayingFormat1()
+	if len(m.deferred) >= maxDeferredCount || hasTooManyItems || m.areHoldsFull() {
 		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
 	}
 	number := m.allocateNumber()
 	m.putRow(makeKey(tableDeferred, number, ""), mutation)
-	m.deferred = append(m.deferred, deferredMutation{number, mutation})
+	m.addDeferred(number, mutation)
 	m.setSequenceState(mutation, sequenceDeferred)
 	return m.newDeferredOutcome()
 }
@@ -217,6 +227,7 @@ func (m *Machine) tryResumeMutation(deferred deferredMutation) bool {
 		return false
 	}
 	m.deleteRow(makeKey(tableDeferred, deferred.number, ""))
+	m.deferredItemCount -= countItems(mutation)
 	if m.hasQueue(mutation) {
 		m.addPending(mutation, false)
 	} else {

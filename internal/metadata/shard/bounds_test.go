@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -172,6 +173,27 @@ func TestHoldsAndWaitersAreBounded(t *testing.T) {
 	outcomes, _ := w.applyEntry(waiterCount+1, putSample)
 	require.Equal(t, metadatapb.Code_CODE_DEFERRED, outcomes[waiterCount-1].GetCode())
 	require.Equal(t, metadatapb.Code_CODE_OVERLOADED, outcomes[waiterCount].GetCode())
+}
+
+func TestPartsOfDeferredCompletionsAreBounded(t *testing.T) {
+	w := newLogWriter(t)
+	completeUploads := func() []*metadatapb.Outcome {
+		outcomes, _ := w.applyEntry(3, func(_ int, sequence uint64) *metadatapb.Mutation {
+			parts := slices.Repeat([]*metadatapb.PartVersion{{}}, maxDeferredCount/2)
+			request := &metadatapb.CompleteUpload{Object: newObject(testWriter, sequence, "key"), Parts: parts}
+			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_CompleteUpload{CompleteUpload: request}}
+		})
+		return outcomes
+	}
+	for _, id := range []string{"first", "second"} {
+		w.beginHold(id, &metadatapb.Selector{Bucket: boundsBucket})
+		outcomes := completeUploads()
+		require.Equal(t, metadatapb.Code_CODE_DEFERRED, outcomes[1].GetCode())
+		require.Equal(t, metadatapb.Code_CODE_OVERLOADED, outcomes[2].GetCode())
+		w.restartMachine()
+		require.Equal(t, metadatapb.Code_CODE_OVERLOADED, completeUploads()[0].GetCode())
+		w.applyOne(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleasePin{ReleasePin: id}})
+	}
 }
 
 // BenchmarkDeleteUnderPins reports the time to apply one deletion.

@@ -93,7 +93,9 @@ type Machine struct {
 	holds        []*pinState
 	holdsChanged bool
 	deferred     []deferredMutation
-	pending      pendingTable
+	// deferredItemCount counts the results and parts in deferred.
+	deferredItemCount int
+	pending           pendingTable
 	// exclusivePrefixes is the only state that Load does not rebuild.
 	exclusivePrefixes []exclusivePrefix
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
