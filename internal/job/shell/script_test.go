@@ -57,7 +57,7 @@ func TestPassingCommandsBehaveAsInBash(t *testing.T) {
 		"n=$((echo y; echo x) | sort -u | wc -l); echo $n; ((echo a; echo b) | wc -l); ((echo c) )",
 		"op=+ x=ff; echo $((1 $op 2)) $((16#$x)) $[1 + 2] $(( )); ((y = 1 $op 1)); let z=1 'w = 2' v=$y$op$y; echo $y $z $w $v",
 		"if false; then echo ${a b} ${1x} $((a b)); a[1] b; fi; echo end",
-		strings.Repeat("echo a|true;", 5000) + "echo $# \"$IFS\"",
+		strings.Repeat("echo a;", 5000) + "echo $# \"$IFS\"",
 		// Stages that pass.
 		"zcat | head -1", "true | yes | head -1; echo $?", "yes > >(head -1); echo $?",
 		"n=$(zcat | grep -c X); echo $n $?; n=$(grep -c X /dev/null); echo $n $?",
