@@ -31,6 +31,20 @@ Chosen: insert text at the parser's offsets, and read `PIPESTATUS` after the pip
 before its body, nor `PIPESTATUS`, nor `$_`, so it makes the test for "all zero", and only otherwise a function runs. `NAME=$(PROGRAM)` is judged
 by the assignment's status, which keeps bash's `exec` of a lone program. Other substitutions, and background jobs, cost one more fork each.
 
+## Cost
+
+`go test -run '^$' -bench Judging ./internal/job/shell` alternates plain and judged bash. CPU time in ms, 300 runs each, on four cores of a busy machine; compare within a cell.
+
+| Command | Whole prelude: plain, judged | Only the functions that the command needs |
+| --- | --- | --- |
+| `true` | 1.6, 2.3 | 1.3, 1.6 |
+| `cat \| wc -l; :` | 5.4, 6.1 | 6.4, 6.9 |
+| `cat \| grep -c X; :` without a match | 5.7, 6.7 | 7.1, 7.9 |
+| `echo $(cat \| wc -l)` | 5.8, 7.1 | 7.1, 8.4 |
+| 2,000 builtins in a loop | 4.9, 5.9 | 7.1, 7.5 |
+
+I had guessed 50 µs for parsing the prelude. It was 700, and the checks themselves cost almost nothing, so each script now gets only the functions that it calls.
+
 ## What "judged by its contents" hides
 
 My first design let any status of a compound command pass. But contents can end without reaching a check: `while read ...; done <missing`,

@@ -1,5 +1,5 @@
 # The functions that the rewritten command calls. prelude.go drops the comments and joins the lines, so that
-# bash's messages keep the user's line numbers: every command here ends in a semicolon.
+# bash's messages keep the user's line numbers: every command here ends in a semicolon. A function calls only earlier ones.
 # Each function returns the $? with which it was called. Callers pass "$_" last, which keeps that too.
 
 # All state is in arrays, which set -a does not export.
@@ -21,6 +21,9 @@ _mb_fail() {
     _mb_report "$@"; _mb_current=0; builtin exit "$3";
   fi;
 };
+
+# _mb_finish STATUS records that this shell has reached its end, so that STATUS has been judged.
+_mb_finish() { _mb_current=0; if ((BASHPID == $$)); then _mb_report 0 0 "$1"; fi; };
 
 # _mb_judge SITE TESTED KINDS [MARKER WORD...]... "$_" judges the pipeline that just ended. KINDS has one stageKind for
 # each stage, then "." if only the end of this shell follows. A marker's first WORD refines the kind of its stage.
@@ -56,16 +59,6 @@ _mb_mark() { local _mb_result=$?; _mb_entered=1; return "$_mb_result"; };
 _mb_return() { return "${1-$?}"; };
 _mb_exit() { return "${1-$?}"; };
 
-# _mb_enter SITE TESTED NEEDS_PIPEFAIL "$_" starts a subshell. An exit, an expansion error or set -e skips its
-# _mb_leave, and the parent often ignores its status, so a trap reports those.
-_mb_enter() {
-  local _mb_result=$? _mb_last=("${PIPESTATUS[@]}");
-  _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; _mb_current=$1; _mb_subshell[$1]=$2;
-  if (($3)) && [[ ! -o pipefail ]]; then _mb_subshell[$1]=0; fi;
-  builtin trap '{ _mb_abort; } 2>/dev/null' EXIT;
-  return "$_mb_result";
-};
-
 # SIGPIPE in a builtin runs the trap too, with the status of the previous command. A pipe without a reader polls as readable.
 _mb_abort() {
   local _mb_result=$? _mb_is_trap=1;
@@ -77,11 +70,19 @@ _mb_abort() {
   return "${1-0}";
 };
 
+# _mb_enter SITE TESTED NEEDS_PIPEFAIL "$_" starts a subshell. An exit, an expansion error or set -e skips its
+# _mb_leave, and the parent often ignores its status, so a trap reports those.
+_mb_enter() {
+  local _mb_result=$? _mb_last=("${PIPESTATUS[@]}");
+  _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; _mb_current=$1; _mb_subshell[$1]=$2;
+  if (($3)) && [[ ! -o pipefail ]]; then _mb_subshell[$1]=0; fi;
+  builtin trap '{ _mb_abort; } 2>/dev/null' EXIT;
+  return "$_mb_result";
+};
+
 # _mb_replaced ends this shell as exec would have, after the program has run in a subshell.
 _mb_replaced() { local _mb_result=$?; _mb_finish "$_mb_result"; builtin trap - EXIT; builtin exit "$_mb_result"; };
 
-# _mb_finish STATUS records that this shell has reached its end, so that STATUS has been judged.
-_mb_finish() { _mb_current=0; if ((BASHPID == $$)); then _mb_report 0 0 "$1"; fi; };
 _mb_leave() { local _mb_result=$?; _mb_finish "$_mb_result"; return "$_mb_result"; };
 
 # _mb_reap judges the background programs that run without a subshell: all, or with an argument only those that have ended.

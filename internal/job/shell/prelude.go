@@ -2,15 +2,13 @@ package shell
 
 import (
 	_ "embed"
-	"regexp"
+	"slices"
 	"strings"
+	"sync"
 )
 
 //go:embed prelude.bash
 var preludeSource string
-
-// preludeCommentPattern matches a line's indentation, or a whole comment line.
-var preludeCommentPattern = regexp.MustCompile(`(?m)^ *(#.*)?`)
 
 // foreignPrelude starts a function body. Another bash, which got the function from export -f or
 // declare -f, lacks the prelude and follows its own rules, so there the calls only keep $?.
@@ -18,16 +16,37 @@ const foreignPrelude = `case ${_mb_off[1]-} in ('') ` +
 	`_mb_judge() { return; }; _mb_mark() { return; }; _mb_enter() { return; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
 	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { wait "$@"; };;& (*) `
 
-// buildPrelude returns prelude.bash as one line. functions are the names of the command's functions.
-func buildPrelude(functions []string) string {
+// listPreludeParts returns the top-level commands of prelude.bash, each as one line.
+var listPreludeParts = sync.OnceValue(func() (parts []string) {
+	for line := range strings.Lines(preludeSource) {
+		switch text := strings.TrimSpace(line); {
+		case text == "" || text[0] == '#':
+		case line[0] == ' ' || line[0] == '}':
+			parts[len(parts)-1] += text + " "
+		default:
+			parts = append(parts, text+" ")
+		}
+	}
+	return parts
+})
+
+// buildPrelude returns the part of prelude.bash that script needs, since bash takes 0.7 ms to parse all of it.
+// functions are the names of the command's functions.
+func buildPrelude(script string, functions []string) string {
+	var prelude string
+	// A function calls only earlier ones.
+	for _, part := range slices.Backward(listPreludeParts()) {
+		if name, _, isFunction := strings.Cut(part, "() {"); !isFunction || strings.Contains(script, name) || strings.Contains(prelude, name) {
+			prelude = part + prelude
+		}
+	}
 	patterns := []string{"''"}
 	for _, name := range functions {
 		patterns = append(patterns, "'"+strings.ReplaceAll(name, "'", `'\''`)+"'")
 	}
-	lines := strings.FieldsFunc(preludeCommentPattern.ReplaceAllString(preludeSource, ""), func(r rune) bool { return r == '\n' })
 	return strings.NewReplacer(
 		"@REPORT_PATH@", ReportPath,
 		"@SEARCH_PROGRAMS@", strings.Join(searchPrograms, "|"),
 		"@FUNCTIONS@", strings.Join(patterns, "|"),
-	).Replace(strings.Join(lines, " ")) + " "
+	).Replace(prelude)
 }

@@ -97,7 +97,6 @@ func buildScript(parsed parsedCommand) (string, []site) {
 		}
 		return true
 	})
-	b.insert(0, buildPrelude(b.functions))
 
 	// After an expansion error such as $((1/0)), bash goes on with the next line. In a group it skips all, _mb_leave included.
 	statements := b.file.Stmts
@@ -123,7 +122,7 @@ func buildScript(parsed parsedCommand) (string, []site) {
 		script.WriteString(insertion.text)
 		offset = insertion.offset
 	}
-	return script.String(), b.sites
+	return buildPrelude(script.String(), b.functions) + script.String(), b.sites
 }
 
 func (b *scriptBuilder) insert(offset uint, text string) {
