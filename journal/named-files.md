@@ -22,6 +22,16 @@ It deletes the staged object last, so a successor knows what is left to do and n
 - The check must follow the reservation, because a key is released once it is written. It also precedes it, or a task that is doomed by an existing object could make a healthy one fail.
 - Staged files of a conflicting task are deleted only after its failure has committed. Before that, a successor may adopt the attempt, and would take the missing files for published ones.
 
+Measured on a local cluster of 4 storage nodes, all on four cores, 20 ms between sites, one run each:
+
+| Job | 16 requests at once for each task, staging inside the slot | 256 for the job, small files staged after the slot is freed |
+| --- | --- | --- |
+| One task, 5,000 published files | 53 s | 9.8 s |
+| 2,000 tasks, one published file each | 15 s | 18 s |
+
+I expected the freed slot to help the second row. It did not, because those cores were full: the same tasks take 9 s if they write to the working directory, and 13 s if their files stay staged. A file costs three
+to five ordinary writes that nothing batches. That suits thousands of BAMs, and is far from the main job's rate; reservations in the shards' batches would be the way there.
+
 What this gives up: an S3 client can write a key between the check and the copy, a few round trips. The copy is conditional, so that object is kept, and the job fails with an error that names it.
 
 # Reuse

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -17,8 +18,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// maxConcurrentFileCount bounds the requests in flight for one task's files.
-const maxConcurrentFileCount = 16
+// maxConcurrentFileCount bounds the requests in flight for a job's files.
+const maxConcurrentFileCount = 256
 
 // Publisher makes the staged files of one job visible. Only the job's scheduler has one, and it
 // publishes the files of its predecessors' results first, so its memory knows every reservation of the job.
@@ -26,7 +27,8 @@ type Publisher struct {
 	objects *object.Service
 	plan    *jobpb.Plan
 	// retry repeats a request while its error is transient.
-	retry func(request func() error) error
+	retry    func(request func() error) error
+	requests *semaphore.Weighted
 
 	mutex sync.Mutex
 	// holders has the publication that holds each key. It ends when the key's object says which job wrote it.
@@ -37,7 +39,7 @@ type Publisher struct {
 
 // NewPublisher returns a Publisher that is safe for concurrent use.
 func NewPublisher(objects *object.Service, plan *jobpb.Plan, retry func(request func() error) error) *Publisher {
-	return &Publisher{objects: objects, plan: plan, retry: retry, holders: map[string]*Publication{}}
+	return &Publisher{objects: objects, plan: plan, retry: retry, requests: semaphore.NewWeighted(maxConcurrentFileCount), holders: map[string]*Publication{}}
 }
 
 // GetFailure returns why the job must fail although its tasks have succeeded, or "".
@@ -82,9 +84,10 @@ func (p *Publication) visitFiles(ctx context.Context, limit int, visit func(file
 	group.SetLimit(limit)
 	for _, file := range p.files {
 		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
+			if err := p.requests.Acquire(ctx, 1); err != nil {
 				return err
 			}
+			defer p.requests.Release(1)
 			return p.retry(func() error { return visit(file, p.getTarget(file)) })
 		})
 	}

@@ -60,7 +60,7 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.duration = max(1, time.Since(t.startedAt)-t.setupDuration)
+	t.markFinished()
 	if !result.IsReused {
 		result.DurationUs = t.duration.Microseconds()
 	}
@@ -71,6 +71,13 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 		return nil, err
 	}
 	return job.NewOutcome(t.job.plan, &t.task, result, &output)
+}
+
+// markFinished records the attempt's duration, once its commands have ended.
+func (t *attempt) markFinished() {
+	if t.duration == 0 {
+		t.duration = max(1, time.Since(t.startedAt)-t.setupDuration)
+	}
 }
 
 // checkInputLocation returns a task that was placed away from its input to the scheduler if repair has moved the copies.

@@ -37,6 +37,7 @@ type execution struct {
 	peakMemoryBytes int64
 	// files are the commands' output files on this node, and stagedFiles those that pieces of the task have staged.
 	files       []sandbox.File
+	fileSize    int64
 	stagedFiles []*jobpb.OutputFile
 	// stdout counts what the task prints.
 	stdout        countingWriter

@@ -20,8 +20,12 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// maxFileTransferCount bounds the files that one task stores or fetches at once.
-const maxFileTransferCount = 16
+const (
+	// maxFileTransferCount bounds the files that one task stores or fetches at once.
+	maxFileTransferCount = 64
+	// A task whose files have at most maxDetachedSize bytes frees its slot before it stages them. Larger ones need its disk.
+	maxDetachedSize = 4 << 20
+)
 
 const workFilesNote = "mobula: the task printed nothing and left files only in its working directory, which is discarded; write them to $MOBULA_OUTPUT_DIR\n"
 
@@ -37,7 +41,7 @@ func transferFiles(ctx context.Context, count int, transfer func(ctx context.Con
 // addReport takes over the report of one of the task's commands.
 func (e *execution) addReport(report *sandbox.Report) {
 	e.peakMemoryBytes, e.stderrSize = max(e.peakMemoryBytes, report.PeakMemoryBytes), e.stderrSize+report.StderrSize
-	e.leftWorkFiles = report.LeftWorkFiles
+	e.leftWorkFiles, e.fileSize = report.LeftWorkFiles, e.fileSize+report.FileSize
 	for _, file := range report.Files {
 		e.files = append(e.files, file)
 		e.cleanups = append(e.cleanups, func() { _ = os.Remove(file.Path) })
@@ -59,6 +63,12 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	}
 	if result.Failure = job.CheckFileNames(e.plan, &t.task, names); result.Failure != nil {
 		return nil
+	}
+	if t.markFinished(); e.piece == nil && e.fileSize <= maxDetachedSize {
+		e.agent.mutex.Lock()
+		e.agent.markStoring(t, e.fileSize)
+		e.agent.startAttempts()
+		e.agent.mutex.Unlock()
 	}
 	files := make([]*jobpb.OutputFile, len(e.files))
 	err := transferFiles(t.ctx, len(files), func(ctx context.Context, index int) (err error) {

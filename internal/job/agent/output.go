@@ -107,11 +107,7 @@ func (a *Agent) reportWaiting(j *jobState, cause error) {
 func (a *Agent) joinStoreBatch(t *attempt, bufferedSize int64) <-chan struct{} {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.releaseSlot(t)
-	t.isStoring, t.bufferedSize = true, bufferedSize
-	t.job.storingCount++
-	a.storingCount++
-	a.storingSize += bufferedSize
+	a.markStoring(t, bufferedSize)
 	if a.storeBatch == nil {
 		a.storeBatch = make(chan struct{})
 		a.storeTimer.Reset(storeDelay)
@@ -122,6 +118,18 @@ func (a *Agent) joinStoreBatch(t *attempt, bufferedSize int64) <-chan struct{} {
 	}
 	a.startAttempts()
 	return batch
+}
+
+// markStoring frees the attempt's slot, and adds to the bytes that it buffers. The caller holds the mutex.
+func (a *Agent) markStoring(t *attempt, bufferedSize int64) {
+	if !t.isStoring {
+		a.releaseSlot(t)
+		t.isStoring = true
+		t.job.storingCount++
+		a.storingCount++
+	}
+	t.bufferedSize += bufferedSize
+	a.storingSize += bufferedSize
 }
 
 // startStoreBatch releases the attempts that wait to store their outputs. The caller holds the mutex.

@@ -16,6 +16,8 @@ type Report struct {
 	// Files are the regular files that a successful task left in $MOBULA_OUTPUT_DIR, named by their relative
 	// paths. Each Path lies in Task.FileDirectory and belongs to the caller.
 	Files []File
+	// FileSize is the sum of their sizes.
+	FileSize int64
 	// SkippedFile names an entry of $MOBULA_OUTPUT_DIR that is neither a regular file nor a directory.
 	SkippedFile string
 	// LeftWorkFiles is set if the task left files in its working directory.
@@ -37,6 +39,11 @@ func (s *Sandbox) collectOutputs(task Task) error {
 				task.Report.SkippedFile = name
 				return nil
 			default:
+				info, err := entry.Info()
+				if err != nil {
+					return err
+				}
+				task.Report.FileSize += info.Size()
 				moved := filepath.Join(task.FileDirectory, s.manager.allocateName())
 				task.Report.Files = append(task.Report.Files, File{Name: name, Path: moved})
 				// A rename would do nothing for a second hard link of a file.

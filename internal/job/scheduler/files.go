@@ -9,7 +9,7 @@ import (
 )
 
 // maxConcurrentPublications bounds the results of one batch whose files are handled at once.
-const maxConcurrentPublications = 32
+const maxConcurrentPublications = 128
 
 func runPublications(count int, handle func(index int) error) error {
 	var group errgroup.Group
