@@ -22,3 +22,5 @@ the task count. It leaves out the sandboxes' runner processes. Other work kept t
 **Choice.** 50 ms at first; [job-launch-pacing.md](job-launch-pacing.md) measures the later 200 ms or 96 outputs. The cost was still falling, but longer delays make larger bursts for concurrent writers; that effect
 was not measured. At about 1.4 ms a task the goal is missed by a wide margin. Most of the rest appears to be the fixed cost of
 a Raft entry on five replicas at only 5,000 tasks a second, which should shrink at higher rates (reasoned, not measured).
+
+**Since [bulk-commit.md](bulk-commit.md)** a node commits nothing itself. The timer groups only the copies of outputs that are too large to be inline.

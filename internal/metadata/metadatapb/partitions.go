@@ -3,6 +3,7 @@ package metadatapb
 // The index of a shuffle output lists only its non-empty partitions, so that a shard can skip it for the other
 // reducers. It is a varint of twice the partition count, plus one if there are checksums. Each partition
 // follows as varints of its distance from the previous one and of its size, and then its little-endian CRC-32C.
+// See journal/sparse-shuffle.md.
 
 import (
 	"encoding/binary"

@@ -1,0 +1,75 @@
+# Committing a job's results in bulk
+
+**Problem.** A job of 200,000 small inputs should end within 2.7 s on 300 one-core nodes, with 0.1 ms of metadata CPU for a task.
+Version 1 took 5.4 s. Each node stored each output on two nodes and sent it to the key's shard, which wrote an object row
+and a result row for it. A node's outputs spread over all shards, so a batch shrank as the cluster grew.
+
+**Rig.** `BenchmarkJobWithoutPrograms` in `internal/job/agent` runs real agents, the scheduler and 16 shards of five replicas in
+one process, with 20 ms between the sites, and replaces only the programs. On four cores it is bound by CPU, so it compares
+costs and says nothing about latency. Its figures are the CPU time of all nodes and of the emulated links.
+
+| Version | 300 sessions, µs for a task | 1,000 sessions |
+| --- | --- | --- |
+| 1, the commit path alone, without scheduler or bytes | 466 | 509 |
+| Batches through the scheduler, inline outputs: the whole job | 137 | |
+| No lookup under an exclusive prefix, smaller rows | 120 | |
+| Results opaque to the scheduler | | 126 |
+
+## Design
+
+- **Results return in the exchange that delivers tasks.** The scheduler sends each shard one sorted batch every 20 ms. A
+  storage node keeps no connection to the shards for a job. With 1,000 sessions a task costs 0.003 batches and 0.06 exchanges.
+- **One result row for a batch.** `BenchmarkApplyResults`, one replica, the flush included:
+
+  | Results in a batch | 1 | 16 | 128 | 512 |
+  | --- | --- | --- | --- | --- |
+  | µs for a result | 16.6 | 3.9 | 3.0 | 2.3 |
+
+  The limit is 512, which delays the writes behind it by about a millisecond. Rows of different batches overlap in task order,
+  so a reader merges them.
+- **A bitmap of task ordinals decides which result wins.** Ordinals are dense within the output's shard, so 12,500 tasks need
+  seven rows of 256 bytes. A batch can be resent, or rebuilt from any of its results.
+- **An epoch fences a scheduler that has been replaced.** Its successor sends an empty batch before it reads the results, so
+  that none can appear afterwards.
+- **Outputs of up to 256 bytes lie in the record.** They need no copy, fsync or ticket. A larger one is stored by its node, whose
+  open sequence the batch checks and consumes in the same entry. So its copies are either linked or collected, never both.
+- **Provenance names the job.** The commands are stored once, in the job's record and then in its tombstone.
+
+## Where the time went
+
+In the first version the metadata nodes took 33.8 s for 600,000 tasks, and flushes and compactions 13.4 s more.
+
+| Cost | Before | Change |
+| --- | --- | --- |
+| Looking for an earlier object under the output's key | 7.5 s | A shard remembers that only this job has written under the prefix. Any other write there ends that. |
+| Decoding the batch | 3.6 s | One reused decoder, without allocation. |
+| Inserting into the memtable | 4.5 s | The row no longer repeats its key or the commands. |
+| Applying a batch, in all | 20.3 s | 6.7 s |
+| The scheduler decodes and encodes each result | 2.2 µs a task | 1.0 µs: the agent encodes it as the shard reads it. |
+
+The largest cost was a read that never finds anything. I had expected the writes.
+
+## Rejected, by reasoning and not by measurement
+
+- *One result row for each task, sorted within the batch.* It doubles the rows, and needs a lookup for each result.
+- *A bitmap in memory, rebuilt from the rows.* Opening a shard would take time in proportion to its jobs' results.
+- *Tickets of the scheduler for stored outputs.* They would expire with the scheduler, and finished work with them.
+- *Deferring only the held keys of a batch.* Successive batches could starve a hold. The whole batch waits instead. A key with a
+  staged write is the exception: its result is returned and sent again.
+- *Returning the winning result to a loser.* With the epoch, a scheduler can lose only to its own earlier batch.
+
+## On 300 machines
+
+One-core storage nodes, 200,000 inputs, 15,000 writes a second beside the job, before the changes in [job-tail.md](job-tail.md): 2.23 to 2.32 s, with
+0.129 ms of metadata CPU and 0.032 ms of scheduler CPU for a task. The first job of a new cluster took 3.46 s.
+
+## Limits
+
+One scheduler commits all of a job's results. Inline bytes also lie in the witness site. A node retains an uncommitted result
+that was expensive, but a new scheduler uses it only if it assigns the task to that node again. A stored output whose ticket or
+placement has expired is computed again.
+
+## Mistakes in the rig
+
+Opening every connection in advance exhausted 20,000 file descriptors. The in-memory file system that can simulate a crash copies a
+file at each sync, which made the log look quadratic.

@@ -1,0 +1,39 @@
+# The start and the end of a short job
+
+**Problem.** Once commits are cheap, a third of a 2-second job is time in which slots are idle: before the first task, while
+the last nodes finish, and until `job wait` returns.
+
+**Measured.** `BenchmarkJobTail` in `internal/job/agent`: 32 nodes that each run 400 simulated tasks a second, 20 ms between the
+sites. In the second and fourth columns one node becomes ten times slower during the job. Cells are the job's time in ms. The
+tasks alone need 125 and 700 ms.
+
+| Option | 50 tasks a node | with a slow node | 280 tasks a node | with a slow node |
+| --- | --- | --- | --- | --- |
+| Before | 407 | 744 | 945 | 1,331 |
+| A: a first window of several tasks, before any duration is known | 394 | 743 | 930 | 1,322 |
+| B: no node takes more than its share of the remaining tasks | 361 | 584 | 948 | 1,313 |
+| C: idle nodes also queue the short tasks of a late node | 374 | 370 | 936 | 1,287 |
+| Two held exchanges for each node (rejected: 35% more exchanges) | 402 | 758 | 942 | 1,339 |
+| A, B and C, and no closing of the shards | 289 | 366 | 912 | 1,000 |
+| With paced requests, as below (chosen) | 314 | 389 | 921 | 1,035 |
+
+- B: a window can exceed a node's share of a short job, so the nodes in the scheduler's site took all of it.
+- C at first did little for the longer job. The older rule gave each idle node one second attempt, so it was no longer idle. C now runs first.
+- The shards need no closing when every task has a durable result, since the bitmap refuses any other. The end fell from 80 to 53 ms.
+- Sending tasks before the job is claimed would save a round trip of the first 56 ms. It was not built: a scheduler that loses the claim would have run programs.
+
+## Pacing the requests
+
+A scheduler's cost is its packets. Each page of listed inputs sent a request to every node with room. The scheduler's
+simulation, with 1,000 nodes, 200,000 tasks and a listing of 0.4 s:
+
+| Option | Job, ms | Requests |
+| --- | --- | --- |
+| A request for each page | 780 | 26,447 |
+| The window is filled when the request is sent | 720 | 17,540 |
+| and at most 8,000 requests a second (chosen) | 810 | 7,534 |
+| at most 5,000 | 1,040 | 6,357 |
+| at most 5,000, with a share that ignores the mean load | 1,230 | 7,313 |
+
+The simulation charges nothing for a request, so it overstates what pacing costs. A node that will get no further task now reports
+every 75 ms or when it is empty. In the benchmark the exchanges of a node fell from 6.7 to 3.9, and from 14 to 10.
