@@ -19,7 +19,8 @@ type copysets struct {
 	sites []copysetSite
 	// partners holds indexes into nodes: of the other site, or of the same site if there is only one.
 	partners [][]int32
-	rotation *rotation
+	// Small and large blobs each spread evenly, whatever their mix.
+	smallRotation, largeRotation *rotation
 }
 
 type copysetSite struct {
@@ -55,7 +56,8 @@ func buildCopysets(siteNames []string, storageNodes []*clusterpb.Node) *copysets
 		}
 		c.sites = append(c.sites, site)
 	}
-	c.partners, c.rotation = make([][]int32, len(c.nodes)), newRotation(len(c.nodes))
+	c.partners = make([][]int32, len(c.nodes))
+	c.smallRotation, c.largeRotation = newRotation(len(c.nodes)), newRotation(len(c.nodes))
 	for siteIndex, site := range c.sites {
 		candidates := c.sites[(siteIndex+1)%len(c.sites)].nodes
 		for _, node := range site.nodes {

@@ -72,8 +72,6 @@ type Member struct {
 
 	heartbeats heartbeatSender
 	refreshes  refreshQueue
-	// placementCount positions the window of write targets.
-	placementCount atomic.Uint64
 
 	// registered is closed after the first registration, and refused after refusal has been set.
 	registered, refused chan struct{}
@@ -113,7 +111,6 @@ func NewMember(config MemberConfig) (*Member, error) {
 		m.logger = slog.Default()
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.placementCount.Store(uint64(rand.Uint32()))
 	m.heartbeats.wake, m.refreshes.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	m.heartbeats.selector.responses = map[rpc.NodeID]heartbeatResponse{}
 	m.storeView(&view{clusterMap: &Map{}}, new(Map).applyRows(0, config.Cluster.buildTopologyRows()), nil)

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -10,19 +9,9 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// A writer sends the first copy of a small blob to a window of its site's nodes, and the second to one of a
-// few of that node's partners. The window advances with use, so a writer's copies batch well, while
-// a long upload through one gateway still spreads over every node.
+// A writer sends a blob's first copy to a node of its own site, and the second to one of that node's partners.
+// Both take turns (rotation.go).
 const (
-	windowSize = 16
-	// placementsPerWindowStep is the number of small blobs after which the window advances by one node.
-	placementsPerWindowStep = 16
-	// windowLookahead is the number of nodes beyond the window whose connections are opened in advance.
-	windowLookahead = 32
-	// windowPartnerCount is the number of a window node's partners that one writer uses.
-	windowPartnerCount = 2
-	// maxWindowedSize is the size above which a new connection costs little beside the transfer.
-	maxWindowedSize = 1 << 20
 	// saturatedTasksPerCore is the load at which a node's weight reaches its minimum, one half.
 	saturatedTasksPerCore = 4
 	// A storage node keeps its own writes while it is within ownCopyTolerance of its site's average. Below
@@ -40,8 +29,6 @@ type PlacementRequest struct {
 	CopiesPerSite int
 	// Chosen nodes already have, or will have, a copy. Exclude nodes have failed this write.
 	Chosen, Exclude []rpc.NodeID
-	// IsBatch selects the nodes whose turn it is, for many small blobs. RecordBatch must follow.
-	IsBatch bool
 }
 
 // placement is an immutable snapshot of one writer's inputs to placement decisions.
@@ -133,43 +120,19 @@ func (p *placement) getFirstSite() int {
 	return max(0, slices.Index(p.clusterMap.GetDataSites(), p.writer.Site))
 }
 
-// appendWindow appends count consecutive elements of ring, which wraps around, from position start.
-func appendWindow(window, ring []int32, start uint64, count int) []int32 {
-	if len(ring) <= count {
-		return append(window, ring...)
-	}
-	first := int(start % uint64(len(ring)))
-	head := ring[first:min(first+count, len(ring))]
-	return append(append(window, head...), ring[:count-len(head)]...)
-}
-
-// appendWindowPartners appends the partners of node that this writer uses for small blobs.
-// They change each time the window has passed node, so that all partners are used in turn.
-func (p *placement) appendWindowPartners(window []int32, sets *copysets, node int32, windowStart uint64) []int32 {
-	ring := sets.sites[p.getFirstSite()].nodes
-	if len(ring) <= windowSize {
-		return append(window, sets.partners[node]...)
-	}
-	ringSize, position := uint64(len(ring)), uint64(node-ring[0])
-	passCount := (windowStart + ringSize - 1 - position%ringSize) / ringSize
-	start := computePairScore(p.writer.Id, sets.nodes[node].Id)>>1 + passCount*windowPartnerCount
-	return appendWindow(window, sets.partners[node], start, windowPartnerCount)
-}
-
 // chooser holds the state of one placement decision.
 type chooser struct {
-	request PlacementRequest
-	sets    *copysets
-	targets []target
-	random  uint64
-	added   []rpc.NodeID
-	// hasAnchor is set while the candidates are a node's partners.
-	hasAnchor bool
+	request   PlacementRequest
+	sets      *copysets
+	targets   []target
+	rotation  *rotation
+	isSuspect func(rpc.NodeID) bool
+	added     []rpc.NodeID
 }
 
-// chooseNodes changes no state. windowStart positions the window, and seed drives the weighted choices.
-func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint64, isSuspect func(rpc.NodeID) bool) ([]rpc.NodeID, error) {
-	c := chooser{request: request, sets: p.getCopysets(), targets: p.getTargets(), random: seed}
+// chooseNodes does no I/O, and changes only the rotation.
+func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.NodeID) bool) ([]rpc.NodeID, error) {
+	c := chooser{request: request, sets: p.getCopysets(), targets: p.getTargets(), isSuspect: isSuspect}
 	sites := c.sets.sites
 	copiesPerSite := max(request.CopiesPerSite, 1)
 	if len(sites) == 1 {
@@ -186,102 +149,57 @@ func (p *placement) chooseNodes(request PlacementRequest, windowStart, seed uint
 		}
 	}
 	c.added = make([]rpc.NodeID, 0, copiesPerSite*len(sites))
-	isWindowed := isWindowedRequest(request)
-	var buffer [windowSize]int32
+	var cost float64
+	c.rotation, cost = c.sets.selectRotation(request.Size)
+	c.rotation.mutex.Lock()
+	defer c.rotation.mutex.Unlock()
 	for step, firstSite := 0, p.getFirstSite(); step < copiesPerSite*len(sites); step++ {
 		site := (firstSite + step) % len(sites)
 		if counts[site] > step/len(sites) {
 			continue
 		}
 		var preferred []int32
-		anchor := anchors[(site+1)%len(sites)]
-		c.hasAnchor = anchor >= 0
-		switch {
-		case anchor >= 0 && isWindowed:
-			preferred = p.appendWindowPartners(buffer[:0], c.sets, anchor, windowStart)
-		case anchor >= 0:
+		if anchor := anchors[(site+1)%len(sites)]; anchor >= 0 {
 			preferred = c.sets.partners[anchor]
-		case (isWindowed && len(request.Exclude) == 0 || request.IsBatch) && site == firstSite && p.getOwnIndex() >= 0:
-			preferred = append(buffer[:0], p.getOwnIndex())
-		case request.IsBatch:
-			preferred = sites[site].nodes
-		case isWindowed:
-			preferred = appendWindow(buffer[:0], sites[site].nodes, windowStart, windowSize)
-		default:
-			preferred = appendWindow(buffer[:0], sites[site].nodes, c.generateRandom(), windowSize)
+		} else if site == firstSite && c.rotation == c.sets.smallRotation && p.getOwnIndex() >= 0 {
+			preferred = []int32{p.getOwnIndex()}
 		}
-		index := c.drawNode(preferred, nil)
-		if index < 0 || isSuspect(c.targets[index].id) {
-			index = c.drawFallback(preferred, anchor, sites[site].nodes, isSuspect)
-		}
+		index := c.selectNode(preferred, sites[site].nodes)
 		if index < 0 {
 			return nil, c.explainFailure(sites[site])
 		}
+		factor := 1.0
+		if len(request.Chosen) > 0 {
+			// Many nodes may each serve their own partners, so a node with more partners takes less from each.
+			factor = float64(max(partnerCount, len(c.sets.partners[index]))) / partnerCount
+		}
+		c.rotation.addCost(index, &c.targets[index], cost*factor)
 		counts[site]++
 		anchors[site], c.added = index, append(c.added, c.targets[index].id)
 	}
 	return c.added, nil
 }
 
-func isWindowedRequest(request PlacementRequest) bool {
-	return !request.IsBatch && len(request.Chosen) == 0 && request.Size >= 0 && request.Size <= maxWindowedSize
-}
-
-// drawFallback widens the choice to all of the anchor's partners, then to the site, then to suspect nodes.
-func (c *chooser) drawFallback(preferred []int32, anchor int32, siteNodes []int32, isSuspect func(rpc.NodeID) bool) int32 {
-	index := c.drawNode(preferred, isSuspect)
-	if index < 0 && anchor >= 0 {
-		index = c.drawNode(c.sets.partners[anchor], isSuspect)
+// selectNode widens the choice from preferred to the site, and then to suspect nodes. It returns -1 if none is eligible.
+func (c *chooser) selectNode(preferred, siteNodes []int32) int32 {
+	isTrusted := func(index int32) bool { return c.isEligible(index) && !c.isSuspect(c.targets[index].id) }
+	index := c.rotation.findNext(preferred, isTrusted)
+	if index < 0 {
+		index = c.rotation.findNext(siteNodes, isTrusted)
 	}
 	if index < 0 {
-		index = c.drawNode(siteNodes, isSuspect)
-	}
-	if index < 0 {
-		index = c.drawNode(siteNodes, nil)
+		index = c.rotation.findNext(siteNodes, c.isEligible)
 	}
 	return index
 }
 
-func (c *chooser) generateRandom() uint64 {
-	c.random += 0x9e3779b97f4a7c15
-	return mixBits(c.random)
-}
-
-func (c *chooser) isAvailable(node *target) bool {
-	return node.live && !slices.Contains(c.request.Exclude, node.id) &&
+func (c *chooser) isEligible(index int32) bool {
+	node := &c.targets[index]
+	return node.live && c.hasSpace(node) && !slices.Contains(c.request.Exclude, node.id) &&
 		!slices.Contains(c.request.Chosen, node.id) && !slices.Contains(c.added, node.id)
 }
 
 func (c *chooser) hasSpace(node *target) bool { return node.freeBytes >= max(c.request.Size, 1) }
-
-// isEligible reports whether node can take the copy. isSkipped may be nil.
-func (c *chooser) isEligible(node *target, isSkipped func(rpc.NodeID) bool) bool {
-	return c.hasSpace(node) && c.isAvailable(node) && (isSkipped == nil || !isSkipped(node.id))
-}
-
-// drawNode returns an eligible candidate, or -1. Each one's share of the draws is proportional to its weight.
-func (c *chooser) drawNode(candidates []int32, isSkipped func(rpc.NodeID) bool) int32 {
-	if c.request.IsBatch {
-		return c.sets.rotation.findNext(candidates, func(index int32) bool { return c.isEligible(&c.targets[index], isSkipped) })
-	}
-	drawn, totalWeight := int32(-1), 0.0
-	for _, index := range candidates {
-		node := &c.targets[index]
-		if !c.isEligible(node, isSkipped) {
-			continue
-		}
-		weight := node.weight
-		if c.hasAnchor {
-			// A node with more partners is a candidate more often.
-			weight /= float64(max(1, len(c.sets.partners[index])))
-		}
-		totalWeight += weight
-		if uniform := float64(c.generateRandom()>>11) / (1 << 53); uniform*totalWeight < weight {
-			drawn = index
-		}
-	}
-	return drawn
-}
 
 func (c *chooser) explainFailure(site copysetSite) error {
 	liveCount := 0
@@ -300,16 +218,23 @@ func (c *chooser) explainFailure(site copysetSite) error {
 // ChooseNodes returns the nodes that complete request.Chosen to a full set of copies.
 // It fails with SiteUnreachable or NoSpace, and a message that names the site.
 func (m *Member) ChooseNodes(request PlacementRequest) ([]rpc.NodeID, error) {
-	p := m.view.Load().placement
-	var windowStart uint64
-	if isWindowedRequest(request) {
-		count := m.placementCount.Add(1)
-		windowStart = count / placementsPerWindowStep
-		if count%placementsPerWindowStep == 0 && len(p.getCopysets().nodes) > windowSize+windowLookahead {
-			m.connectTargets(p, p.listWindowTargets(windowStart+windowSize+windowLookahead-1, 1))
+	return m.view.Load().placement.chooseNodes(request, m.transport.IsSuspect)
+}
+
+// RecordSmallBlobs accounts for blobCount further blobs that were sent to a result of ChooseNodes.
+func (m *Member) RecordSmallBlobs(nodes []rpc.NodeID, blobCount int) {
+	m.view.Load().placement.recordSmallBlobs(nodes, blobCount)
+}
+
+func (p *placement) recordSmallBlobs(nodes []rpc.NodeID, blobCount int) {
+	sets, targets := p.getCopysets(), p.getTargets()
+	sets.smallRotation.mutex.Lock()
+	defer sets.smallRotation.mutex.Unlock()
+	for _, id := range nodes {
+		if index, isActive := sets.index[id]; isActive {
+			sets.smallRotation.addCost(index, &targets[index], float64(blobCount))
 		}
 	}
-	return p.chooseNodes(request, windowStart, rand.Uint64(), m.transport.IsSuspect)
 }
 
 // ArePartners reports whether placement pairs the two nodes.

@@ -48,8 +48,8 @@ func listPairs(clusterMap *Map) map[[2]uint32]bool {
 // countCopies places count blobs as ChooseNodes does, and returns each node's number of copies.
 func countCopies(t *testing.T, p *placement, size int64, count int) map[rpc.NodeID]int {
 	counts, pairs := map[rpc.NodeID]int{}, listPairs(p.clusterMap)
-	for index := range uint64(count) {
-		ids, err := p.chooseNodes(PlacementRequest{Size: size, CopiesPerSite: 1}, index/placementsPerWindowStep, mixBits(index), isNeverSuspect)
+	for range count {
+		ids, err := p.chooseNodes(PlacementRequest{Size: size, CopiesPerSite: 1}, isNeverSuspect)
 		require.NoError(t, err)
 		require.True(t, len(ids) == 2 && pairs[[2]uint32{uint32(ids[0]), uint32(ids[1])}], "%v is not a copyset", ids)
 		counts[ids[0]]++
@@ -78,18 +78,10 @@ func TestCopysetsAreBoundedAndStableUnderJoins(t *testing.T) {
 	require.LessOrEqual(t, droppedCount, 4*partnerCount)
 }
 
-func TestOneGatewaySpreadsOverAllNodesThroughABoundedWindow(t *testing.T) {
+func TestOneGatewaySpreadsEvenlyOverAllNodes(t *testing.T) {
 	clusterMap, nodes := buildStorageCluster(t, 600)
 	p := buildPlacement(nil, clusterMap, nodes, eastGateway)
-	warm := map[rpc.NodeID]bool{}
-	for _, index := range p.listWindowTargets(0, windowSize+windowLookahead) {
-		warm[p.getTargets()[index].id] = true
-	}
-	require.LessOrEqual(t, len(warm), (windowSize+windowLookahead)*(1+windowPartnerCount))
-	for id := range countCopies(t, p, 4096, windowLookahead*placementsPerWindowStep) {
-		require.True(t, warm[id])
-	}
-	for _, size := range []int64{4096, 1 << 29} {
+	for _, size := range []int64{4096, 1 << 29, -1} {
 		counts, siteCounts := countCopies(t, p, size, 192_000), map[string][]int{}
 		for id := range nodes {
 			site := clusterMap.GetNode(id).Site
@@ -97,10 +89,8 @@ func TestOneGatewaySpreadsOverAllNodesThroughABoundedWindow(t *testing.T) {
 		}
 		east, west := slices.Sorted(slices.Values(siteCounts["east"])), slices.Sorted(slices.Values(siteCounts["west"]))
 		t.Logf("size %d: east min %d max %d; west min %d p10 %d p90 %d max %d; mean 320", size, east[0], east[599], west[0], west[60], west[540], west[599])
-		require.Greater(t, east[0], 240)
-		require.Less(t, east[599], 400)
-		require.Greater(t, west[0], 160)
-		require.Less(t, west[599], 560)
+		require.GreaterOrEqual(t, min(east[0], west[0]), 304)
+		require.LessOrEqual(t, max(east[599], west[599]), 336)
 	}
 }
 
@@ -119,7 +109,7 @@ func TestPlacementErrorsNameTheSiteAndCause(t *testing.T) {
 	clusterMap, nodes := buildStorageCluster(t, 1)
 	for code, state := range map[rpc.Code]liveness{rpc.NoSpace: buildLiveness(4095), rpc.SiteUnreachable: {}} {
 		nodes[rpc.ComputeNodeID("west-storage-0")] = state
-		_, err := buildPlacement(nil, clusterMap, nodes, eastGateway).chooseNodes(PlacementRequest{Size: 4096}, 0, 0, isNeverSuspect)
+		_, err := buildPlacement(nil, clusterMap, nodes, eastGateway).chooseNodes(PlacementRequest{Size: 4096}, isNeverSuspect)
 		require.Equal(t, code, rpc.GetCode(err))
 		require.ErrorContains(t, err, `site "west"`)
 	}
@@ -130,7 +120,6 @@ func TestPlacementSucceedsWheneverEnoughNodesAreEligible(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		clusterMap, nodes := buildStorageCluster(t, rapid.IntRange(0, 40).Draw(r, "nodes per site"))
 		request := PlacementRequest{Size: rapid.SampledFrom([]int64{-1, 0, 4096, 1 << 29}).Draw(r, "size"), CopiesPerSite: rapid.IntRange(1, 2).Draw(r, "copies")}
-		request.IsBatch = rapid.Bool().Draw(r, "batch")
 		copiesPerSite := request.CopiesPerSite
 		if rapid.Bool().Draw(r, "single site") {
 			clusterMap, copiesPerSite = clusterMap.applyRows(2, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{DataSites: []string{"west"}})}), 2
@@ -162,8 +151,7 @@ func TestPlacementSucceedsWheneverEnoughNodesAreEligible(t *testing.T) {
 				eligible[node.Site] = append(eligible[node.Site], id)
 			}
 		}
-		ids, err := buildPlacement(nil, clusterMap, nodes, eastGateway).chooseNodes(request,
-			rapid.Uint64().Draw(r, "window"), rapid.Uint64().Draw(r, "seed"), func(id rpc.NodeID) bool { return suspects[id] })
+		ids, err := buildPlacement(nil, clusterMap, nodes, eastGateway).chooseNodes(request, func(id rpc.NodeID) bool { return suspects[id] })
 
 		isFeasible := !slices.ContainsFunc(clusterMap.GetDataSites(), func(site string) bool { return len(eligible[site])+chosenCounts[site] < copiesPerSite })
 		require.Equal(r, isFeasible, err == nil, "error: %v", err)
@@ -189,8 +177,8 @@ func BenchmarkChooseNodes(b *testing.B) {
 	p := buildPlacement(nil, clusterMap, nodes, eastGateway)
 	p.getTargets()
 	b.ReportAllocs()
-	for index := uint64(0); b.Loop(); index++ {
-		if _, err := p.chooseNodes(PlacementRequest{Size: 4096, CopiesPerSite: 1}, index/placementsPerWindowStep, index, isNeverSuspect); err != nil {
+	for b.Loop() {
+		if _, err := p.chooseNodes(PlacementRequest{Size: 4096, CopiesPerSite: 1}, isNeverSuspect); err != nil {
 			b.Fatal(err)
 		}
 	}

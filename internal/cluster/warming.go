@@ -16,14 +16,14 @@ const (
 	warmingBatchSize = 64
 )
 
-// listWindowTargets returns count nodes of the writer's site from windowStart, and their window partners.
-func (p *placement) listWindowTargets(windowStart uint64, count int) []int32 {
-	sets := p.getCopysets()
-	targets := appendWindow(nil, sets.sites[p.getFirstSite()].nodes, windowStart, count)
-	for _, node := range slices.Clone(targets) {
-		targets = p.appendWindowPartners(targets, sets, node, windowStart)
+// listRingSection returns count consecutive elements of ring, which wraps around, from position start.
+func listRingSection(ring []int32, start uint64, count int) []int32 {
+	if len(ring) <= count {
+		return ring
 	}
-	return targets
+	first := int(start % uint64(len(ring)))
+	head := ring[first:min(first+count, len(ring))]
+	return slices.Concat(head, ring[:count-len(head)])
 }
 
 func (m *Member) connectTargets(p *placement, indexes []int32) {
@@ -35,8 +35,8 @@ func (m *Member) connectTargets(p *placement, indexes []int32) {
 	}
 }
 
-// runConnectionWarming keeps a storage node connected to its partners, and a gateway to its window and then to every
-// storage node: a busy window passes all of them within seconds, and the first packet to a new peer can take as long.
+// runConnectionWarming keeps a storage node connected to its partners, and a gateway to every
+// storage node: its writes pass all of them within seconds, and the first packet to a new peer can take as long.
 // A shard's leader sends deletions to every storage node, so the metadata nodes of the data sites connect likewise.
 func (m *Member) runConnectionWarming() {
 	if m.disableWarming {
@@ -45,12 +45,9 @@ func (m *Member) runConnectionWarming() {
 	var warmedCount int
 	for wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)) {
 		p := m.view.Load().placement
-		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
-			m.connectTargets(p, p.listWindowTargets(m.placementCount.Load()/placementsPerWindowStep, windowSize+windowLookahead))
-		}
 		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) || m.self.HasRole(clusterpb.Role_ROLE_METADATA) && slices.Contains(p.clusterMap.GetDataSites(), m.self.Site) {
 			for _, site := range p.getCopysets().sites {
-				m.connectTargets(p, appendWindow(nil, site.nodes, uint64(m.id)+uint64(warmedCount), warmingBatchSize))
+				m.connectTargets(p, listRingSection(site.nodes, uint64(m.id)+uint64(warmedCount), warmingBatchSize))
 			}
 			warmedCount += warmingBatchSize
 		}

@@ -14,7 +14,7 @@ import (
 const (
 	batchInterval = 6 * time.Millisecond
 	// A writer is busy while its last rateSampleCount blobs arrived at more than minBatchingRate a second. Below that,
-	// a batch would save little, and a short upload keeps one draw of nodes for each blob.
+	// a batch would save little, and a short upload gives each blob its own nodes.
 	rateSampleCount = 128
 	minBatchingRate = 800
 	// A batch is sent early at maxBatchBlobCount blobs, or before it would exceed maxBatchBytes or TCP's send window.
@@ -124,7 +124,7 @@ func (s *Service) addToBatch(small *blobpb.SmallCopy, copiesPerSite int, outcome
 // openBatch returns nil if placement fails. The caller holds the batcher's mutex.
 func (s *Service) openBatch(copiesPerSite int) *copyBatch {
 	b := s.batcher
-	request := cluster.PlacementRequest{Size: maxBatchBytes, CopiesPerSite: copiesPerSite, IsBatch: true, Exclude: b.listStalledNodes(time.Now())}
+	request := cluster.PlacementRequest{Size: maxBatchBytes, CopiesPerSite: copiesPerSite, Exclude: b.listStalledNodes(time.Now())}
 	nodes, err := s.Member.ChooseNodes(request)
 	if err != nil && len(request.Exclude) > 0 {
 		request.Exclude = nil // A whole site is slow.
@@ -157,7 +157,7 @@ func (s *Service) openBatch(copiesPerSite int) *copyBatch {
 func (s *Service) closeBatch(batch *copyBatch) {
 	delete(s.batcher.open, batch.copiesPerSite)
 	batch.timer.Stop()
-	s.Member.RecordBatch(batch.nodes, len(batch.copies))
+	s.Member.RecordSmallBlobs(batch.nodes, len(batch.copies)-1)
 	for _, node := range batch.nodes {
 		s.batcher.recordSend(node, time.Now())
 	}

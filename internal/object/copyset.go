@@ -67,7 +67,7 @@ func (c *copySet) selectPreferred(preferred []rpc.NodeID) []rpc.NodeID {
 func (c *copySet) chooseNodes(size int64, chosen []rpc.NodeID) ([]rpc.NodeID, error) {
 	chosen, _ = c.selectBySite(chosen)
 	return c.service.Member.ChooseNodes(cluster.PlacementRequest{
-		Size: max(size, 0), CopiesPerSite: c.service.Member.GetMap().CountCopiesPerSite(c.bucket.Id), Chosen: chosen, Exclude: c.excluded,
+		Size: size, CopiesPerSite: c.service.Member.GetMap().CountCopiesPerSite(c.bucket.Id), Chosen: chosen, Exclude: c.excluded,
 	})
 }
 

@@ -19,7 +19,7 @@ func (s *Service) CreateUpload(ctx context.Context, bucket *clusterpb.Bucket, ke
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	placement := copySet{service: s, bucket: bucket}
-	nodes, err := placement.waitForNodes(ctx, 0, nil)
+	nodes, err := placement.waitForNodes(ctx, -1, nil)
 	if err != nil {
 		return nil, err
 	}
