@@ -69,3 +69,16 @@ log entry. They now wait too, in a level of their own that larger work cannot ov
 
 With all metadata processes of 16 shards on one core, 12,000 writes a second were offered for 20 s, far above capacity. Another client's p99 was 1.4 s
 meanwhile, with 10% refused. No election happened. Its p99 was 555 ms in the first 2 s afterwards, and 74 ms in the next 2 s, against 98 ms before (one run).
+
+## On 300 storage nodes
+
+The 200,000-input job beside 15,000 writes a second, with 4-core metadata hosts. The writes alone had a p99 of 70 to 72 ms.
+
+| | Job, s | Write p99, ms |
+| --- | --- | --- |
+| No credit (`--max-queue-delay 1h`) | 2.86, 2.25, 2.47 | 122 to 210 |
+| Credit | 4.86, 4.37, 2.73, 3.21 | 79 to 111 |
+
+The job paid too much. The likely causes, from reading and from the simulated host: congestion during the listing of the inputs, while the average usage was
+still near zero, set the plateau to 16,000 results a second on a host that needed about 45,000; and pages of inputs, charged at four times their cost, waited behind the commits.
+The first reduction now starts from 60,000, and inputs go first. In the local rig that raised the write p99 from 95 to 106 ms (one run each).

@@ -13,14 +13,15 @@ const (
 	// minSampleCount keeps one slow write of a nearly idle host from counting as congestion.
 	minSampleCount = 4
 
-	// The rates are in cost per second. The first reduction starts from at least minFirstRate.
+	// The rates are in cost per second. The first reduction starts from at least minFirstRate, since the
+	// average usage says little while a job is starting.
 	minRate      = 1000
-	minFirstRate = 20_000
+	minFirstRate = 60_000
 	maxRate      = 400_000
 	// Each congested interval multiplies the rate by decreaseFactor. As in CUBIC, it then returns quickly, by the inverse,
 	// to that fraction of the rate at which the congestion began. Beyond that, the nth clear interval adds n times probeStep of it.
 	decreaseFactor = 0.8
-	probeStep      = 0.002
+	probeStep      = 0.003
 	// A congestion is a new one after minClearCount clear intervals.
 	minClearCount = 3
 	// smoothingWeight is the weight of one interval in an average.

@@ -18,8 +18,8 @@ const (
 )
 
 var (
-	waitMicroseconds = counter.Get("credit_wait_us")
-	congestedCount   = counter.Get("congested_intervals")
+	waitMicroseconds      = counter.Get("credit_wait_us")
+	congestedMicroseconds = counter.Get("congested_us")
 )
 
 // Gate admits the work of one host. It is safe for concurrent use.
@@ -29,7 +29,7 @@ type Gate struct {
 	mutex sync.Mutex
 	controller
 	intervalEnd time.Time
-	levels      [levelCount]level
+	levels      [classCount]level
 	balanceTime time.Time
 	// inFlightCost is bounded by the rate times the target latency, so a queue stops new work before the controller has seen it.
 	inFlightCost float64
@@ -63,7 +63,7 @@ func (g *Gate) advanceTime() (now time.Time) {
 	if elapsed := now.Sub(g.intervalEnd); elapsed >= 0 {
 		for range min(1+elapsed/controlInterval, maxIdleIntervalCount) {
 			if g.endInterval(); g.isCongested {
-				congestedCount.Add(1)
+				congestedMicroseconds.Add(controlInterval.Microseconds())
 			}
 		}
 		g.intervalEnd = now.Add(controlInterval - elapsed%controlInterval)
@@ -107,7 +107,7 @@ func (g *Gate) Acquire(ctx context.Context, work Work) error {
 		return nil
 	}
 	g.mutex.Lock()
-	start, own := g.advanceTime(), &g.levels[work.getLevel()]
+	start, own := g.advanceTime(), &g.levels[work.getRank()]
 	w := &waiter{cost: work.getTotalCost(), deadline: start.Add(MaxWait), admitted: make(chan struct{})}
 	own.queue = append(own.queue, w)
 	g.admitWaiters(start)
@@ -138,25 +138,25 @@ func (g *Gate) Release(work Work) {
 	}
 }
 
-func (g *Gate) hasCredit(index int) bool {
-	return g.levels[index].balance >= 0 && (index == smallLevel || g.inFlightCost < g.rate*(g.lastBaseline+g.maxQueueDelay).Seconds())
+func (g *Gate) hasCredit(class Class) bool {
+	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < g.rate*(g.lastBaseline+g.maxQueueDelay).Seconds())
 }
 
 // chargeCost limits a debt to what minRate repays within MaxWait.
-func (g *Gate) chargeCost(index int, cost float64) {
+func (g *Gate) chargeCost(class Class, cost float64) {
 	g.usedCost, g.inFlightCost = g.usedCost+cost, g.inFlightCost+cost
-	for ; index < levelCount; index++ {
-		g.levels[index].balance = max(g.levels[index].balance-cost, -minRate*MaxWait.Seconds())
+	for ; class < classCount; class++ {
+		g.levels[class].balance = max(g.levels[class].balance-cost, -minRate*MaxWait.Seconds())
 	}
 }
 
 // admitWaiters starts the work that has credit or is overdue, and schedules its next call. The caller holds mutex.
 func (g *Gate) admitWaiters(now time.Time) {
 	hasWaiters, delay := false, controlInterval
-	for index := range g.levels {
-		l := &g.levels[index]
-		for len(l.queue) > 0 && (g.hasCredit(index) || !now.Before(l.queue[0].deadline)) {
-			g.chargeCost(index, l.queue[0].cost)
+	for class := Input; class < classCount; class++ {
+		l := &g.levels[class]
+		for len(l.queue) > 0 && (g.hasCredit(class) || !now.Before(l.queue[0].deadline)) {
+			g.chargeCost(class, l.queue[0].cost)
 			close(l.queue[0].admitted)
 			l.queue = l.queue[1:]
 		}

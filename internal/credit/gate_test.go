@@ -135,6 +135,17 @@ func TestShortStallsDoNotSlowJob(t *testing.T) {
 	})
 }
 
+func TestCongestionAtStartDoesNotSlowWholeJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newTestHost()
+		host.runLoad(t, time.Second, 0.3, nil)
+		host.busyUntil = time.Now().Add(150 * time.Millisecond)
+		_, rates := host.runLoad(t, 1500*time.Millisecond, 0.3, map[Class]int{Job: 16})
+		t.Logf("rate %d", rates[Job])
+		require.Greater(t, rates[Job], hostRate*2/5)
+	})
+}
+
 func TestNoClassStarvesAndOverloadIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newTestHost()
@@ -164,7 +175,7 @@ func TestLongerPathStopsCountingAsQueue(t *testing.T) {
 func TestOrderOfWaitingWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(0)
-		for range 40 {
+		for range 50 {
 			gate.RecordPeerCongestion()
 			time.Sleep(controlInterval)
 		}

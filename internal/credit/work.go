@@ -13,6 +13,8 @@ type Class uint32
 // The classes, most urgent first.
 const (
 	User Class = iota
+	// Input is the listing of a job's inputs, without which its tasks cannot start. Small work of later classes ranks with it.
+	Input
 	Job
 	Maintenance
 
@@ -30,19 +32,16 @@ const (
 	requestCost = 16
 	// Work of up to maxSmallCost goes first, so that a small job never queues behind a large one.
 	maxSmallCost = 32
-	// The levels are small work, and then the other work of each class.
-	smallLevel = 0
-	levelCount = int(classCount)
 )
 
 // MayWait reports whether a Gate can delay the work.
 func (w Work) MayWait() bool { return w.Class != User && w.Class < classCount }
 
-func (w Work) getLevel() int {
+func (w Work) getRank() Class {
 	if w.Cost <= maxSmallCost {
-		return smallLevel
+		return Input
 	}
-	return int(w.Class)
+	return w.Class
 }
 
 func (w Work) getTotalCost() float64 { return float64(w.Cost) + requestCost }

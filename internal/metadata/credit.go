@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// rowsPerCredit is the number of scanned or deleted rows that cost as much as one result.
+	// rowsPerCredit is the number of keys or copies whose row costs as much to write or delete as one result.
 	rowsPerCredit = 4
-	// pageCost is that of a full page of a scan, or of a step of a deletion.
-	pageCost = shard.MaxPageRowCount / rowsPerCredit
+	// stepCost is that of a step of a deletion.
+	stepCost = 1024
+	// pageCost is that of a full page of a scan, which only one replica reads.
+	pageCost = shard.MaxPageRowCount / 16
 )
 
 func withRowCost(ctx context.Context, class credit.Class, rowCount int) context.Context {
@@ -25,7 +27,9 @@ func classifyQuery(query *metadatapb.Query) credit.Work {
 		return credit.Work{}
 	}
 	switch query.Operation.(type) {
-	case *metadatapb.Query_ScanPin, *metadatapb.Query_MatchSelectors, *metadatapb.Query_ScanResults:
+	case *metadatapb.Query_ScanPin, *metadatapb.Query_MatchSelectors:
+		return credit.Work{Class: credit.Input, Cost: pageCost}
+	case *metadatapb.Query_ScanResults:
 		return credit.Work{Class: credit.Job, Cost: pageCost}
 	case *metadatapb.Query_ScanCopies, *metadatapb.Query_ScanGarbage, *metadatapb.Query_ScanTable:
 		return credit.Work{Class: credit.Maintenance, Cost: pageCost}

@@ -152,7 +152,7 @@ func (c *Client) applyInSteps(ctx context.Context, newStep func(cursor []byte) *
 			if err != nil || !outcome.GetMore() {
 				return err
 			}
-			cursor, work = outcome.Cursor, credit.Work{Class: credit.Maintenance, Cost: pageCost}
+			cursor, work = outcome.Cursor, credit.Work{Class: credit.Maintenance, Cost: stepCost}
 		}
 	})
 }
