@@ -18,7 +18,8 @@ import (
 func BenchmarkApplyChurn(b *testing.B) {
 	const (
 		putsPerSecond, lifetimePutCount = 940, 30 * 940
-		writerCount, putsPerCommand     = 6, 4
+		writerCount, putsPerCommand     = 6, 2
+		batchesPerSecond                = 5
 		// A staged write is finalized by its writer's commandsInFlight-th command after it.
 		commandsInFlight = 6
 		// The host's checkpoint flushes every database at about this interval.
@@ -54,8 +55,6 @@ func BenchmarkApplyChurn(b *testing.B) {
 		if reply, err := r.machine.Apply(r.batch, index, encodeMessage(b, command)); err != nil || len(reply) > 0 {
 			b.Fatalf("Apply returned reply %q and error %v", reply, err)
 		}
-		r.commitBatch()
-		r.machine.Publish(index)
 	}
 	formatKey := func(number int) string { return fmt.Sprintf("runs/%016x", uint64(number)*0x9e3779b97f4a7c15) }
 
@@ -76,6 +75,14 @@ func BenchmarkApplyChurn(b *testing.B) {
 			if deletes = append(deletes, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteObject{DeleteObject: request}}); len(deletes) == 32 {
 				applyMutations(writerCount+1, deletes)
 				deletes = nil
+			}
+		}
+		if number%(putsPerSecond/batchesPerSecond) == 0 {
+			r.commitBatch()
+			r.machine.Publish(index)
+			for filter, cursor := r.machine.GetPublished().IncompleteFilter, []byte{}; filter != nil && cursor != nil; {
+				cursor, err = FillKeyFilter(database, filter, cursor)
+				require.NoError(b, err)
 			}
 		}
 		if number%putsPerSecond == 0 {
