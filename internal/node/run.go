@@ -48,6 +48,9 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	go n.logJoinProgress(ctx)
 	go n.watchOpenFiles(ctx)
+	if config.hasRole(clusterpb.Role_ROLE_METADATA) && os.Getenv("GOGC") == "" {
+		go limitHeapGrowth(ctx)
+	}
 	refusal := make(chan error, 1)
 	go func() { refusal <- n.Member.WaitRefused(ctx) }()
 	select {
