@@ -10,8 +10,12 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// fillIdleRatio is the time for which the filling of a key filter is idle, relative to its work. A host's shards may all fill theirs at once.
-const fillIdleRatio = 7
+const (
+	// fillIdleRatio is the time for which the filling of a key filter is idle, relative to its work.
+	fillIdleRatio = 3
+	// fillRetryDelay follows a failed step.
+	fillRetryDelay = time.Second
+)
 
 // fillKeyFilters completes each filter that the state machine begins.
 func (s *Server) fillKeyFilters(ctx context.Context, local *replica) {
@@ -25,18 +29,27 @@ func (s *Server) fillKeyFilters(ctx context.Context, local *replica) {
 		filter := published.IncompleteFilter
 		// The machine drops its filter with its database.
 		for cursor := []byte{}; cursor != nil && filter != nil && ctx.Err() == nil && local.machine.GetPublished().IncompleteFilter == filter; {
-			start := time.Now()
-			err := local.group.View(ctx, published.AppliedIndex, func(database *pebble.DB) error {
-				next, err := shard.FillKeyFilter(database, filter, cursor)
-				if err == nil {
-					cursor = next
-				}
-				return err
-			})
-			if wait.Pause(ctx, fillIdleRatio*min(time.Since(start), time.Second)); err != nil {
+			if next, err := s.runFillStep(ctx, local, published, cursor); err == nil {
+				cursor = next
+			} else {
 				s.logger.Debug("filling a key filter failed", "error", err)
-				wait.Pause(ctx, time.Second)
+				wait.Pause(ctx, fillRetryDelay)
 			}
 		}
 	}
+}
+
+// runFillStep takes turns with the host's other shards, which grow at the same rate and so fill their filters at the same time.
+func (s *Server) runFillStep(ctx context.Context, local *replica, published shard.Published, cursor []byte) (next []byte, err error) {
+	s.fillMutex.Lock()
+	defer s.fillMutex.Unlock()
+	var duration time.Duration
+	err = local.group.View(ctx, published.AppliedIndex, func(database *pebble.DB) (err error) {
+		start := time.Now()
+		next, err = shard.FillKeyFilter(database, published.IncompleteFilter, cursor)
+		duration = time.Since(start)
+		return err
+	})
+	wait.Pause(ctx, fillIdleRatio*duration)
+	return next, err
 }

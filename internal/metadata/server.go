@@ -20,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 var (
@@ -48,7 +49,8 @@ type Server struct {
 	records *Client
 	blobs   *blob.Client
 	// replicas is indexed by shard; an element is nil without a local replica.
-	replicas []atomic.Pointer[replica]
+	replicas  []atomic.Pointer[replica]
+	fillMutex wait.Mutex
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup

@@ -36,7 +36,7 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		writer  *metadatapb.Writer
 		expired bool
 	}
-	// Nearly every copy is referenced, and a scan of the pending table passes each deleted version of its rows in the memtable.
+	// Nearly every copy is referenced or queued, and a scan of the pending table passes each deleted version of its rows in the memtable.
 	writers, getPendingCopies := map[uint64]writerState{}, sync.OnceValue(q.collectPendingCopies)
 	for _, blobCopy := range copies {
 		id := blobCopy.Id
@@ -54,7 +54,8 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		status := metadatapb.CopyStatus_COPY_STATUS_UNDECIDED
 		if key := makeCopyKey(tableCopy, blobCopy); q.hasRow(key) {
 			status = metadatapb.CopyStatus_COPY_STATUS_REFERENCED
-		} else if (state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark()) && !getPendingCopies()[string(key)] {
+		} else if (state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark()) &&
+			(q.hasRow(makeCopyKey(tableGarbage, blobCopy)) || !getPendingCopies()[string(key)]) {
 			status = metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE
 		}
 		q.answer.CopyStatuses = append(q.answer.CopyStatuses, status)
