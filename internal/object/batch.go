@@ -12,7 +12,7 @@ import (
 // A storage node pays for each message and fsync, and little for each blob in them. So a busy writer sends the
 // small blobs of one batchInterval to one set of nodes, and the next interval's to another. See journal/copy-batching.md.
 const (
-	batchInterval = 6 * time.Millisecond
+	batchInterval = 9 * time.Millisecond
 	// A writer is busy while its last rateSampleCount blobs arrived at more than minBatchingRate a second. Below that,
 	// a batch would save little, and a short upload gives each blob its own nodes.
 	rateSampleCount = 128
