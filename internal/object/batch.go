@@ -13,6 +13,8 @@ import (
 // small blobs of one batchInterval to one set of nodes, and the next interval's to another. See journal/copy-batching.md.
 const (
 	batchInterval = 9 * time.Millisecond
+	// Job outputs, which have a local copy, are released in bursts. They always form batches, of a shorter interval.
+	localBatchInterval = 2 * time.Millisecond
 	// A writer is busy while its last rateSampleCount blobs arrived at more than minBatchingRate a second. Below that,
 	// a batch would save little, and a short upload gives each blob its own nodes.
 	rateSampleCount = 128
@@ -28,9 +30,8 @@ const (
 
 // copyBatcher holds the batches that are open or unanswered.
 type copyBatcher struct {
-	mutex sync.Mutex
-	// open is keyed by the copies for each site.
-	open       map[int]*copyBatch
+	mutex      sync.Mutex
+	open       map[batchKind]*copyBatch
 	unanswered map[rpc.NodeID]unansweredBatches
 	// arrivalTimes is a ring, whose oldest element is at arrivalCount modulo its length.
 	arrivalTimes [rateSampleCount]time.Time
@@ -43,11 +44,17 @@ type unansweredBatches struct {
 	since time.Time
 }
 
-type copyBatch struct {
+// batchKind is what the blobs of one batch have in common.
+type batchKind struct {
 	copiesPerSite int
-	nodes         []rpc.NodeID
-	maxBytes      int
-	copies        []*blobpb.SmallCopy
+	hasLocalCopy  bool
+}
+
+type copyBatch struct {
+	kind     batchKind
+	nodes    []rpc.NodeID
+	maxBytes int
+	copies   []*blobpb.SmallCopy
 	// outcomes has the channel of each copy's write.
 	outcomes []chan<- copyOutcome
 	// content holds the copies' bytes, since a cancelled write releases its own buffer.
@@ -56,7 +63,7 @@ type copyBatch struct {
 }
 
 func newCopyBatcher() *copyBatcher {
-	return &copyBatcher{open: map[int]*copyBatch{}, unanswered: map[rpc.NodeID]unansweredBatches{}}
+	return &copyBatcher{open: map[batchKind]*copyBatch{}, unanswered: map[rpc.NodeID]unansweredBatches{}}
 }
 
 // recordArrival reports whether the writer is busy.
@@ -95,21 +102,21 @@ func (b *copyBatcher) listStalledNodes(now time.Time) (nodes []rpc.NodeID) {
 
 // addToBatch returns the nodes to which small will be sent, each of which yields one outcome.
 // It returns nil if the caller must place and send the copies itself.
-func (s *Service) addToBatch(small *blobpb.SmallCopy, copiesPerSite int, outcomes chan<- copyOutcome) []rpc.NodeID {
+func (s *Service) addToBatch(small *blobpb.SmallCopy, kind batchKind, outcomes chan<- copyOutcome) []rpc.NodeID {
 	if len(small.Data) > maxBatchedSize {
 		return nil
 	}
 	b := s.batcher
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	isBusy, batch := b.recordArrival(time.Now()), b.open[copiesPerSite]
+	isBusy, batch := kind.hasLocalCopy || b.recordArrival(time.Now()), b.open[kind]
 	if batch != nil && (len(batch.copies) == maxBatchBlobCount || len(batch.content.data)+len(small.Data) > batch.maxBytes) {
 		s.closeBatch(batch)
 		go s.sendBatch(batch)
 		batch = nil
 	}
 	if batch == nil && isBusy {
-		batch = s.openBatch(copiesPerSite)
+		batch = s.openBatch(kind)
 	}
 	if batch == nil {
 		return nil
@@ -122,9 +129,13 @@ func (s *Service) addToBatch(small *blobpb.SmallCopy, copiesPerSite int, outcome
 }
 
 // openBatch returns nil if placement fails. The caller holds the batcher's mutex.
-func (s *Service) openBatch(copiesPerSite int) *copyBatch {
+func (s *Service) openBatch(kind batchKind) *copyBatch {
 	b := s.batcher
-	request := cluster.PlacementRequest{Size: maxBatchBytes, CopiesPerSite: copiesPerSite, Exclude: b.listStalledNodes(time.Now())}
+	request := cluster.PlacementRequest{Size: maxBatchBytes, CopiesPerSite: kind.copiesPerSite, Exclude: b.listStalledNodes(time.Now())}
+	interval := batchInterval
+	if kind.hasLocalCopy {
+		request.Chosen, interval = []rpc.NodeID{s.Member.GetTransport().Self().ID}, localBatchInterval
+	}
 	nodes, err := s.Member.ChooseNodes(request)
 	if err != nil && len(request.Exclude) > 0 {
 		request.Exclude = nil // A whole site is slow.
@@ -133,15 +144,16 @@ func (s *Service) openBatch(copiesPerSite int) *copyBatch {
 	if err != nil {
 		return nil
 	}
-	batch := &copyBatch{copiesPerSite: copiesPerSite, nodes: nodes, maxBytes: maxBatchBytes, content: allocateBuffer(maxBatchBytes)}
+	nodes = append(nodes, request.Chosen...)
+	batch := &copyBatch{kind: kind, nodes: nodes, maxBytes: maxBatchBytes, content: allocateBuffer(maxBatchBytes)}
 	for _, node := range nodes {
 		s.forgetEndedIncarnation(node)
 		batch.maxBytes = min(batch.maxBytes, s.Member.GetTransport().GetSendWindow(node, rpc.Data)/8*7) // The rest is for headers.
 	}
-	b.open[copiesPerSite] = batch
-	batch.timer = time.AfterFunc(batchInterval, func() {
+	b.open[kind] = batch
+	batch.timer = time.AfterFunc(interval, func() {
 		b.mutex.Lock()
-		isOpen := b.open[copiesPerSite] == batch
+		isOpen := b.open[kind] == batch
 		if isOpen {
 			s.closeBatch(batch)
 		}
@@ -155,7 +167,7 @@ func (s *Service) openBatch(copiesPerSite int) *copyBatch {
 
 // closeBatch precedes sendBatch. The caller holds the batcher's mutex.
 func (s *Service) closeBatch(batch *copyBatch) {
-	delete(s.batcher.open, batch.copiesPerSite)
+	delete(s.batcher.open, batch.kind)
 	batch.timer.Stop()
 	s.Member.RecordSmallBlobs(batch.nodes, len(batch.copies)-1)
 	for _, node := range batch.nodes {

@@ -19,5 +19,5 @@ func (s *Service) ForceBatching() {
 // AddToBatch returns the nodes of the batch that small has joined, and a function that waits for one node's answer.
 func (s *Service) AddToBatch(small *blobpb.SmallCopy) (nodes []rpc.NodeID, waitForOutcome func() error) {
 	outcomes := make(chan copyOutcome, maxCopiesInFlight)
-	return s.addToBatch(small, 1, outcomes), func() error { return (<-outcomes).err }
+	return s.addToBatch(small, batchKind{copiesPerSite: 1}, outcomes), func() error { return (<-outcomes).err }
 }

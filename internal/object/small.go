@@ -57,8 +57,8 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 	start, hedgeDelay := time.Now(), c.service.storeLatency.getHedgeDelay()
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
-	if len(preferred) > 0 || len(c.attempted) > 0 || !store.joinBatch() {
-		store.startCopies(c.selectPreferred(preferred))
+	if preferred = c.selectPreferred(preferred); len(c.attempted) > 0 || !store.joinBatch(preferred) {
+		store.startCopies(preferred)
 	}
 	staged.start(ctx, store.inFlight)
 	firstNodes := c.attempted
@@ -99,10 +99,14 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 	}
 }
 
-// joinBatch reports whether the first copies travel with those of other writes.
-func (s *smallStore) joinBatch() bool {
-	copiesPerSite := s.service.Member.GetMap().CountCopiesPerSite(s.bucket.Id)
-	nodes := s.service.addToBatch(&blobpb.SmallCopy{Id: s.ticket.ID, Data: s.data, Checksum: s.checksum}, copiesPerSite, s.outcomes)
+// joinBatch reports whether the first copies travel with those of other writes. They cannot if another node is preferred.
+func (s *smallStore) joinBatch(preferred []rpc.NodeID) bool {
+	member := s.service.Member
+	kind := batchKind{member.GetMap().CountCopiesPerSite(s.bucket.Id), len(preferred) == 1 && preferred[0] == member.GetTransport().Self().ID}
+	if len(preferred) > 0 && !kind.hasLocalCopy {
+		return false
+	}
+	nodes := s.service.addToBatch(&blobpb.SmallCopy{Id: s.ticket.ID, Data: s.data, Checksum: s.checksum}, kind, s.outcomes)
 	s.inFlight, s.attempted = append(s.inFlight, nodes...), append(s.attempted, nodes...)
 	return nodes != nil
 }
