@@ -37,3 +37,16 @@ simulation, with 1,000 nodes, 200,000 tasks and a listing of 0.4 s:
 
 The simulation charges nothing for a request, so it overstates what pacing costs. A node that will get no further task now reports
 every 75 ms or when it is empty. In the benchmark the exchanges of a node fell from 6.7 to 3.9, and from 14 to 10.
+
+## Listing the inputs
+
+On 300 machines the first percent of a job took up to 1.3 s. I suspected the first sandboxes. A trace on a smaller cluster of virtual machines (two-core
+scheduler, 16 storage nodes, 200,000 inputs) showed tasks starting after 60 ms, and a listing that starved everything else: 16 goroutines decoded
+pages of 4,096 inputs, a dozen allocations each, in memory that had to be faulted in, while the loop ran late by up to 160 ms.
+
+| | Listing ends, s | Results received after 0.6 s | Job, s | Scan's CPU on one metadata host, s |
+| --- | --- | --- | --- | --- |
+| Before, five runs | 0.74 to 1.06 | 1,600 to 6,600 | 5.2 to 6.5 | 0.49 |
+| Reused decoders on both sides, and 512 inputs at a time, two runs | 0.40, 0.46 | 16,500, 20,000 | 4.9, 5.4 | 0.19 |
+
+The tasks themselves are still allocated one by one. In blocks, one slow node's tasks would retain all the others.

@@ -47,15 +47,15 @@ func listSidecarKeys(rules []*jobpb.SidecarRule, key string) (keys []string, unm
 }
 
 // ScanInputs lists the tasks of stage 0, in no particular order. It scans all shards at once, and calls
-// visit concurrently. A task that cannot run has its failure set.
+// visit concurrently. The tasks are valid only during the call. A task that cannot run has its failure set.
 func ScanInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, visit func([]*jobpb.Task) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range plan.SnapshotIndexes {
 		group.Go(func() error {
 			numbering := NewTaskNumbering(records, plan, shard, len(plan.SnapshotIndexes))
-			return records.ScanSnapshot(ctx, getSnapshot(plan), uint32(shard), func(page []*metadatapb.PinnedObject) error {
-				tasks, err := buildTasks(ctx, records, plan, page)
-				if err != nil {
+			var tasks []*jobpb.Task
+			return records.ScanSnapshot(ctx, getSnapshot(plan), uint32(shard), func(page []*metadatapb.PinnedObject) (err error) {
+				if tasks, err = buildTasks(ctx, records, plan, page, tasks); err != nil {
 					return err
 				}
 				// A dry run and a shell have no output bucket, and commit nothing.
@@ -71,13 +71,16 @@ func ScanInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 	return group.Wait()
 }
 
-func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, inputs []*metadatapb.PinnedObject) ([]*jobpb.Task, error) {
-	tasks := make([]*jobpb.Task, len(inputs))
+// buildTasks returns one task for each input. It reuses tasks, which may be nil.
+func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, inputs []*metadatapb.PinnedObject, tasks []*jobpb.Task) ([]*jobpb.Task, error) {
+	for len(tasks) < len(inputs) {
+		tasks = append(tasks, &jobpb.Task{})
+	}
 	var sidecarKeys []*metadatapb.NamedKey
 	var sidecarTasks []*jobpb.Task
 	for index, input := range inputs {
-		task := &jobpb.Task{Input: input}
-		tasks[index] = task
+		task := tasks[index]
+		*task = jobpb.Task{Input: input}
 		keys, unmatched := listSidecarKeys(plan.Sidecars, input.Key)
 		switch {
 		case input.Object == nil:
@@ -101,5 +104,5 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 			task.Failure = NewFailure(api.InputNotFound, "sidecar %s did not exist when the job started", FormatURL(plan, sidecar.BucketId, sidecar.Key))
 		}
 	}
-	return tasks, err
+	return tasks[:len(inputs)], err
 }

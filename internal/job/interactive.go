@@ -107,7 +107,7 @@ func (s *Service) getShellTask(ctx context.Context, resolved *resolvedSpec) (*jo
 	// With a second stage, the input's key is not checked against the limit of an output key.
 	tasks, err := buildTasks(ctx, s.objects.Metadata, &jobpb.Plan{
 		Stages: []*jobpb.Stage{{}, {}}, Sidecars: plan.Sidecars, Buckets: plan.Buckets, SnapshotId: plan.SnapshotId, SnapshotIndexes: plan.SnapshotIndexes,
-	}, inputs)
+	}, inputs, nil)
 	if err != nil {
 		return nil, err
 	}

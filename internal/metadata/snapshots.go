@@ -191,15 +191,32 @@ func (c *Client) checkSnapshot(snapshot *Snapshot) error {
 }
 
 // ScanSnapshot streams one shard's pinned objects and absent named keys, each once, in (bucket ID, key) order.
-// The objects are as StripForTask leaves them. It needs no quorum.
+// The objects are as StripForTask leaves them, and valid only during the call of visit. It needs no quorum.
 func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, visit func(page []*metadatapb.PinnedObject) error) error {
 	if err := c.checkSnapshot(snapshot); err != nil {
 		return err
 	}
+	var decoders []metadatapb.InputDecoder
+	var inputs []*metadatapb.PinnedObject
 	return scanShard(ctx, c, shard, &metadatapb.Query{
 		MinimumIndex: snapshot.Indexes[shard], Limit: firstSnapshotPageRowCount,
 		Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
-	}, (*metadatapb.Answer).GetPinned, visit)
+	}, (*metadatapb.Answer).GetEncodedPinned, func(page [][]byte) (err error) {
+		for chunk := range slices.Chunk(page, firstSnapshotPageRowCount) {
+			if len(chunk) > len(decoders) {
+				decoders, inputs = make([]metadatapb.InputDecoder, len(chunk)), make([]*metadatapb.PinnedObject, len(chunk))
+			}
+			for index, encoded := range chunk {
+				if inputs[index], err = decoders[index].DecodePinned(encoded); err != nil {
+					return rpc.Errorf(rpc.Corrupt, "decode an input of shard %d: %w", shard, err)
+				}
+			}
+			if err := visit(inputs[:len(chunk)]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // GetPinnedObjects returns one entry for each key, in order, with the locations of its copies as the nearest replica

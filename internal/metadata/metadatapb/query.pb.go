@@ -1291,20 +1291,22 @@ type Answer struct {
 	Waiting bool      `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Lookups []*Lookup `protobuf:"bytes,6,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	// In a listing, an Object that has no blob and is no delete marker is a common prefix.
-	Objects      []*Object       `protobuf:"bytes,7,rep,name=objects,proto3" json:"objects,omitempty"`
-	Uploads      []*BucketUpload `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	Parts        []*Part         `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
-	Pinned       []*PinnedObject `protobuf:"bytes,10,rep,name=pinned,proto3" json:"pinned,omitempty"`
-	Matched      []bool          `protobuf:"varint,11,rep,packed,name=matched,proto3" json:"matched,omitempty"`
-	Jobs         []*Job          `protobuf:"bytes,12,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Counts       []*PhaseCount   `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
-	Results      []*TaskResult   `protobuf:"bytes,14,rep,name=results,proto3" json:"results,omitempty"`
-	Blobs        []*BlobRecord   `protobuf:"bytes,15,rep,name=blobs,proto3" json:"blobs,omitempty"`
-	Copies       []*blobpb.Copy  `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
-	CopyStatuses []CopyStatus    `protobuf:"varint,17,rep,packed,name=copy_statuses,json=copyStatuses,proto3,enum=mobula.metadata.CopyStatus" json:"copy_statuses,omitempty"`
-	Writers      []*Writer       `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
-	Pins         []*Pin          `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
-	Buckets      []*BucketState  `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Objects []*Object       `protobuf:"bytes,7,rep,name=objects,proto3" json:"objects,omitempty"`
+	Uploads []*BucketUpload `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	Parts   []*Part         `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
+	Pinned  []*PinnedObject `protobuf:"bytes,10,rep,name=pinned,proto3" json:"pinned,omitempty"`
+	// scan_pin: each is a PinnedObject, for an InputDecoder.
+	EncodedPinned [][]byte       `protobuf:"bytes,23,rep,name=encoded_pinned,json=encodedPinned,proto3" json:"encoded_pinned,omitempty"`
+	Matched       []bool         `protobuf:"varint,11,rep,packed,name=matched,proto3" json:"matched,omitempty"`
+	Jobs          []*Job         `protobuf:"bytes,12,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Counts        []*PhaseCount  `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
+	Results       []*TaskResult  `protobuf:"bytes,14,rep,name=results,proto3" json:"results,omitempty"`
+	Blobs         []*BlobRecord  `protobuf:"bytes,15,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	Copies        []*blobpb.Copy `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
+	CopyStatuses  []CopyStatus   `protobuf:"varint,17,rep,packed,name=copy_statuses,json=copyStatuses,proto3,enum=mobula.metadata.CopyStatus" json:"copy_statuses,omitempty"`
+	Writers       []*Writer      `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
+	Pins          []*Pin         `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
+	Buckets       []*BucketState `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// wait_for_hold: zero if the hold was never granted.
 	PinIndex uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
 	// The replica of the answering one's site to which later requests should go, or zero.
@@ -1409,6 +1411,13 @@ func (x *Answer) GetParts() []*Part {
 func (x *Answer) GetPinned() []*PinnedObject {
 	if x != nil {
 		return x.Pinned
+	}
+	return nil
+}
+
+func (x *Answer) GetEncodedPinned() [][]byte {
+	if x != nil {
+		return x.EncodedPinned
 	}
 	return nil
 }
@@ -1584,7 +1593,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04copy\x18\a \x01(\v2\x11.mobula.blob.CopyR\x04copy\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xcc\a\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xf3\a\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -1596,7 +1605,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\auploads\x18\b \x03(\v2\x1d.mobula.metadata.BucketUploadR\auploads\x12+\n" +
 	"\x05parts\x18\t \x03(\v2\x15.mobula.metadata.PartR\x05parts\x125\n" +
 	"\x06pinned\x18\n" +
-	" \x03(\v2\x1d.mobula.metadata.PinnedObjectR\x06pinned\x12\x18\n" +
+	" \x03(\v2\x1d.mobula.metadata.PinnedObjectR\x06pinned\x12%\n" +
+	"\x0eencoded_pinned\x18\x17 \x03(\fR\rencodedPinned\x12\x18\n" +
 	"\amatched\x18\v \x03(\bR\amatched\x12(\n" +
 	"\x04jobs\x18\f \x03(\v2\x14.mobula.metadata.JobR\x04jobs\x123\n" +
 	"\x06counts\x18\r \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x125\n" +

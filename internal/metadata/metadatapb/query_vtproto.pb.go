@@ -1218,6 +1218,17 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x95
 	}
+	if len(m.EncodedPinned) > 0 {
+		for iNdEx := len(m.EncodedPinned) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EncodedPinned[iNdEx])
+			copy(dAtA[i:], m.EncodedPinned[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EncodedPinned[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.PinIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinIndex))
 		i--
@@ -2113,6 +2124,12 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.PinIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinIndex))
+	}
+	if len(m.EncodedPinned) > 0 {
+		for _, b := range m.EncodedPinned {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.LeaseHolder != 0 {
 		n += 6
@@ -5428,6 +5445,38 @@ func (m *Answer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodedPinned", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodedPinned = append(m.EncodedPinned, make([]byte, postIndex-iNdEx))
+			copy(m.EncodedPinned[len(m.EncodedPinned)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 50:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseHolder", wireType)
@@ -8809,6 +8858,37 @@ func (m *Answer) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodedPinned", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodedPinned = append(m.EncodedPinned, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 50:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseHolder", wireType)

@@ -85,7 +85,7 @@ func TestRowsOfDeletionDoNotGrowWithPins(t *testing.T) {
 			pages := w.runQuery(&metadatapb.Query{Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: id}}})
 			pinnedCount := 0
 			for _, page := range pages {
-				pinnedCount += len(page.Pinned)
+				pinnedCount += len(page.EncodedPinned)
 			}
 			require.Equal(t, keyCount/10, pinnedCount)
 		}

@@ -65,8 +65,10 @@ func (q *queryRun) scanPin(pin *metadatapb.Pin) {
 			return false
 		}
 		if pinned != nil {
-			q.answer.Pinned = append(q.answer.Pinned, pinned.StripForTask())
-			q.countRow(len(key) + pinned.Object.SizeVT())
+			encoded, err := pinned.StripForTask().MarshalVT()
+			q.recordError(err)
+			q.answer.EncodedPinned = append(q.answer.EncodedPinned, encoded)
+			q.countRow(len(encoded))
 		}
 		return true
 	})
@@ -125,10 +127,15 @@ type pinScan struct {
 	objects, superseded, retained, named *pebble.Iterator
 	// supersededKey is the key in tableObject at which superseded is, or nil.
 	supersededKey []byte
+
+	// These hold the entry that is being visited.
+	row     []byte
+	decoder metadatapb.InputDecoder
+	entry   metadatapb.PinnedObject
 }
 
 // visitKeys visits each candidate from cursor on, by its key in tableObject, until
-// visit returns false. pinned is nil for a candidate that is not in the snapshot.
+// visit returns false. pinned is nil for a candidate that is not in the snapshot, and valid only during the call.
 func (s *pinScan) visitKeys(cursor []byte, visit func(key []byte, pinned *metadatapb.PinnedObject) bool) {
 	retainedPrefix, namedPrefix := makeKey(tablePinRetained, s.pin.Number, ""), makeKey(tablePinKey, s.pin.Number, "")
 	s.withTableIterator(tableObject, func(objects *pebble.Iterator) {
@@ -223,7 +230,10 @@ func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *meta
 	var current *metadatapb.Object
 	if s.objects.Valid() && bytes.Equal(s.objects.Key(), key) {
 		if included {
-			current = decodeRow[metadatapb.Object](&s.rowReader, key, s.getIteratorValue(s.objects))
+			var err error
+			s.row = append(s.row[:0], s.getIteratorValue(s.objects)...)
+			current, err = s.decoder.DecodeObject(s.row)
+			s.recordDecodeError(key, err)
 		}
 		s.objects.Next()
 	}
@@ -242,5 +252,6 @@ func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *meta
 	if object == nil && !isNamed {
 		return nil
 	}
-	return &metadatapb.PinnedObject{BucketId: bucketID, Key: name, Object: object}
+	s.entry = metadatapb.PinnedObject{BucketId: bucketID, Key: name, Object: object}
+	return &s.entry
 }

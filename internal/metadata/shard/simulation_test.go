@@ -372,7 +372,9 @@ func (s *simulation) checkPin(id string, pin *modelPin) {
 	query := &metadatapb.Query{MinimumIndex: index, Limit: 1 + s.random.Uint32N(4), Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: id}}}
 	for _, page := range s.steady.runQuery(query) {
 		require.Equal(s.t, metadatapb.Code_CODE_OK, page.Code)
-		for _, pinned := range page.Pinned {
+		for _, encoded := range page.EncodedPinned {
+			pinned := &metadatapb.PinnedObject{}
+			require.NoError(s.t, pinned.UnmarshalVT(encoded))
 			actual = append(actual, entry{pinned.Key, convertWriteID(pinned.Object.GetBlob().GetId())})
 		}
 	}
