@@ -36,7 +36,7 @@ func checkClients(t *testing.T, useTLS bool) {
 	t.Run("healthy", func(t *testing.T) {
 		for name, check := range map[string]func(*session){
 			"aws-cli": checkAWSCLI, "boto3": checkBoto3, "rclone": checkRclone, "s5cmd": checkS5cmd,
-			"samtools": checkSamtools, "abandoned-reads": checkAbandonedReads,
+			"samtools": checkSamtools, "abandoned-reads": checkAbandonedReads, "inline-output": checkInlineOutput,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -39,6 +39,23 @@ func checkAWSCLI(s *session) {
 	s.runScript(east, `aws s3 rb --force s3://$BUCKET-moved`)
 }
 
+// checkInlineOutput reads a job's output whose bytes lie in its record.
+func checkInlineOutput(s *session) {
+	s.requireTools("aws", "curl")
+	require.Equal(s, "10\n345 0123456789 2345", s.runScript(west, `printf 0123456789 | $MOBULA cp - s3://$BUCKET/input
+		$MOBULA run --map cat --output s3://$BUCKET/out/ s3://$BUCKET/input >/dev/null
+		call() { aws s3api "$1" --bucket $BUCKET --output text "${@:2}"; }
+		key=$(call list-objects-v2 --prefix out/ --query 'Contents[0].Key')
+		call head-object --key $key --query ContentLength
+		curl -sS --fail -r 3-5 -w ' ' "$(aws s3 presign s3://$BUCKET/$key)"
+		call copy-object --key whole --copy-source $BUCKET/$key >/dev/null
+		upload=$(call create-multipart-upload --key part --query UploadId)
+		etag=$(call upload-part-copy --key part --upload-id $upload --part-number 1 --copy-source $BUCKET/$key --copy-source-range bytes=2-5 --query CopyPartResult.ETag)
+		call complete-multipart-upload --key part --upload-id $upload --multipart-upload "Parts=[{PartNumber=1,ETag=$etag}]" >/dev/null
+		call delete-object --key $key >/dev/null
+		$MOBULA cat s3://$BUCKET/whole; printf ' '; $MOBULA cat s3://$BUCKET/part`))
+}
+
 func checkBoto3(s *session) {
 	s.requireTools("aws")
 	// boto3 belongs to the Python that is installed beside the AWS CLI, or else to the one on PATH.
