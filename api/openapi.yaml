@@ -443,6 +443,42 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/UserList"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /admin/backups:
+    post:
+      summary: Take a snapshot of every Raft group as of one instant (administrators only)
+      description: A node releases its snapshot a minute after the last read.
+      responses:
+        "200": {description: The snapshots., content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/backups/{id}/groups/{group}/chunks:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+      - {name: group, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: Read a part of a group's snapshot (administrators only)
+      parameters:
+        - {name: node, in: query, required: true, schema: {type: string}}
+        - {name: start, in: query, schema: {type: string}, description: The field next of the previous chunk.}
+      responses:
+        "200": {description: The chunk., content: {application/json: {schema: {$ref: "#/components/schemas/BackupChunk"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Send the next part of a group's backup to the node that a restore's plan names (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RestoreChunk"}}}
+      responses:
+        "200": {description: The group and the node., content: {application/json: {schema: {$ref: "#/components/schemas/BackupGroup"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/restore/backup:
+    post:
+      summary: Continue the groups that have lost metadata from a backup (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RestoreRequest"}}}
+      responses:
+        "200": {description: The plan., content: {application/json: {schema: {$ref: "#/components/schemas/RestorePlan"}}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     SignatureV4:
@@ -923,3 +959,40 @@ components:
       type: object
       properties:
         users: {type: array, items: {$ref: "#/components/schemas/User"}}
+    Backup:
+      type: object
+      properties:
+        id: {type: string}
+        cluster_id: {type: string}
+        time: {type: string, format: date-time}
+        groups: {type: array, items: {$ref: "#/components/schemas/BackupGroup"}}
+    BackupGroup:
+      type: object
+      properties:
+        group: {type: integer, description: 0 is the cluster map and N+1 is shard N.}
+        term: {type: integer}
+        index: {type: integer}
+        node: {type: string}
+    BackupChunk:
+      type: object
+      properties:
+        data: {type: string, format: byte}
+        next: {type: string, description: Absent in the last chunk.}
+    RestoreChunk:
+      type: object
+      properties:
+        node: {type: string}
+        number: {type: integer, description: Counts from 0.}
+        data: {type: string, format: byte}
+        last: {type: boolean}
+    RestoreRequest:
+      type: object
+      properties:
+        change: {$ref: "#/components/schemas/ChangeRequest"}
+        backup: {$ref: "#/components/schemas/Backup"}
+        uploads: {type: array, items: {$ref: "#/components/schemas/BackupGroup"}, description: Those of the plan after all were sent.}
+    RestorePlan:
+      type: object
+      properties:
+        plan: {$ref: "#/components/schemas/ChangePlan"}
+        uploads: {type: array, items: {$ref: "#/components/schemas/BackupGroup"}}

@@ -30,16 +30,6 @@ func newAdminSiteCommand() *cobra.Command {
 	)
 }
 
-func newAdminRestoreCommand() *cobra.Command {
-	command := newChangeCommand("restore", "Continue after metadata was lost or rolled back, and delete nothing",
-		"continue although replicas that may be intact do not answer",
-		func(c *client.Client, ctx context.Context, _ string, request api.ChangeRequest) (*api.ChangePlan, error) {
-			return c.RestoreMetadata(ctx, request)
-		})
-	command.Args = cobra.NoArgs
-	return command
-}
-
 type changeFunction func(*client.Client, context.Context, string, api.ChangeRequest) (*api.ChangePlan, error)
 
 // newRemovalCommand is newChangeCommand with --accept-data-loss.

@@ -28,5 +28,6 @@
 //	group-N/state/        Pebble, without its own write-ahead log
 //	group-N/incoming/     a snapshot in transfer
 //	group-N/discarded/    a damaged database, kept until a snapshot has replaced it
+//	group-N.restored/     a backup in transfer
 //	group-N.superseded-*/ the database from before a forced recovery, kept until an operator deletes it
 package consensus

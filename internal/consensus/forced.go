@@ -53,6 +53,14 @@ type forcedRecovery struct {
 	suspensionDeadline time.Duration
 	// supersedingTerm is the first term of the epoch that has replaced this replica's, or 0.
 	supersedingTerm uint64
+	// hasRestoredDatabase is set if this replica begins that epoch, from a backup. See restore.go.
+	hasRestoredDatabase bool
+}
+
+// chooseEpochTerm returns the first term of an epoch in the generation after that of highestTerm.
+func chooseEpochTerm(highestTerm uint64) uint64 {
+	generation, _ := SplitTerm(highestTerm)
+	return ((generation+1)<<lineageBits|rand.Uint64N(1<<lineageBits))<<electionBits + 1
 }
 
 func (r *replica) getEpoch() uint64 { return r.log.term >> electionBits }
@@ -141,8 +149,7 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 			return
 		}
 		r.handleReady()
-		generation, _ := SplitTerm(max(highestTerm, r.log.term, r.status.MarkTerm))
-		term := ((generation+1)<<lineageBits|rand.Uint64N(1<<lineageBits))<<electionBits + 1
+		term := chooseEpochTerm(max(highestTerm, r.log.term, r.status.MarkTerm))
 		entries, err := r.buildPromotionEntries(term)
 		if err != nil {
 			done <- err
@@ -214,11 +221,15 @@ func (h *Host) ResetGroup(id GroupID) error {
 			return err
 		}
 	}
-	return h.runOnLoop(context.Background(), func(done chan<- error) {
+	err := h.runOnLoop(context.Background(), func(done chan<- error) {
 		log := newMemoryLog(id)
 		log.term, h.loop.logs[id] = g.replica.supersedingTerm, log
 		h.loop.write(log.buildRecord(initialEntry.index), func(_ uint64, err error) { done <- err })
 	})
+	if err != nil || !g.replica.hasRestoredDatabase {
+		return err
+	}
+	return h.moveRestoredDatabase(id)
 }
 
 // HasGroup reports whether the disk holds a replica of the group.

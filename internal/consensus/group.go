@@ -126,6 +126,8 @@ type Group struct {
 	replica   *replica
 	spanCache spanCache
 
+	restoreTarget restoreTarget
+
 	// ctx ends the goroutines.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -177,7 +179,7 @@ func (g *Group) stop(ctx context.Context) error {
 	g.host.loop.call(func() { g.replica.stop(errStopped) })
 	g.cancel()
 	g.goroutines.Wait()
-	return g.store.close()
+	return errors.Join(g.restoreTarget.close(), g.store.close())
 }
 
 // post runs event on the loop, unless the replica has stopped by then.

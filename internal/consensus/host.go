@@ -68,6 +68,8 @@ type Host struct {
 	loop          *eventLoop
 	snapshots     *snapshotService
 	gate          *credit.Gate
+	// backups maps a backupKey to its *backupSource.
+	backups sync.Map
 
 	// lifecycle serializes starting and stopping groups, and the flushes of a checkpoint.
 	lifecycle sync.Mutex
@@ -112,6 +114,7 @@ func OpenHost(config Config) (*Host, error) {
 	packetMethod.HandleInline(config.Transport, h.loop.receivePacket)
 	snapshotMethod.Handle(config.Transport, h.snapshots.serveChunk)
 	MarksMethod.Handle(config.Transport, h.serveMarks)
+	h.serveBackups()
 	return h, nil
 }
 

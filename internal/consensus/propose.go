@@ -75,7 +75,7 @@ type proposer struct {
 	unsent, sent, applied, confirmed []*proposalBatch
 	lastSequence                     uint64
 	lastProposalProgress             time.Duration
-	// appendQueue holds the entries that this leader has accepted in this iteration.
+	// appendQueue holds the entries that this leader has accepted in this iteration, or during an appendPause.
 	appendQueue []*raftpb.Entry
 	// The last clock command was appended at clockCommandTime, in clockCommandTerm.
 	clockCommandTime bootTime
@@ -133,6 +133,9 @@ func (r *replica) sendProposals() {
 		}
 		clear(r.unsent)
 		r.unsent = r.unsent[:0]
+	}
+	if r.loop.now < r.pauseDeadline {
+		return
 	}
 	// An entry that was accepted earlier in this iteration may belong to a term that has since ended.
 	entries := slices.DeleteFunc(r.appendQueue, func(entry *raftpb.Entry) bool { return entry.GetTerm() != r.status.Term })

@@ -66,6 +66,7 @@ type replica struct {
 	recovery
 	markCollection
 	forcedRecovery
+	appendPause
 	leadership
 	proposer
 	reader

@@ -41,25 +41,31 @@ func scanRows(d *database, snapshot *pebble.Snapshot, emit func(rows []byte, las
 		if err := d.ctx.Err(); err != nil {
 			return err
 		}
-		iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: start})
+		rows, next, err := readRows(snapshot, start)
 		if err != nil {
 			return err
 		}
-		var rows []byte
-		for iterator.First(); iterator.Valid() && len(rows) < chunkTargetBytes; iterator.Next() {
-			rows = appendField(appendField(rows, iterator.Key()), iterator.Value())
-		}
-		if last = !iterator.Valid(); !last {
-			start = slices.Clone(iterator.Key())
-		}
-		if err := iterator.Close(); err != nil {
-			return err
-		}
+		start, last = next, next == nil
 		if err := emit(rows, last); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readRows returns the chunk of rows from start on, and the key after it or nil.
+func readRows(snapshot *pebble.Snapshot, start []byte) (rows, next []byte, err error) {
+	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: start})
+	if err != nil {
+		return nil, nil, err
+	}
+	for iterator.First(); iterator.Valid() && len(rows) < chunkTargetBytes; iterator.Next() {
+		rows = appendField(appendField(rows, iterator.Key()), iterator.Value())
+	}
+	if iterator.Valid() {
+		next = slices.Clone(iterator.Key())
+	}
+	return rows, next, iterator.Close()
 }
 
 // snapshotService holds a host's transfers.

@@ -1644,6 +1644,320 @@ func (x *SnapshotChunk) GetLast() bool {
 	return false
 }
 
+// BackupRequest names a step of one group's backup. See backup.go.
+type BackupRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	BackupId uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// To begin: the longest time for which the leader appends nothing.
+	PauseMs uint32 `protobuf:"varint,3,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	// To read: the first key of the chunk.
+	StartKey      []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BackupRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetPauseMs() uint32 {
+	if x != nil {
+		return x.PauseMs
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+type BackupState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupState) Reset() {
+	*x = BackupState{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupState) ProtoMessage() {}
+
+func (x *BackupState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupState.ProtoReflect.Descriptor instead.
+func (*BackupState) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BackupState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *BackupState) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// BackupChunk is a part of a group's database, on its way to or from a backup.
+type BackupChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rows, as in SnapshotChunk, in a Zstandard frame with a checksum.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The start_key of the next chunk, or empty for the last one.
+	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupChunk) Reset() {
+	*x = BackupChunk{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupChunk) ProtoMessage() {}
+
+func (x *BackupChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
+func (*BackupChunk) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BackupChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *BackupChunk) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+type RestoreChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	BackupId      uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Last          bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreChunk) Reset() {
+	*x = RestoreChunk{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreChunk) ProtoMessage() {}
+
+func (x *RestoreChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreChunk.ProtoReflect.Descriptor instead.
+func (*RestoreChunk) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RestoreChunk) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RestoreChunk) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *RestoreChunk) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RestoreChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RestoreChunk) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+type InstallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	BackupId      uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	HighestTerm   uint64                 `protobuf:"varint,3,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallRequest) Reset() {
+	*x = InstallRequest{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallRequest) ProtoMessage() {}
+
+func (x *InstallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
+func (*InstallRequest) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *InstallRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *InstallRequest) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *InstallRequest) GetHighestTerm() uint64 {
+	if x != nil {
+		return x.HighestTerm
+	}
+	return 0
+}
+
 var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
@@ -1801,7 +2115,28 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rSnapshotChunk\x12!\n" +
 	"\fchunk_number\x18\x01 \x01(\x04R\vchunkNumber\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04lastB?Z=github.com/mobula-store/mobula/internal/consensus/consensuspbb\x06proto3"
+	"\x04last\x18\x03 \x01(\bR\x04last\"z\n" +
+	"\rBackupRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
+	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x19\n" +
+	"\bpause_ms\x18\x03 \x01(\rR\apauseMs\x12\x1b\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"7\n" +
+	"\vBackupState\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"<\n" +
+	"\vBackupChunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x19\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\"\x81\x01\n" +
+	"\fRestoreChunk\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
+	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"f\n" +
+	"\x0eInstallRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
+	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12!\n" +
+	"\fhighest_term\x18\x03 \x01(\x04R\vhighestTermB?Z=github.com/mobula-store/mobula/internal/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once
@@ -1815,7 +2150,7 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Packet)(nil),          // 0: mobula.consensus.Packet
 	(*Envelope)(nil),        // 1: mobula.consensus.Envelope
@@ -1837,6 +2172,11 @@ var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*LogRecord)(nil),       // 17: mobula.consensus.LogRecord
 	(*SnapshotRequest)(nil), // 18: mobula.consensus.SnapshotRequest
 	(*SnapshotChunk)(nil),   // 19: mobula.consensus.SnapshotChunk
+	(*BackupRequest)(nil),   // 20: mobula.consensus.BackupRequest
+	(*BackupState)(nil),     // 21: mobula.consensus.BackupState
+	(*BackupChunk)(nil),     // 22: mobula.consensus.BackupChunk
+	(*RestoreChunk)(nil),    // 23: mobula.consensus.RestoreChunk
+	(*InstallRequest)(nil),  // 24: mobula.consensus.InstallRequest
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: mobula.consensus.Packet.envelopes:type_name -> mobula.consensus.Envelope
@@ -1874,7 +2214,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,7 @@ const recoveryRefreshTimeout = time.Second
 // recoveryPatterns are the routes that inspect and recover a cluster without a majority.
 var recoveryPatterns = []string{
 	"GET " + api.PathPrefix + "admin/status", "GET " + api.PathPrefix + "admin/traffic", "POST " + api.PathPrefix + "admin/sites/{name}/remove",
-	"POST " + api.PathPrefix + "admin/restore",
+	"POST " + api.PathPrefix + "admin/restore", "POST " + api.PathPrefix + "admin/restore/backup", "POST " + api.PathPrefix + backupChunksPath,
 }
 
 func (h *handler) listAccessRoutes() []route {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -62,7 +63,7 @@ type route struct {
 }
 
 func (h *handler) listRoutes() []route {
-	return append(h.listAccessRoutes(), []route{
+	return slices.Concat(h.listAccessRoutes(), h.listBackupRoutes(), []route{
 		{"GET", "stat", accessUser, withReply(h.statObject)},
 		{"PUT", "user-bucket", accessUser, withReply(h.ensureUserBucket)},
 		{"POST", "dry-run", accessUser, withBody(maxSpecBytes, h.dryRunJob)},
@@ -93,7 +94,7 @@ func (h *handler) listRoutes() []route {
 		{"GET", "admin/status", accessAdministrator, withReply(h.getClusterStatus)},
 		{"POST", "admin/users", accessAdministrator, withBody(maxBodyBytes, h.createUser)},
 		{"GET", "admin/users", accessAdministrator, withReply(h.listUsers)},
-	}...)
+	})
 }
 
 // NewHandler returns the handler of every path under /_mobula/.

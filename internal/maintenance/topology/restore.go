@@ -6,13 +6,21 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	settlingTimeout  = 10 * time.Second
+	settlingInterval = 200 * time.Millisecond
 )
 
 // listReplicas returns the replicas of group that answered.
@@ -77,25 +85,88 @@ func (v view) listSilentHosts(group consensus.GroupID) (names []string) {
 
 // RestoreMetadata continues each group that has lost entries from the state that it has, in a new epoch. It deletes no copy.
 func (a *Administrator) RestoreMetadata(ctx context.Context, _ string, request *api.ChangeRequest) (*api.ChangePlan, error) {
-	v, _ := a.refreshView(ctx) // The control group may be among the stopped ones.
-	plan := newPlan()
-	var groups []consensus.GroupID
+	r := a.planRestore(ctx, request, nil)
+	return finishPlan(r.plan, request, func() error { return a.restoreGroups(ctx, r, 0) })
+}
+
+// RestoreBackup is RestoreMetadata, except that a group continues from the backup unless it has a newer replica.
+func (a *Administrator) RestoreBackup(ctx context.Context, request *api.RestoreRequest) (*api.RestorePlan, error) {
+	backup, clusterMap := &request.Backup, a.member.GetMap()
+	backupID, err := parseBackupID(backup.ID)
+	if err != nil {
+		return nil, err
+	}
+	if backup.ClusterID != clusterMap.GetClusterID() {
+		return nil, rpc.Errorf(rpc.Invalid, "the backup is of cluster %q, and this is cluster %q", backup.ClusterID, clusterMap.GetClusterID())
+	}
+	if !slices.EqualFunc(backup.Groups, clusterMap.ListGroups(), func(saved api.BackupGroup, group consensus.GroupID) bool { return saved.Group == uint32(group) }) {
+		return nil, rpc.Errorf(rpc.Invalid, "the backup has %d groups, expected groups 0 to %d in order", len(backup.Groups), clusterMap.GetShardCount())
+	}
+	r := a.planRestore(ctx, &request.Change, backup)
+	_, err = finishPlan(r.plan, &request.Change, func() error {
+		if !slices.EqualFunc(r.uploads, request.Uploads, func(planned, sent api.BackupGroup) bool { return planned.Group == sent.Group }) {
+			return rpc.Errorf(rpc.Conflict, "the groups that need the backup have changed since the plan was made; repeat the restore")
+		}
+		r.uploads = request.Uploads
+		return a.restoreGroups(ctx, r, backupID)
+	})
+	return &api.RestorePlan{Plan: *r.plan, Uploads: r.uploads}, err
+}
+
+// restoration is the plan of a restore. Those of groups that are not in uploads continue from a replica.
+type restoration struct {
+	view
+	plan    *api.ChangePlan
+	groups  []consensus.GroupID
+	uploads []api.BackupGroup
+}
+
+// readSettledView gives replicas that have just started the time to elect a leader, or to learn that they have lost metadata.
+func (a *Administrator) readSettledView(ctx context.Context) (v view, undecided []string) {
+	for deadline := time.Now().Add(settlingTimeout); ; wait.Pause(ctx, settlingInterval) {
+		v, _ = a.refreshView(ctx) // The control group may be among the stopped ones.
+		undecided = nil
+		for _, group := range v.listLeaderlessGroups() {
+			if _, isLost := v.describeStop(group); !isLost {
+				undecided = append(undecided, formatGroup(group))
+			}
+		}
+		if len(undecided) == 0 || time.Now().After(deadline) || ctx.Err() != nil {
+			return v, undecided
+		}
+	}
+}
+
+// planRestore takes a nil backup if there is none.
+func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequest, backup *api.Backup) *restoration {
+	v, undecided := a.readSettledView(ctx)
+	r, plan := &restoration{view: v, uploads: []api.BackupGroup{}}, newPlan()
+	r.plan = plan
+	isRollback := backup != nil && request.AcceptDataLoss
 	var silentHosts []string
 	for _, group := range v.ListGroups() {
-		if _, isLost := v.describeStop(group); !isLost {
+		if _, isLost := v.describeStop(group); !isLost && !isRollback {
 			continue
 		}
-		groups, silentHosts = append(groups, group), append(silentHosts, v.listSilentHosts(group)...)
+		r.groups, silentHosts = append(r.groups, group), append(silentHosts, v.listSilentHosts(group)...)
 		switch source, _, err := v.chooseRestoreSource(group); {
 		case err != nil:
 			appendFormatted(&plan.Problems, "%v", err)
+		case isRollback || backup != nil && isBehindBackup(source, backup.Groups[group]):
+			upload := backup.Groups[group]
+			upload.Node = v.getName(v.chooseUploadTarget(group, source.node))
+			r.uploads = append(r.uploads, upload)
+			appendFormatted(&plan.Actions, "continue %s from the backup of %s (index %d)", formatGroup(group), backup.Time.Format(time.RFC3339), upload.Index)
 		case source.LastIndex <= emptyLogIndex:
 			appendFormatted(&plan.Actions, "continue %s empty", formatGroup(group))
 		default:
 			appendFormatted(&plan.Actions, "continue %s from %s (index %d)", formatGroup(group), v.getName(source.node), source.LastIndex)
 		}
 	}
-	if len(groups) == 0 {
+	if len(undecided) > 0 && !isRollback {
+		appendFormatted(&plan.Warnings, "these groups have no leader and are not known to have lost metadata, so they stay as they are: %s", formatNames(undecided))
+	}
+	if len(r.groups) == 0 {
 		appendFormatted(&plan.Problems, "no Raft group has lost metadata")
 	} else {
 		appendFormatted(&plan.Warnings, "later writes and deletes are undone; their bytes stay on the storage nodes. If the current metadata disks still exist, start the nodes on them instead")
@@ -107,22 +178,49 @@ func (a *Administrator) RestoreMetadata(ctx context.Context, _ string, request *
 		}
 		appendFormatted(findings, "the replicas on %s do not answer and may be intact; start them, or force the restore if their disks are lost", strings.Join(slices.Compact(silentHosts), ", "))
 	}
-	return finishPlan(plan, request, func() error { return a.restoreGroups(ctx, v, groups) })
+	return r
 }
 
-func (a *Administrator) restoreGroups(ctx context.Context, previewed view, groups []consensus.GroupID) error {
-	v := readView(ctx, a.member, previewed.Map, groups)
+// isBehindBackup compares indexes within an epoch, because a group that was rolled back may have elected higher terms since.
+func isBehindBackup(replica survivor, saved api.BackupGroup) bool {
+	generation, _ := consensus.SplitTerm(replica.LastTerm)
+	savedGeneration, _ := consensus.SplitTerm(saved.Term)
+	return cmp.Or(cmp.Compare(generation, savedGeneration), cmp.Compare(replica.LastIndex, saved.Index)) < 0
+}
+
+// chooseUploadTarget spreads the groups over the running replicas of the data sites.
+func (v view) chooseUploadTarget(group consensus.GroupID, fallback rpc.NodeID) rpc.NodeID {
+	replicas := slices.DeleteFunc(v.listReplicas(group), func(s survivor) bool {
+		return s.Failure != "" || !slices.Contains(v.GetDataSites(), v.GetNode(s.node).GetSite())
+	})
+	if len(replicas) == 0 {
+		return fallback
+	}
+	return replicas[int(group)%len(replicas)].node
+}
+
+func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backupID uint64) error {
+	v := readView(ctx, a.member, r.Map, r.groups)
 	var promotions errgroup.Group
-	for _, group := range groups {
+	for _, group := range r.groups {
 		promotions.Go(func() error {
 			source, highestTerm, err := v.chooseRestoreSource(group)
 			if err != nil {
 				return err
 			}
-			return a.member.PromoteReplica(ctx, source.node, group, highestTerm)
+			index := slices.IndexFunc(r.uploads, func(upload api.BackupGroup) bool { return upload.Group == uint32(group) })
+			if index < 0 {
+				return a.member.PromoteReplica(ctx, source.node, group, highestTerm)
+			}
+			_, err = consensus.InstallBackupMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node),
+				&consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm})
+			return err
 		})
 	}
 	if err := promotions.Wait(); err != nil {
+		return err
+	}
+	if err := a.waitForNewEpochs(ctx, v, r.groups); err != nil {
 		return err
 	}
 	clusterMap, err := a.member.RefreshMap(ctx)
@@ -131,4 +229,23 @@ func (a *Administrator) restoreGroups(ctx context.Context, previewed view, group
 	}
 	// A restored shard has lost the later fences.
 	return fenceShards(ctx, a.objects.Metadata, clusterMap)
+}
+
+// waitForNewEpochs returns once each group has a leader in a later generation than in previous.
+func (a *Administrator) waitForNewEpochs(ctx context.Context, previous view, groups []consensus.GroupID) error {
+	for {
+		v := readView(ctx, a.member, previous.Map, nil)
+		index := slices.IndexFunc(groups, func(group consensus.GroupID) bool {
+			_, highestTerm, _ := previous.chooseRestoreSource(group) // The promotion has checked the error.
+			previousGeneration, _ := consensus.SplitTerm(highestTerm)
+			generation, _ := consensus.SplitTerm(v.findLeader(group).GetTerm())
+			return generation <= previousGeneration
+		})
+		if index < 0 {
+			return nil
+		}
+		if wait.Sleep(ctx, settlingInterval) != nil {
+			return rpc.Errorf(rpc.NotReady, "the restored %s has no leader yet; see 'mobula admin status'", formatGroup(groups[index]))
+		}
+	}
 }
