@@ -197,6 +197,7 @@ func (p *persistentPool) forgetProcess(pid int) {
 
 func (p *persistentPool) killProcesses() {
 	for len(p.stages) > 0 {
+		p.stages[0].backOff()
 		p.killProcess(p.stages[0])
 	}
 }

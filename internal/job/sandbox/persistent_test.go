@@ -102,15 +102,32 @@ func TestPersistentProcessesEqualNewOnes(t *testing.T) {
 
 func TestPersistentProcessKeepsNoState(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{}).newPersistentSandbox(Spec{Init: "echo original >shared"})
+	s := newFixture(t, Config{}).newPersistentSandbox(Spec{})
 	s.requirePrograms("perl")
-	const command = `perl -e 'open F, "+<shared"; $text = <F>; print F "changed"; open G, "<shared"; ` +
-		`print $text, fileno(G), " ", $SIG{USR1} // "default", " ", $ENV{MARK} // "unset"; $SIG{USR1} = "IGNORE"; $ENV{MARK} = 1; $big = "x" x 5e6'`
+	const command = `perl -e 'open F, "</etc/hosts"; print fileno(F), " ", $SIG{USR1} // "default", " ", $ENV{MARK} // "unset"; ` +
+		`$SIG{USR1} = "IGNORE"; $ENV{MARK} = 1; @big = map { "x" x 1000 } 1..5000'`
 	s.warmUp(command, "perl")
 	for range 5 {
-		s.requireOutput(command, "original\n4 default unset")
+		s.requireOutput(command, "3 default unset")
 	}
 	require.Contains(t, s.listPersistentPrograms(), "perl")
+}
+
+// A change to a file of Init replaces the working directory's mount, and System V objects replace the IPC namespace.
+func TestPersistentProcessSeesTheCurrentWorkspace(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newPersistentSandbox(Spec{Init: "echo original >shared"})
+	s.requirePrograms("perl", "ipcmk")
+	const command = `perl -e 'open F, "+<shared"; print <F>; print F <STDIN>'`
+	s.warmUp("cat shared", "cat")
+	for range 20 {
+		s.requireTaskOutput(newTask(command, []byte("changed\n")), "original\n")
+		s.requireOutput("cat shared", "original\n")
+		s.requireOutput("cp /etc/hosts new; cat new shared", generatedFiles["/etc/hosts"]+"original\n")
+	}
+	s.warmUp("wc -c", "wc")
+	s.requireOutput("ipcmk -M 4096 >/dev/null", "")
+	require.Empty(t, s.listPersistentPrograms())
 }
 
 func TestPersistentProcessesDoNotRepeatRandomNumbers(t *testing.T) {

@@ -55,6 +55,7 @@ func serveTasks() {
 	r.requests.receive = func(data, control []byte) (int, int, error) {
 		return receiveMessage(requestSocket, data, control)
 	}
+	r.workspace.beforeReplacement = r.pool.killProcesses
 	root, err := r.setUpRoot()
 	if err == nil {
 		err = r.setUpJob(root)

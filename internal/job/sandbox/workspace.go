@@ -38,6 +38,8 @@ type workspace struct {
 	isOverlay, isEntered bool
 	// initNames are the entries of initLayer.
 	initNames []string
+	// beforeReplacement ends the processes that would stay in a working directory or an IPC namespace that is about to be replaced.
+	beforeReplacement func()
 }
 
 type writableDirectory struct {
@@ -135,6 +137,7 @@ func (w *workspace) enter(layer string) error {
 // mountOverlay replaces the working directory with a fresh copy-on-write view of Init's files.
 func (w *workspace) mountOverlay() error {
 	if w.isEntered {
+		w.beforeReplacement()
 		closeAll(w.work.descriptor)
 		if err := errors.Join(unix.Chdir("/"), unix.Unmount(workPath, unix.MNT_DETACH)); err != nil {
 			return err
@@ -170,6 +173,7 @@ func (w *workspace) reset(isAfterInit bool) (left leftovers, err error) {
 	err = runPrivileged(func() error {
 		left.usedBytes, _ = w.measureScratch()
 		if hasIPCObjects() {
+			w.beforeReplacement()
 			if err := unix.Unshare(unix.CLONE_NEWIPC); err != nil {
 				return err
 			}
