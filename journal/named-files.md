@@ -44,3 +44,14 @@ Succeeded jobs deleted their map outputs at once, which would have left `--map .
 active list would have made every scan longer, so a sweep of the hidden bucket's prefixes expires them. It also collects files that attempts staged in vain.
 
 A reused file that already has its `--publish` key stays untouched. Treating it as new would have made the intended use, the same command over more samples, fail with conflicts.
+
+# The main job
+
+Each small task gained about 17 bytes in its result, a fingerprint and a registration for logs. `mobula bench job --inputs 20000 --write-rate 0 --runs 2 --costs` on four cores, alternating, second run of each:
+
+| | Job, s | Node's CPU for a task, µs | Runner's |
+| --- | --- | --- | --- |
+| Before | 7.0, 11.8, 7.4 | 196, 309, 210 | 389, 575, 400 |
+| After | 6.1, 6.7, 7.4 | 183, 194, 216 | 349, 374, 397 |
+
+Any difference is below this machine's noise.

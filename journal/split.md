@@ -11,4 +11,19 @@ One file ran on one core, 11 times slower than `parallel --pipepart` on 2 GB.
 Chosen: the last. The input stays one task with one result, so exactly-once needs nothing new. The second holder gets offsets and reads its own copy, verifies the range that it read, and may decline; after
 any error the piece runs on the task's node.
 
-A FASTQ record cannot be recognized from the middle: a quality line may start with `@`. So boundaries are counted, not guessed. With records of several lines, a first parallel pass counts each chunk's newlines.
+A FASTQ record cannot be recognized from the middle: a quality line may start with `@`. So boundaries are counted, not guessed. With records of several lines, each chunk's newlines are counted first.
+
+The first version counted all chunks in a pass of its own, which decompressed BGZF twice. Now a chunk is kept on disk between its count and its run. A piece that waits for an earlier chunk's count gives
+up its slot; holding it would deadlock when the other holder declines that earlier chunk.
+
+| `grep -c` over 0.95 GB on four cores, seconds (`scripts/bench-split`) | `parallel`, text | Text | BGZF, lines | BGZF, records |
+| --- | --- | --- | --- | --- |
+| Two passes, two runs | 1.3, 1.5 | (8.5), 1.5 | (5.4), 4.2 | 7.3, 7.3 |
+| One pass, three runs | 1.4, 1.1, 1.0 | 1.5, 1.2, 1.3 | 4.2, 3.6, 3.3 | 4.5, 3.7, 3.6 |
+
+I took the figures in parentheses for the cost of copying pieces to files. They were the store joining a fresh multipart upload; warm, the copies cost little.
+
+The goal was 80% of `parallel` over the uncompressed file for 3 GB of BGZF. Text meets it. BGZF reached 65% with an awk program and 21% with grep, in one run each. Inflating is the difference: about 10 core-seconds for
+each GB of text in klauspost/compress, the same as GNU gzip, so 80% needs a command that costs 40. `bgzip`, with libdeflate, takes 2.9 on the same file; a decoder for whole blocks in its style is the next step.
+
+Pieces are cut in the node's own process, at its priority, although each holds a task's slot. Its effect on the node's read latency has not been measured.
