@@ -12,7 +12,7 @@ Reasoned, not measured:
   by both sites and an acknowledgement for every node: 3,600 Raft operations a shard.
 - *The leader scans the queue across the live nodes* (chosen). A page of 4,096 copies costs one read, one
   confirmation, one call to each node in it and four acknowledgements. The query lists the nodes, so the backlog of
-  a node that is down is never read. The interval grows with the node count, to keep the calls to nodes batched.
+  a node that is down is never read. The interval grows with the node and shard counts, to keep the calls to nodes [batched](copy-batching.md#garbage-collection).
 
 Measured on a shared 32-core machine (load average 70 to 240), 20 ms round trip:
 

@@ -19,7 +19,7 @@ then follows the lengths of the arcs. Pairing by sorted index is perfectly even,
 Selection is quadratic: 6.5 ms at 1,200 nodes. It runs on first use after the set of storage nodes has changed. Copies stay
 where they are when partners change, so the pairs that hold data accumulate as a cluster grows.
 
-## A gateway's write targets
+## A gateway's write targets: the window (replaced)
 
 The first idea was a fixed set of nodes for each gateway. It was dropped before it was built: a researcher who uploads
 200,000 files through one gateway would put them on about a hundred nodes, and the job over them could use no others.
@@ -41,14 +41,36 @@ Copies on each node after 192,000 blobs through one east gateway (mean 320), fro
 The first version was a wrong guess: only the gateway's own site had been considered. The two changes were made together.
 Large blobs do not use the rotation, so their column shows the gain of the division alone.
 
+## Rotation
+
+Sending [a batch to one pair](copy-batching.md) makes each draw count for 16 blobs, so random choice spreads worse. Copies on each of 300 nodes after 200,000 blobs through
+one gateway (mean 1,333), in batches of 1 to 32:
+
+| Choice | Min to max |
+| --- | --- |
+| The window, one draw for each blob | 1,040 to 2,032 |
+| The window, one draw for each batch | 851 to 2,064 |
+| Anywhere in the site, one draw for each batch | 631 to 1,859 |
+| **Fair queueing** | 1,308 to 1,374; through eight gateways 1,261 to 1,402 |
+
+Each writer keeps a virtual time for each node, and takes the earliest node of its site and then the earliest of that node's partners. The surprise was the first row: the window
+was already 52% above the mean without batches, because its partners' shares follow the graph. So rotation replaced it for all blobs (last in the parent of commit 1f0ac99), and the
+192,000 single blobs of the table above now give 319 to 321. The window had also put all of a gateway's multipart uploads, whose size is unknown, on 16 nodes of its site.
+
+- Blobs above 1 MiB have their own rotation, by bytes. In a shared one, a 40 GB file would keep small blobs off its node for hours.
+- A strict order would put files that alternate in kind, such as data and index, each on half of the nodes. So each turn is delayed by a random part of a step. Without that, the last row was 1,319 to 1,354.
+- A node that returns is at most 128 blobs behind, or it would take every write until it had caught up.
+- Where the first copy is given, as for tasks' outputs, each node sees only its own partners. There a partner's cost is still multiplied by its partner count.
+
+The price is that an idle gateway writes to every node too. It already connected to all of them, within 20 s of its start at 1,200 nodes; a write before that may wait for a handshake.
+
 ## Weights and fallbacks
 
 A candidate's weight is its free space, reduced by up to a half as its tasks approach four a core. The bound is a judgement,
 not a measurement: load lasts seconds, and a placement lasts years.
 
-Full, draining and non-live nodes are skipped. Only the drawn node is checked against the transport's suspects. If it is
-suspect, or nothing was drawn, the choice widens to all partners, then to the site, then to suspect nodes, so a write
+Full, draining, suspect and non-live nodes are skipped. If no partner remains, the choice widens to the site, then to suspect nodes, so a write
 fails only if no node could take it. A property test compares each decision with a count of the eligible nodes.
 
-A decision takes 310 ns and one allocation at 1,200 nodes, without the transport's two suspect checks, and rebuilding the
-weights after a status update takes 52 µs (`go test -bench 'Choose|Build' ./internal/cluster`, AMD EPYC, one run).
+A decision takes 1.4 µs (the window: 0.3) and one allocation at 1,200 nodes, without the transport's suspect checks, and rebuilding the
+weights after a status update took 52 µs (`go test -bench 'Choose|Build' ./internal/cluster`, AMD EPYC, one run).
