@@ -28,3 +28,36 @@ crash recovery and composing from a half-consolidated copy need no special case.
 
 `OpenFile` runs the same steps itself without pauses, while the background goroutine sleeps as long as it works. That
 gives a waiting task priority without a queue.
+
+## Tasks that do not wait
+
+The first job over a multipart object waited 2.2 s for each GB, and the large-input job took several times as long as xargs.
+
+The wrong guess was that the disk was slow. On this guest a cold buffered read of 300 MB took 0.6 CPU seconds, at 460 to 490 MB/s, and a direct one
+0.05, at 930 to 1,100 MB/s: filling the page cache costs more than grep. Consolidation and streams now read with `O_DIRECT`, three chunks ahead.
+
+| Option for the task | |
+| --- | --- |
+| FUSE over the parts | General, but an ordinary user often cannot open `/dev/fuse` (not built) |
+| Parts written at guessed offsets of one file | Would also save the second write of each upload, but a resent part could damage a confirmed one, and it changes the stored format (not built) |
+| A pipe for every command | `head -1; sort` silently loses lines on a pipe, and `wc` pads differently |
+| **A pipe if the command's syntax shows one sequential reader** | Any program could still open `$MOBULA_INPUT_FILE`. So that is a sparse file under a write lease: `stat` works, and an open blocks and voids the attempt |
+
+One run each, on four cores of a loaded machine with a shared disk; seconds.
+
+| | Version 1 | Now |
+| --- | --- | --- |
+| `head -1` directly after the upload of 3 GiB | 11.4 | 0.25 |
+| Then `wc -l` | 1.2, from the cache | 4.6, from the disk |
+| Then a command that opens the file | 1.1 | 13.0, the consolidation |
+
+| `large-job --inputs 12 --max-size 536870912`, where xargs over cached files takes 1.0 to 1.3 | First run | Second | Third |
+| --- | --- | --- | --- |
+| Files, directly after the upload | 5.8 | 2.2 | |
+| Files, consolidated but cold | 5.1 | 4.2 | 2.0 |
+| Streams through the page cache | 3.6 | 3.2 | 2.9 |
+| **Direct streams** | 2.8 | 2.8 | 2.9 |
+
+The price is that repeated jobs never warm the cache, and stay at the disk's rate. Most data of a large store is read once between evictions, so the
+first run decided. An input that something else has cached is still given as a file. `BenchmarkConsolidate` is bound by this disk either way: 385, 189 and 309 MB/s before, 410, 316 and 355 after.
+A command that needs the file still waits for all of it.

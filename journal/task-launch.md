@@ -42,9 +42,9 @@ changes one thing from the first. Cells are median microseconds a task. The vari
   guessed at contention on the shared files. The programs took 3,481 to 4,200 µs with copies and 3,266 to 3,856 without (four rounds, busy machine).
   One worker alone took 3,820 µs, so contention is not what makes them slow.
 
-## What is left
+## What was left
 
-The goal was 150 µs of Mobula's own CPU. It is about 500 µs, or 14% of a task. The profile of runner and node is flat: `clone` and `wait4` are 23%, and
+`persistent-processes.md` goes on from here. The goal was 150 µs of Mobula's own CPU. It is about 500 µs, or 14% of a task. The profile of runner and node is flat: `clone` and `wait4` are 23%, and
 any launcher pays those; sleeping and waking about 30%; the input file 11%; pipes 5%; the checks for leftovers 5%. No remaining item that can be removed
 is worth more than about 1% of a task. Candidates are reusing the input's inode, and sending the next task while one runs.
 
