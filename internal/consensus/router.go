@@ -159,6 +159,49 @@ func Route[Response any](ctx context.Context, router *Router, group GroupID, att
 	return final.response, final.err
 }
 
+// PrepareRoute is Route without a goroutine for the first attempt, which start begins without blocking. It chooses the
+// replica, and send calls start, so that the requests of several routes can leave together. done runs once, and must not block.
+func PrepareRoute[Response any](ctx context.Context, router *Router, group GroupID, start func(replica rpc.NodeID, done func(Response, error)),
+	attempt func(ctx context.Context, replica rpc.NodeID) (Response, error), done func(Response, error),
+) (send func()) {
+	replica, startTime := router.chooseReplica(group, nil), time.Now()
+	if replica == 0 {
+		return func() { go func() { done(Route(ctx, router, group, attempt)) }() }
+	}
+	firstResult := make(chan attemptResult[Response], 1)
+	runFallback := func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		results := make(chan attemptResult[Response], 1)
+		go func() {
+			select {
+			case first := <-firstResult:
+				select {
+				case results <- first:
+				case <-ctx.Done():
+				}
+			case <-ctx.Done():
+			}
+		}()
+		final := routeFallback(ctx, router, group, attempt, replica, startTime, results)
+		done(final.response, final.err)
+	}
+	router.budget.RecordRequest()
+	hedge := time.AfterFunc(hedgeDelay, runFallback)
+	return func() {
+		start(replica, func(response Response, err error) {
+			isOnlyAttempt := hedge.Stop()
+			if isOnlyAttempt && !rpc.IsTransient(err) {
+				done(response, err)
+				return
+			}
+			if firstResult <- (attemptResult[Response]{replica, response, err}); isOnlyAttempt {
+				go runFallback()
+			}
+		})
+	}
+}
+
 // routeFallback runs the attempts that a routePlan calls for. The attempt on first has been in flight since start.
 func routeFallback[Response any](ctx context.Context, router *Router, group GroupID, attempt func(context.Context, rpc.NodeID) (Response, error),
 	first rpc.NodeID, start time.Time, results chan attemptResult[Response],

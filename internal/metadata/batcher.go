@@ -26,15 +26,17 @@ const (
 // burstDelay, an item waits only while maxBatchesInFlight requests are unanswered.
 type batcher[Item, Response any] struct {
 	// ctx ends with the client.
-	ctx  context.Context
-	send func(ctx context.Context, items []Item, recordFailure func(error)) (Response, error)
+	ctx context.Context
+	// prepare builds a batch's request. done runs once after send, on another goroutine.
+	prepare func(ctx context.Context, items []Item, recordFailure func(error), done func(Response, error)) (send func())
 	// pacer, if set, is shared by the batchers of all shards.
 	pacer *pacer
 
-	mutex sync.Mutex
-	queue []*batch[Item, Response]
-	// senderCount includes the waitingSenderCount senders that have not taken their first batch.
-	senderCount, waitingSenderCount int
+	mutex         sync.Mutex
+	queue         []*batch[Item, Response]
+	inFlightCount int
+	// awaitsTick is set while the pacer has the batcher for its next tick.
+	awaitsTick bool
 	// cause is the most telling failure of an attempt since the last success.
 	cause error
 }
@@ -70,10 +72,16 @@ func (b *batcher[Item, Response]) enqueueItem(item Item, size int) (current *bat
 			return nil, 0, b.explainFailure(rpc.Errorf(rpc.Overloaded, "%d batches wait for one metadata shard", maxQueuedBatchCount))
 		}
 		b.queue = append(b.queue, &batch[Item, Response]{done: make(chan struct{})})
-		if b.senderCount < maxBatchesInFlight {
-			b.senderCount++
-			b.waitingSenderCount++
-			go b.sendBatches(isPaced, b.senderCount > maxImmediateBatchCount)
+		switch {
+		case b.awaitsTick || b.inFlightCount == maxBatchesInFlight:
+		case isPaced:
+			b.awaitsTick = true
+			b.pacer.schedule(false, func() []func() { return b.prepareBatches(true) })
+		case b.inFlightCount >= maxImmediateBatchCount:
+			time.AfterFunc(burstDelay, b.sendBatches)
+		default:
+			// The items that arrive until the goroutine runs share the batch.
+			go b.sendBatches()
 		}
 	}
 	current = b.queue[len(b.queue)-1]
@@ -103,16 +111,18 @@ func (b *batcher[Item, Response]) leaveBatch(current *batch[Item, Response]) {
 	}
 }
 
-func (b *batcher[Item, Response]) sendBatches(isPaced, isBurst bool) {
-	if isPaced {
-		waitForSlot()
-	} else if isBurst {
-		time.Sleep(burstDelay)
+func (b *batcher[Item, Response]) sendBatches() {
+	for _, send := range b.prepareBatches(false) {
+		send()
 	}
+}
+
+// prepareBatches takes the queued batches for which there is a slot. Those that await a tick are left to it.
+func (b *batcher[Item, Response]) prepareBatches(isTick bool) (sends []func()) {
 	b.mutex.Lock()
-	b.waitingSenderCount--
-	// A paced batch is left to the sender that waits for its slot, which would otherwise carry fewer items and need a packet of its own.
-	for len(b.queue) > b.waitingSenderCount || len(b.queue) > 0 && !isPaced {
+	defer b.mutex.Unlock()
+	b.awaitsTick = b.awaitsTick && !isTick
+	for len(b.queue) > 0 && b.inFlightCount < maxBatchesInFlight && !b.awaitsTick {
 		current := b.queue[0]
 		b.queue[0], b.queue = nil, b.queue[1:]
 		if current.callerCount == 0 {
@@ -120,19 +130,22 @@ func (b *batcher[Item, Response]) sendBatches(isPaced, isBurst bool) {
 		}
 		ctx, cancel := context.WithCancel(b.ctx)
 		current.cancel = cancel
-		b.mutex.Unlock()
-
-		current.response, current.err = b.send(ctx, current.items, b.recordFailure)
-		close(current.done)
-		cancel()
-
-		b.mutex.Lock()
-		if current.err == nil {
-			b.cause = nil
-		}
+		b.inFlightCount++
+		sends = append(sends, b.prepare(ctx, current.items, b.recordFailure, func(response Response, err error) { b.finishBatch(current, response, err) }))
 	}
-	b.senderCount--
+	return sends
+}
+
+func (b *batcher[Item, Response]) finishBatch(current *batch[Item, Response], response Response, err error) {
+	current.response, current.err = response, err
+	close(current.done)
+	current.cancel()
+	b.mutex.Lock()
+	if b.inFlightCount--; err == nil {
+		b.cause = nil
+	}
 	b.mutex.Unlock()
+	b.sendBatches()
 }
 
 // recordFailure keeps a replica's explanation for callers that leave before their batch has ended.

@@ -10,7 +10,6 @@ package metadata
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -24,7 +23,6 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -86,19 +84,14 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 	for position := range c.shards {
 		shardID, state := uint32(position), &c.shards[position]
 		state.writer.id = writerID
-		state.resolutions.flush = func() {
-			if c.pacer.recordItems(0) {
-				waitForSlot()
-			}
-			c.flushResolutions(shardID)
-		}
+		state.resolutions.flush = func() { c.flushResolutions(shardID) }
 		state.mutations.ctx, state.lookups.ctx, state.mutations.pacer = c.ctx, c.ctx, &c.pacer
-		state.mutations.send = func(ctx context.Context, mutations [][]byte, recordFailure func(error)) (*metadatapb.Reply, error) {
-			return c.sendCommand(ctx, shardID, mutations, consensus.AllSites, recordFailure)
+		state.mutations.prepare = func(ctx context.Context, mutations [][]byte, recordFailure func(error), done func(*metadatapb.Reply, error)) (send func()) {
+			return c.prepareCommand(ctx, shardID, mutations, consensus.AllSites, recordFailure, done)
 		}
-		state.lookups.send = func(ctx context.Context, keys []*metadatapb.NamedKey, recordFailure func(error)) (*metadatapb.Answer, error) {
+		state.lookups.prepare = func(ctx context.Context, keys []*metadatapb.NamedKey, recordFailure func(error), done func(*metadatapb.Answer, error)) (send func()) {
 			query := &metadatapb.Query{Shard: shardID, Operation: &metadatapb.Query_GetObjects{GetObjects: &metadatapb.KeyList{Keys: keys}}}
-			return callShard(ctx, c, shardID, lookupMethod, query, recordFailure)
+			return prepareCall(ctx, c, shardID, lookupMethod, query, recordFailure, done)
 		}
 	}
 	flushMethod.HandleInline(c.transport, c.handleFlush)
@@ -130,7 +123,7 @@ func (c *Client) ComputeShard(bucketID uint64, key string) uint32 {
 // ReportProgress tells every shard of the closed tickets now, instead of within a second.
 func (c *Client) ReportProgress(ctx context.Context) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
-		_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority, nil)
+		_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority)
 		return err
 	})
 }
@@ -167,7 +160,7 @@ func (c *Client) reportIdleProgress() {
 			if state := &c.shards[shardID]; state.writer.recordTicks(tickCount) && state.reporting.CompareAndSwap(false, true) {
 				c.runInBackground("report write progress", func(ctx context.Context) error {
 					defer state.reporting.Store(false)
-					_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority, nil)
+					_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority)
 					return err
 				})
 			}
@@ -189,51 +182,6 @@ func (c *Client) runInBackground(description string, work func(context.Context) 
 			c.logger.Debug("background metadata request failed", "request", description, "error", err)
 		}
 	})
-}
-
-// callShard routes an idempotent request. recordFailure, unless nil, receives the error of each attempt.
-func callShard[Request, Response any](ctx context.Context, c *Client, shardID uint32, method *rpc.Method[Request, Response],
-	request *Request, recordFailure func(error),
-) (*Response, error) {
-	if c.ctx.Err() != nil {
-		return nil, errClientClosed
-	}
-	return consensus.Route(ctx, c.router, cluster.GetShardGroup(shardID), func(ctx context.Context, node rpc.NodeID) (*Response, error) {
-		response, err := method.Call(ctx, c.transport, node, request)
-		if err != nil && recordFailure != nil {
-			recordFailure(err)
-		}
-		if hint, hasHint := any(response).(interface{ GetLeaseHolder() uint32 }); hasHint && err == nil {
-			c.router.RecordLeaseHolder(cluster.GetShardGroup(shardID), rpc.NodeID(hint.GetLeaseHolder()))
-		}
-		return response, err
-	})
-}
-
-// sendCommand proposes mutations together with the writer's current progress and queued resolutions.
-func (c *Client) sendCommand(ctx context.Context, shardID uint32, mutations [][]byte, durability consensus.Durability, recordFailure func(error)) (*metadatapb.Reply, error) {
-	w := &c.shards[shardID].writer
-	command := &metadatapb.Command{Version: shard.FormatVersion, Node: uint32(c.transport.Self().ID), UnixMs: time.Now().UnixMilli(), Mutations: mutations}
-	command.Writer, command.Progress = w.getProgress()
-	command.Resolutions = c.shards[shardID].resolutions.takeAll()
-	request := &metadatapb.ProposeRequest{Shard: shardID, Command: command, Majority: durability == consensus.Majority}
-	work := credit.GetWork(ctx)
-	request.WorkClass, request.WorkCost = uint32(work.Class), work.Cost
-	response, err := callShard(ctx, c, shardID, proposeMethod, request, recordFailure)
-	if err != nil {
-		if durability != consensus.Majority && len(command.Resolutions) > 0 {
-			c.shards[shardID].resolutions.add(0, command.Resolutions...)
-		}
-		return nil, err
-	}
-	reply := new(metadatapb.Reply)
-	if err := reply.UnmarshalVTUnsafe(response.Reply); err != nil {
-		return nil, fmt.Errorf("decode the reply of shard %d: %w", shardID, err)
-	}
-	w.recordReply(command, reply)
-	c.shards[shardID].clock.recordTime(response.TimeMs)
-	c.RecordConfirmedEntry(shardID, response.ConfirmedTerm, response.ConfirmedIndex)
-	return reply, nil
 }
 
 // delivery is the way in which a mutation reaches its shard.
@@ -263,9 +211,9 @@ func (c *Client) sendMutation(ctx context.Context, ticket *Ticket, mutation *met
 		case batched:
 			reply, position, err = c.shards[id.Shard].mutations.submitItem(ctx, encoded, len(encoded))
 		case direct:
-			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.AllSites, nil)
+			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.AllSites)
 		case directMajority:
-			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.Majority, nil)
+			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.Majority)
 		}
 		if err != nil {
 			return nil, err
@@ -330,7 +278,7 @@ func (c *Client) applyToAllShards(ctx context.Context, mutation *metadatapb.Muta
 }
 
 func (c *Client) runQuery(ctx context.Context, method *rpc.Method[metadatapb.Query, metadatapb.Answer], query *metadatapb.Query) (*metadatapb.Answer, error) {
-	answer, err := callShard(credit.WithWork(ctx, classifyQuery(query)), c, query.Shard, method, query, nil)
+	answer, err := callShard(credit.WithWork(ctx, classifyQuery(query)), c, query.Shard, method, query)
 	if err != nil {
 		return nil, err
 	}

@@ -73,7 +73,7 @@ func (c *Client) convertToShardTime(ctx context.Context, shardID uint32, local t
 	if timeMs, isKnown := clock.convertTime(local); isKnown {
 		return timeMs, nil
 	}
-	response, err := callShard(ctx, c, shardID, clockMethod, &metadatapb.Query{Shard: shardID}, nil)
+	response, err := callShard(ctx, c, shardID, clockMethod, &metadatapb.Query{Shard: shardID})
 	if err != nil {
 		return 0, err
 	}

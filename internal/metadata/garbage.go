@@ -17,7 +17,7 @@ import (
 // confirmBothSites returns once both sites hold every entry that an earlier read has seen. Without it, a
 // copy could be deleted because of an entry that a site, recovered on its own, has never received.
 func (c *Client) confirmBothSites(ctx context.Context, shardID uint32) error {
-	_, err := c.sendCommand(ctx, shardID, nil, consensus.AllSites, nil)
+	_, err := c.sendCommand(ctx, shardID, nil, consensus.AllSites)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -14,12 +15,17 @@ const (
 	busyItemCount = 120
 )
 
+// preparation builds requests, and returns the functions that queue them on their connections.
+type preparation func() (sends []func())
+
 // pacer makes a busy client's commands to all shards leave together, so that they share packets. See journal/metadata-write-cost.md.
 type pacer struct {
 	mutex     sync.Mutex
 	windowEnd time.Time
 	// itemCounts has the current window and then the two before it.
 	itemCounts [3]int
+	// scheduled has the preparations of the next tick.
+	scheduled []preparation
 }
 
 // recordItems counts mutations, and reports whether the client is busy.
@@ -36,8 +42,32 @@ func (p *pacer) recordItems(count int) (isBusy bool) {
 	return min(p.itemCounts[1], p.itemCounts[2]) >= busyItemCount
 }
 
-// waitForSlot returns at the next multiple of pacingInterval on the wall clock, so that
-// the commands of other nodes tend to arrive at the same time and share a log entry.
-func waitForSlot() {
-	time.Sleep(pacingInterval - time.Duration(time.Now().UnixNano())%pacingInterval)
+// schedule runs prepare at the next multiple of pacingInterval on the wall clock, so that the commands of other nodes
+// tend to arrive at the same time and share a log entry. With isLast, it follows the tick's other preparations.
+func (p *pacer) schedule(isLast bool, prepare preparation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.scheduled) == 0 {
+		time.AfterFunc(pacingInterval-time.Duration(time.Now().UnixNano())%pacingInterval, p.runTick)
+	}
+	if isLast {
+		p.scheduled = append(p.scheduled, prepare)
+	} else {
+		p.scheduled = slices.Insert(p.scheduled, 0, prepare)
+	}
+}
+
+// runTick builds all requests before it queues any, so a connection's writer wakes up to find all of its own.
+func (p *pacer) runTick() {
+	p.mutex.Lock()
+	scheduled := p.scheduled
+	p.scheduled = nil
+	p.mutex.Unlock()
+	var sends []func()
+	for _, prepare := range scheduled {
+		sends = append(sends, prepare()...)
+	}
+	for _, send := range sends {
+		send()
+	}
 }

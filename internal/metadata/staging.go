@@ -129,13 +129,27 @@ func (q *resolutionQueue) isEmpty() bool {
 // sendResolutions needs only a majority: a site that lacks a resolution derives it again from the copies.
 func (c *Client) sendResolutions(ctx context.Context, shardID uint32) (err error) {
 	if !c.shards[shardID].resolutions.isEmpty() {
-		_, err = c.sendCommand(ctx, shardID, nil, consensus.Majority, nil)
+		_, err = c.sendCommand(ctx, shardID, nil, consensus.Majority)
 	}
 	return err
 }
 
+// flushResolutions is sendResolutions in the background. A resolver decides what a failure leaves.
 func (c *Client) flushResolutions(shardID uint32) {
-	c.runInBackground("resolve staged writes", func(ctx context.Context) error { return c.sendResolutions(ctx, shardID) })
+	prepare := func() []func() {
+		if c.shards[shardID].resolutions.isEmpty() {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, backgroundTimeout)
+		return []func(){c.prepareCommand(ctx, shardID, nil, consensus.Majority, nil, func(*metadatapb.Reply, error) { cancel() })}
+	}
+	if c.pacer.recordItems(0) {
+		c.pacer.schedule(true, prepare)
+		return
+	}
+	for _, send := range prepare() {
+		send()
+	}
 }
 
 // sendLastResolutions spares readers the wait for a resolver after a graceful stop.
