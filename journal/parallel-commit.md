@@ -93,6 +93,8 @@ no match yet and so waits for the staged writes (not checked). Earlier runs at a
 
 ## Not done
 
+Both were done later; see [metadata-write-cost.md](metadata-write-cost.md).
+
 - A read within about one round trip of a PUT of its key waits for the finalization. The writer could tell the replicas
   outside the log, but then lookups and listings would need to overlay the pending table.
 - The writer's row and the bucket's row are written once for each command. Once for each Pebble batch would save up to two
