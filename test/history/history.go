@@ -158,9 +158,10 @@ type History struct {
 	StartedAt time.Time
 	Gateways  []Gateway
 	// Values is indexed by ValueID - 1.
-	Values []Value
-	Faults []Fault
-	Jobs   []*Job
+	Values    []Value
+	Faults    []Fault
+	Jobs      []*Job
+	LargeJobs []*LargeJob
 	// IsVersioned means that the bucket keeps every version. Versions then lists them at the end, each key's newest first.
 	IsVersioned bool
 	Versions    []Entry

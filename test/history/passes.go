@@ -66,6 +66,7 @@ func (r *Recorder) RunPass(ctx context.Context, name, site string, timeout time.
 		startRequest(number, func(s session) error { return s.rereadOutputs(job) })
 	}
 	_ = requests.Wait() // The history has each failure.
+	r.rereadLargeJobs(ctx, name, gateways, func() { watchdog.Reset(timeout) })
 }
 
 // choosePrefixes returns prefixes that cover keys, each with at most keysPerListing of them.

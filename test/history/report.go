@@ -80,10 +80,13 @@ func (h *History) WriteVerdict(output io.Writer, violations []Violation) {
 			inputCount, retryCount = inputCount+job.Status.InputCount, retryCount+job.Status.RetryCount
 		}
 	}
+	for _, job := range h.LargeJobs {
+		inputCount, retryCount = inputCount+job.Status.InputCount, retryCount+job.Status.RetryCount
+	}
 	verdict := "PASS"
 	if len(violations) > 0 {
 		verdict = fmt.Sprint("FAIL ", counts)
 	}
 	fmt.Fprintf(output, "%s: seed %d, %d operations (%d answered), %d jobs (%d inputs, %d retries), %d recorded faults, %d final passes\n",
-		verdict, h.Seed, len(h.Operations), answeredCount, len(h.Jobs), inputCount, retryCount, len(h.Faults), len(h.Passes))
+		verdict, h.Seed, len(h.Operations), answeredCount, len(h.Jobs)+len(h.LargeJobs), inputCount, retryCount, len(h.Faults), len(h.Passes))
 }

@@ -21,10 +21,12 @@ import (
 )
 
 var (
-	firstSeed  = flag.Uint64("seed", 1, "the first run's seed")
-	runCount   = flag.Uint64("runs", 1, "number of runs, with consecutive seeds")
-	faultNames = flag.String("faults", "job-burst,gateway-burst,kill-all,isolate-site,roll-back-metadata,empty-storage,pause-site,overlap", "faults to draw from, separated by commas, or all")
-	faultCount = flag.Int("fault-count", 0, "faults in each run (default each once)")
+	firstSeed          = flag.Uint64("seed", 1, "the first run's seed")
+	runCount           = flag.Uint64("runs", 1, "number of runs, with consecutive seeds")
+	faultNames         = flag.String("faults", "job-burst,gateway-burst,kill-all,isolate-site,roll-back-metadata,empty-storage,pause-site,overlap", "faults to draw from, separated by commas, or all")
+	faultCount         = flag.Int("fault-count", 0, "faults in each run (default each once)")
+	busyWriterCount    = flag.Int("busy-writers", 0, "further writers at one gateway of each site; about 80 make it batch copies")
+	largeJobInputCount = flag.Int("large-jobs", 0, "also run jobs of up to this many inputs")
 )
 
 func listFaults() []string {
@@ -66,6 +68,7 @@ func recordHistory(t *testing.T, directory string, seed uint64) *history.History
 	require.NoError(t, err)
 	h, err := soak.Run(ctx, soak.Config{
 		Directory: directory, Seed: seed, Faults: listFaults(), FaultCount: *faultCount, GroupCount: 1, IsVersioned: seed%4 == 0,
+		BusyWriterCount: *busyWriterCount, LargeJobInputCount: *largeJobInputCount,
 		StartCluster: cluster.Grow, Dial: cluster.Dial, Log: t.Output(),
 	})
 	require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path"
 	"strings"
 	"time"
 
@@ -33,7 +34,12 @@ func simulateTask(ctx context.Context, command, inputURL string, stdin io.Reader
 	for line := range 6 {
 		output = fmt.Appendf(output, "p%d\t%s %x %s %d\n", rand.N(32), inputURL, md5.Sum(input), nonce, line)
 	}
-	if name := strings.TrimPrefix(inputURL, "s3://"); strings.Contains(command, "MOBULA_OUTPUT_DIR") {
+	if name := strings.TrimPrefix(inputURL, "s3://"); strings.Contains(command, "getline nonce") {
+		output, duration = fmt.Appendf(nil, "%036x\t%s %s", rand.Uint64(), inputURL, input), duration/10
+		if strings.Contains(command, "MOBULA_OUTPUT_DIR") {
+			files = map[string][]byte{path.Base(name): output}
+		}
+	} else if strings.Contains(command, "MOBULA_OUTPUT_DIR") {
 		files = map[string][]byte{name + ".a": output, name + ".b": output}
 	} else if strings.Contains(command, "partial record") {
 		if output = input; bytes.Count(input, []byte("\n"))%4 != 0 {

@@ -54,6 +54,8 @@ type Config struct {
 	Log             io.Writer
 	// NodeArguments are appended to each "mobula node" command.
 	NodeArguments []string
+	// BusyWriterCount adds that many writers at one gateway of each site, and LargeJobInputCount adds jobs of that size.
+	BusyWriterCount, LargeJobInputCount int
 	// IsVersioned enables versioning in the bucket.
 	IsVersioned bool
 	// StartCluster starts the cluster, or grows it to this many storage nodes in each data site. The default starts processes.
@@ -154,6 +156,10 @@ func (r *run) runLoad() (hasRecovered bool) {
 	defer cancel()
 	r.workload = r.recorder.StartWorkload(ctx, r.GroupCount, true)
 	defer r.workload.Stop()
+	if r.LargeJobInputCount > 0 && !r.runStep("the upload of inputs", func() error { return r.workload.StartLargeJobs(r.LargeJobInputCount) }) {
+		return false
+	}
+	r.workload.StartBusyWriters(r.BusyWriterCount)
 	collections := make(chan struct{})
 	go func() {
 		defer close(collections)

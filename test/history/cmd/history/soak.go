@@ -60,6 +60,8 @@ func newSoakCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Faults, "faults", nil, "faults to draw from (default: all)")
 	flags.IntVar(&config.FaultCount, "fault-count", 0, "faults in each run (default: each once)")
 	flags.IntVar(&config.GroupCount, "groups", 4, "groups of 10 clients")
+	flags.IntVar(&config.BusyWriterCount, "busy-writers", 0, "further writers at one gateway of each site; about 40 make it batch copies")
+	flags.IntVar(&config.LargeJobInputCount, "large-jobs", 0, "also run jobs of up to this many inputs")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", time.Minute, "how long the cluster may take to serve again or to heal")
 	flags.StringVar(&config.Binary, "binary", "", "mobula executable (default: a build in which a killed node loses its unsynced writes)")
 	flags.StringArrayVar(&config.NodeArguments, "node-argument", nil, "an argument for every node, such as --no-cgroups; may repeat")
