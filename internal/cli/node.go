@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
@@ -40,6 +41,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
 	flags.DurationVar(&config.MaxQueueDelay, "max-queue-delay", credit.DefaultMaxQueueDelay, "queueing of writes past which a metadata node slows jobs and maintenance")
+	flags.DurationVar(&config.StateHashInterval, "state-hash-interval", consensus.DefaultStateHashInterval, "mean time between two comparisons of the replicas of each group that this node leads")
 	cacheSize := flags.String("metadata-cache", "0", "block cache of a metadata node, such as 4GiB (0: a twelfth of the memory, from 512MiB to 3GiB)")
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")

@@ -23,11 +23,10 @@ import (
 )
 
 const (
-	defaultCacheBytes        = 512 << 20
-	defaultCheckpointBytes   = 128 << 20
-	defaultRetainedLogBytes  = 32 << 20
-	defaultStateHashInterval = time.Hour
-	segmentsPerCheckpoint    = 16
+	defaultCacheBytes       = 512 << 20
+	defaultCheckpointBytes  = 128 << 20
+	defaultRetainedLogBytes = 32 << 20
+	segmentsPerCheckpoint   = 16
 	// handoverTimeout bounds the wait for other replicas to take over leadership at a stop.
 	handoverTimeout = 500 * time.Millisecond
 )
@@ -86,7 +85,7 @@ func OpenHost(config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
-	config.StateHashInterval = cmp.Or(config.StateHashInterval, defaultStateHashInterval)
+	config.StateHashInterval = cmp.Or(config.StateHashInterval, DefaultStateHashInterval)
 
 	disk := &spaceWaitingFS{FS: config.FS, logger: config.Logger, tableSlots: newTableSlots()}
 	config.FS = disk

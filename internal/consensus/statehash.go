@@ -15,6 +15,9 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 )
 
+// DefaultStateHashInterval is the default of Config.StateHashInterval.
+const DefaultStateHashInterval = time.Hour
+
 // CompareState starts a comparison of the replicas' state if this replica is the leader.
 // The outcome appears in each replica's Status.
 func (g *Group) CompareState() {
@@ -91,6 +94,10 @@ func (r *replica) compareStateHashes() {
 		other := p.stateHash
 		if other == nil || other.Index != r.status.StateHashIndex || !r.isVoter(p.id) || bytes.Equal(other.Hash, r.status.StateHash) {
 			continue
+		}
+		if r.status.HashMismatchIndex != other.Index {
+			// The status forgets it at the next comparison, and without a majority for one hash no database is discarded.
+			r.group.logger.Error(fmt.Sprintf("state hash at index %d differs from a peer's", other.Index), "peer", p.id)
 		}
 		r.status.HashMismatchIndex = other.Index
 		counts[string(other.Hash)]++

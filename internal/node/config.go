@@ -42,6 +42,8 @@ type Config struct {
 	MetadataCacheBytes uint64
 	// MaxQueueDelay is the queueing of writes past which a metadata node slows jobs and maintenance. Zero selects the default.
 	MaxQueueDelay time.Duration
+	// StateHashInterval is the mean time between two comparisons of the replicas of a group. Zero selects the default.
+	StateHashInterval time.Duration
 	// ProxyAddress, if set, is a SOCKS5 proxy for the connections to other sites.
 	ProxyAddress string
 

@@ -114,8 +114,8 @@ func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 	role.host, err = consensus.OpenHost(consensus.Config{
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true,
-		MaxQueueDelay: n.config.MaxQueueDelay,
-		CacheBytes:    int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),
+		MaxQueueDelay: n.config.MaxQueueDelay, StateHashInterval: n.config.StateHashInterval,
+		CacheBytes: int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the Raft log: %w", err)

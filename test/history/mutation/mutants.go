@@ -102,6 +102,12 @@ var Mutants = []Mutant{
 		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"pause-metadata"},
 	},
 	{
+		// A successor does not publish the files of its predecessor's results.
+		Name:   "no-successor-publication",
+		Edits:  []Edit{{"internal/job/scheduler/stages.go", "if outcome.HasFiles {", "if false {"}},
+		Checks: []history.Check{history.CheckExactlyOnce}, Faults: []string{"job-burst"},
+	},
+	{
 		// Each shard pins its own instant, and holds no writes.
 		Name:   "no-snapshot-barrier",
 		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "isHeld := m.findYoungestBlocker(mutation) != nil", "isHeld := false"}},
@@ -124,6 +130,12 @@ var Mutants = []Mutant{
 		Name:   "no-confirmation-check",
 		Edits:  []Edit{{"internal/metadata/confirmations.go", "return slices.Contains(c.writes[:], id)", "return slices.Contains(c.writes[:], id) || true"}},
 		Checks: lostWriteChecks, Faults: []string{"cut-data-sites", "gateway-burst"},
+	},
+	{
+		// Each replica stores a row of its own.
+		Name:   "divergent-replicas",
+		Edits:  []Edit{{"internal/metadata/shard/machine.go", "m.flushPending()", "m.flushPending()\nm.putValue([]byte{'~'}, fmt.Append(nil, &m.header))"}},
+		Checks: []history.Check{history.CheckAvailability}, Faults: []string{"kill-scheduler"},
 	},
 	{
 		// A read ignores the staged writes of its keys.

@@ -176,7 +176,7 @@ func (c *Cluster) startMachine(m *machine) (err error) {
 		},
 		// As in the soak, repair, replica moves and scrubbing race with the nodes that return.
 		Maintenance: maintenance.Config{RepairDelay: 2 * time.Second, ScrubInterval: 30 * time.Second}, ReplicaRebuildDelay: 3 * time.Second,
-		Logger: slog.New(slog.NewTextHandler(m.log, nil)), TaskSimulator: simulateTask,
+		Logger: slog.New(slog.NewTextHandler(m.log, nil)), TaskSimulator: simulateTask, StateHashInterval: 4 * time.Second,
 	}
 	if m.HTTPAddress != "" {
 		config.HTTPListener = c.network.listen(self, m.HTTPAddress)

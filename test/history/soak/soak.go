@@ -34,8 +34,8 @@ const (
 var (
 	dataSites = []string{devcluster.East, devcluster.West}
 	allSites  = []string{devcluster.East, devcluster.West, devcluster.Witness}
-	// nodeArguments make repair, replica moves and scrubbing race with the nodes that return.
-	nodeArguments = []string{"--repair-delay", "2s", "--replica-rebuild-delay", "3s", "--scrub-interval", "30s"}
+	// nodeArguments make repair, replica moves and scrubbing race with the nodes that return, and compare the replicas often.
+	nodeArguments = []string{"--repair-delay", "2s", "--replica-rebuild-delay", "3s", "--scrub-interval", "30s", "--state-hash-interval", "4s"}
 	// crashPattern finds a crash or a divergent replica, which a restart or a rebuild would hide.
 	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*|state hash at index .*`)
 )
