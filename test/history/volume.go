@@ -253,7 +253,7 @@ func (r *Recorder) rereadLargeJobs(ctx context.Context, pass string, gateways []
 				return err
 			}
 			if onAnswer(); err != nil || fmt.Sprintf("%x", md5.Sum(data)) != etag {
-				return corruptionError{fmt.Errorf("%s holds %.100q (%v), expected the MD5 %s", key, data, err, etag)}
+				return corruptionError{fmt.Errorf("%s holds %.100q (absent: %t), expected the MD5 %s", key, data, err != nil, etag)}
 			}
 			return nil
 		})

@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	bucket          = harness.Bucket
-	versionedBucket = "versioned"
-	minPartSize     = 5 << 20
-	jobInputCount   = 12
+	bucket                  = harness.Bucket
+	versionedBucket         = "versioned"
+	minPartSize             = 5 << 20
+	jobInputCount           = 12
+	failedJobTimeoutSeconds = 3
 	// jobCommand copies its input and appends a line that differs between attempts. The last input takes 4 s.
 	jobCommand = `case "$MOBULA_INPUT" in *11) sleep 4;; esac; cat; echo "attempt $RANDOM$RANDOM"`
 )
@@ -172,7 +173,7 @@ func (c *contents) readOutputs(id string) map[string][]byte {
 func writeContents(t *testing.T, cluster *harness.Cluster) *contents {
 	c := &contents{Cluster: cluster, t: t, objects: map[string][]byte{}, versions: map[string][]byte{}, resultsBeforeUpgrade: map[string]map[string][]byte{}}
 	c.writeObjects()
-	c.succeededJob, c.failedJob = c.submitJob("succeeded", api.Limits{}), c.submitJob("failed", api.Limits{TimeoutSeconds: 3})
+	c.succeededJob, c.failedJob = c.submitJob("succeeded", api.Limits{}), c.submitJob("failed", api.Limits{TimeoutSeconds: failedJobTimeoutSeconds})
 	reducedJob := c.submitJob("reduced", api.Limits{}, api.Phase{Type: api.Reduce, Command: "sort", ReducerCount: 2})
 	c.writeVersions()
 	c.writeUsers()
@@ -242,7 +243,11 @@ func (c *contents) describe() (d description) {
 		d.Records[entry.Key], err = c.West.StatObject(ctx, bucket, entry.Key)
 		require.NoError(t, err)
 		if provenance := d.Records[entry.Key].Provenance; provenance != nil {
-			provenance.Limits = nil // Version 1 stored them in the job, but did not report them here.
+			// Version 1 stored the limits in the job, but did not report them here.
+			if provenance.Limits != nil {
+				require.Equal(t, provenance.JobID == c.failedJob, provenance.Limits.TimeoutSeconds == failedJobTimeoutSeconds, "%+v", provenance.Limits)
+			}
+			provenance.Limits = nil
 		}
 		slices.SortFunc(d.Records[entry.Key].Copies, func(a, b api.Copy) int { return strings.Compare(a.Node, b.Node) })
 	}
