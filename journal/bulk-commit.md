@@ -14,6 +14,7 @@ costs and says nothing about latency. Its figures are the CPU time of all nodes 
 | Batches through the scheduler, inline outputs: the whole job | 137 | |
 | No lookup under an exclusive prefix, smaller rows | 120 | |
 | Results opaque to the scheduler | | 126 |
+| A million inputs, with the [cheaper listing](job-tail.md#listing-the-inputs), one run | | 87 |
 
 ## Design
 

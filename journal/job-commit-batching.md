@@ -24,3 +24,12 @@ was not measured. At about 1.4 ms a task the goal is missed by a wide margin. Mo
 a Raft entry on five replicas at only 5,000 tasks a second, which should shrink at higher rates (reasoned, not measured).
 
 **Since [bulk-commit.md](bulk-commit.md)** a node commits nothing itself. The timer groups only the copies of outputs that are too large to be inline.
+Those copies each drew their own second node, so a burst shared few messages and fsyncs. They now join the
+batches of [copy-batching.md](copy-batching.md). For each output, over 50,000 inputs on a local cluster of 16 storage nodes:
+
+| Output | fsyncs before | after | Socket writes before | after |
+| --- | --- | --- | --- | --- |
+| 1 KB | 0.26 | 0.07 | 1.15 | 0.24 |
+| 30 KB | 0.62 | 0.22 | 1.33 | 0.50 |
+
+The machine's load tripled between the runs, so their CPU times cannot be compared.
