@@ -115,12 +115,12 @@ func TestScanForAReaderSkipsEmptyPartitions(t *testing.T) {
 		require.Nil(t, w.sendMutation(encodeBatch(results...)))
 	}
 	for number := 6; number < 300; number += 7 {
-		expected = append(expected, fmt.Sprint(formatTask(number), 1, 1))
+		expected = append(expected, fmt.Sprintln(string(formatTask(number)), 1, 1))
 	}
 	scan := &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: "job", ReadPartition: new(uint32(1))}}
 	for _, page := range w.runQuery(&metadatapb.Query{Limit: 5, Operation: scan}) {
 		for _, result := range page.Results {
-			actual = append(actual, fmt.Sprint(result.Task, result.Range.Offset, result.Range.Length))
+			actual = append(actual, fmt.Sprintln(string(result.Task), result.Range.Offset, result.Range.Length))
 		}
 	}
 	require.Equal(t, expected, actual)
