@@ -76,6 +76,8 @@ With 32 workers and cgroups, on a host short of cores, 1,340, 965 and 1,151 beca
 - gawk never became persistent at first: it opens `/dev/null` for writing. Opening an existing file for writing is now allowed, so a sandbox with `--init` checks its working directory after every task.
 - **A wrong answer, found by reading and then reproduced.** A change to a file of `--init` remounts the working directory, and a persistent process kept the old mount, with the
   change. The first test read only a line that the change left alone. The processes now end before any remount, or a new IPC namespace.
+- **A second one, found the same way.** An interpreted command could create a program in `/tmp` and run it, and later tasks then ran the first task's program.
+  The interpreter now runs only programs that the node has installed.
 - The first limit for a short run, 20 ms, kept a command of ten programs in bash on a loaded machine. It is 100 ms.
 - The cost reports lost these processes' CPU time, since nobody reaps them. Runners now report it.
 

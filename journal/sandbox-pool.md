@@ -11,7 +11,8 @@ done the first: root, cgroup and joining it. Limits, assets and the seccomp filt
 | No spare | 14.7, 11.8, 12.6 |
 | A spare with its root and cgroup | 2.8, 2.1, 2.8 |
 
-The earlier kind of spare was not timed by itself. A job of short tasks uses two sandboxes for each core, so a one-core node keeps two spares.
+The earlier kind of spare was not timed by itself. A job of short tasks uses two sandboxes for each core, so a node keeps two spares. Four, on larger nodes, only added to the
+contention for the kernel's mount lock when many local clusters started at once, and were not seen to gain anything.
 
 ## Many jobs
 

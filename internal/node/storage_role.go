@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -27,8 +26,8 @@ func (n *Node) openStore() (err error) {
 	return nil
 }
 
-// maxSpareSandboxCount bounds the sandboxes that wait for a job. A job with short tasks uses two for each core.
-const maxSpareSandboxCount = 4
+// spareSandboxCount is what a job with short tasks uses on one core. More cores build further sandboxes in parallel.
+const spareSandboxCount = 2
 
 func (n *Node) openSandboxes() error {
 	if n.Store == nil || n.config.DisableTasks {
@@ -45,7 +44,7 @@ func (n *Node) openSandboxes() error {
 	manager, err := sandbox.NewManager(sandbox.Config{
 		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
 		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), Logger: n.logger,
-		SpareCount: min(2*runtime.NumCPU(), maxSpareSandboxCount),
+		SpareCount: spareSandboxCount,
 	})
 	if err != nil {
 		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)

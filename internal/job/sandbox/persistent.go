@@ -99,10 +99,7 @@ func (p *persistentPool) prepareStage(s *persistentStage, call program) {
 // and whether its arguments do not name the files in which a process sees its own history.
 func canPersist(call program) bool {
 	path, err := filepath.EvalSymlinks(call.path)
-	isTaskFile := !filepath.IsAbs(path) || slices.ContainsFunc([]string{workPath, inputRootPath}, func(directory string) bool {
-		return strings.HasPrefix(path, directory+"/")
-	})
-	return err == nil && !isTaskFile &&
+	return err == nil && isNodePath(path) &&
 		!slices.ContainsFunc(call.arguments, func(argument string) bool { return strings.Contains(argument, "/proc/") }) &&
 		!slices.ContainsFunc(call.environment, func(entry *byte) bool {
 			return entry != nil && (strings.HasPrefix(viewCString(entry), "LD_") || strings.HasPrefix(viewCString(entry), "GLIBC_"))

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,15 @@ func (p *shortcutPolicy) backOff() {
 	*p = shortcutPolicy{backoff: backoff}
 }
 
+// taskDirectories hold or lead to the files of a job or a task.
+var taskDirectories = []string{workPath, outputPath, inputPath, inputRootPath, temporaryPath, "/var/tmp", "/dev", "/proc"}
+
+// isNodePath reports whether path names a file that the node has installed, and that no task can change.
+func isNodePath(path string) bool {
+	return filepath.IsAbs(path) && filepath.Clean(path) == path &&
+		!slices.ContainsFunc(taskDirectories, func(directory string) bool { return strings.HasPrefix(path+"/", directory+"/") })
+}
+
 // interpreterHost implements shell.Host.
 type interpreterHost struct {
 	*execution
@@ -57,6 +67,16 @@ func (e *execution) interpretCommand() error {
 }
 
 func (h *interpreterHost) RunPipeline(pipeline []shell.Stage) (statuses []int, ok bool) {
+	// The planner caches what it finds, and an earlier statement may have created or replaced any other program.
+	for _, stage := range pipeline {
+		locations := stage.Arguments[:1]
+		if !strings.Contains(locations[0], "/") {
+			locations = strings.Split(h.planner.searchPath, ":")
+		}
+		if slices.ContainsFunc(locations, func(path string) bool { return !isNodePath(path) }) {
+			return nil, false
+		}
+	}
 	stages := h.planner.planStages(pipeline, h.variables)
 	if stages == nil {
 		return nil, false

@@ -130,3 +130,19 @@ func TestInterpreterEqualsBash(t *testing.T) {
 	t.Logf("%d runs without bash", interpretedCount)
 	require.Positive(t, interpretedCount)
 }
+
+func TestProgramThatTheTaskCreatesIsNeverReused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	for _, command := range []string{`cp "$(cat)" /tmp/program; /tmp/program /etc/hosts | head -c 9`, `ln -s "$(cat)" program; ./program /etc/hosts | head -c 9`} {
+		s := f.newSandbox(Spec{})
+		// Every shortcut gets several tries, and the program alternates.
+		for index := range 40 {
+			program, expected := "cat", "127.0.0.1"
+			if index%2 == 1 {
+				program, expected = "basename", "hosts\n"
+			}
+			s.requireTaskOutput(newTask(command, []byte(findProgram(systemPathValue, program))), expected)
+		}
+	}
+}
