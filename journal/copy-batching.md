@@ -45,6 +45,10 @@ With 40 storage processes on one loaded machine, 3,750 writes/s of the mix, 6 ms
 
 How the pairs take turns, and how evenly an upload spreads, is in [placement.md](placement.md).
 
+The cost is latency where the record's path is short. On a quiet 32-core machine at 15,000 PUT/s, p50 is 33 ms with 6 ms batches and 35 to 36 ms with 9 ms (separate series, over 4 and 16 shards).
+128 clients in a closed loop see 32 ms, where an idle cluster takes 23. The guess that such clients move in step, and would gain if a batch left after 3 ms without
+an arrival, was wrong: 3,948 to 3,955 PUT/s with that rule and 3,948 to 3,970 without, in three alternating runs. It was dropped.
+
 ## When not to batch
 
 - Below 800 blobs a second a gateway sends each at once, so an idle cluster keeps its latency. The rate is taken over the last 128

@@ -26,6 +26,20 @@ writes won because they use a third to an eighth of the CPU, and storage nodes h
 By reasoning, they also keep uploads from evicting job inputs, and the price is that a new blob's first read comes
 from the disk. The buffered path remains for file systems without O_DIRECT.
 
+### One chunk at a time beside small writes
+
+In a whole cluster the effect is larger than in that table, because a write passes several syncs in series, and a local cluster's stores and logs share one disk.
+A store that has made a group commit in the last 250 ms now writes one chunk at a time. A 4 GB upload beside 300 PUT/s of 4 KB, on a quiet 32-core machine, three alternating runs:
+
+| | PUT p50, ms | PUT p99, ms | Upload, MB/s |
+| --- | --- | --- | --- |
+| No upload | 23 | 24 to 25 | |
+| Two chunks | 32.5 to 33.1 | 43.9 to 44.9 | 973 to 1,028 |
+| **One chunk** | 27.5 to 27.7 | 34.5 to 35.6 | 837 to 890 |
+
+On tmpfs the p99 was 42 to 48 ms too, which had once been taken to clear the disk. That case is unexplained; the first touch of each new page is the suspect.
+An upload that fills a real link would also delay small writes in that link's queue. The link emulator has no bandwidth limit, so that was neither measured nor treated.
+
 ## Over the network
 
 `BenchmarkLargeTransfer`, 1 GiB, both ends and the link emulator in one process; two runs each:

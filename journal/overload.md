@@ -31,7 +31,8 @@ DeleteObjects of 1,000 keys took 59 to 64 ms, where one DELETE took 23 ms. The m
 first keys of a burst took all 16 slots of a shard, and the rest waited for a round trip. Beyond eight batches in flight, a new batch
 now collects for 1.5 ms, and there are 24 slots. That gave 37 to 41 ms. Closed-loop PUT rates did not change beyond their spread.
 
-## A large upload (open)
+## A large upload
 
 An upload at 790 MB/s doubles the small writes' p99, from 30 to 59 ms. The guess was the shared disk, but on tmpfs it is
 still 48 to 53 ms. Pacing, which starts when the machine is 60% busy, and the single link emulator are the next suspects; neither was tested.
+The disk did turn out to be half of it: see [large-blobs.md](large-blobs.md#one-chunk-at-a-time-beside-small-writes).

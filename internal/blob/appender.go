@@ -202,6 +202,7 @@ func (a *appender) commitBatch(batch []appendRequest) error {
 		}
 		a.active, a.allocatedSize = created, 0
 	}
+	a.store.diskQueue.recordGroupCommit()
 	g := a.active
 	a.buffer = a.buffer[:0]
 	for i := range batch {

@@ -25,8 +25,6 @@ const (
 	// chunkSize is the unit of transfers and disk writes.
 	chunkSize         = MaxSmallSize
 	directIOAlignment = 4096
-	// maxDirectWrites bounds the chunks in the device queue, behind which a group commit waits (journal/large-blobs.md).
-	maxDirectWrites = 2
 )
 
 // chunkBuffer holds any chunk extended to block boundaries. The runtime
@@ -42,9 +40,9 @@ func getCRCOffset(dataOffset int64) int64 { return blockFileHeaderSize + dataOff
 // blockWriter writes a block file. With O_DIRECT it leaves no dirty pages that could
 // delay its own fsync or a group commit; without, it paces the kernel's writeback.
 type blockWriter struct {
-	data, crcs       vfs.File
-	isDirect         bool
-	directWriteSlots chan struct{}
+	data, crcs vfs.File
+	isDirect   bool
+	queue      *diskQueue
 }
 
 // openBlockWriter creates the files of path, or opens them and keeps their content.
@@ -57,7 +55,7 @@ func (s *Store) openBlockWriter(path string) (*blockWriter, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
-	return &blockWriter{data, crcs, enableDirectIO(data), s.directWriteSlots}, nil
+	return &blockWriter{data, crcs, enableDirectIO(data), s.diskQueue}, nil
 }
 
 // writeChunk writes at most chunkSize bytes at a multiple of chunkSize. Calls may be concurrent.
@@ -76,8 +74,7 @@ func (w *blockWriter) writeChunk(chunk []byte, offset int64) error {
 		_, err := w.data.SyncTo(offset + int64(len(chunk)))
 		return err
 	}
-	w.directWriteSlots <- struct{}{}
-	defer func() { <-w.directWriteSlots }()
+	defer w.queue.slots.Release(w.queue.acquireSlots())
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
 	padded := buffer[:roundUp(int64(len(chunk)), directIOAlignment)]

@@ -72,7 +72,7 @@ type Store struct {
 
 	space             space
 	appender          *appender
-	directWriteSlots  chan struct{}
+	diskQueue         *diskQueue
 	corruptionHandler atomic.Pointer[func(*blobpb.WriteID)]
 	// lastNumber is the highest number of any segment or large copy.
 	lastNumber atomic.Uint32
@@ -105,7 +105,7 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 		largeDirectory:     config.FS.PathJoin(config.Directory, "large"),
 		incomingDirectory:  config.FS.PathJoin(config.Directory, "incoming"),
 		ballastPath:        config.FS.PathJoin(config.Directory, ballastName),
-		directWriteSlots:   make(chan struct{}, maxDirectWrites),
+		diskQueue:          newDiskQueue(),
 		segments:           map[uint32]*segment{},
 		openCopies:         map[largeCopyID]*largeCopy{},
 		consolidationTimes: map[key]time.Time{},
