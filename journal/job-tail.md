@@ -49,4 +49,6 @@ pages of 4,096 inputs, a dozen allocations each, in memory that had to be faulte
 | Before, five runs | 0.74 to 1.06 | 1,600 to 6,600 | 5.2 to 6.5 | 0.49 |
 | Reused decoders on both sides, and 512 inputs at a time, two runs | 0.40, 0.46 | 16,500, 20,000 | 4.9, 5.4 | 0.19 |
 
+On 300 machines, beside 15,000 writes a second, the job then took 1.2 to 1.8 s. The first job of that cluster, which was being profiled, took 3.0 s; the cause was not found.
+
 The tasks themselves are still allocated one by one. In blocks, one slow node's tasks would retain all the others.
