@@ -23,7 +23,11 @@ up its slot; holding it would deadlock when the other holder declines that earli
 
 I took the figures in parentheses for the cost of copying pieces to files. They were the store joining a fresh multipart upload; warm, the copies cost little.
 
-The goal was 80% of `parallel` over the uncompressed file for 3 GB of BGZF. Text meets it. BGZF reached 65% with an awk program and 21% with grep, in one run each. Inflating is the difference: about 10 core-seconds for
-each GB of text in klauspost/compress, the same as GNU gzip, so 80% needs a command that costs 40. `bgzip`, with libdeflate, takes 2.9 on the same file; a decoder for whole blocks in its style is the next step.
+The goal was 80% of `parallel` over the uncompressed file for 3 GB of BGZF. Text meets it. BGZF first reached 65% with an awk program (79 s against 51) and 21% with grep (25 against 5.3), in one run each. Inflating was the difference:
+about 10 core-seconds for each GB of text in klauspost/compress, the same as GNU gzip, against 2.9 in `bgzip` with libdeflate.
+
+A BGZF block is a small gzip file, so it now goes through the runner's whole-buffer decoder, and streams only if that refuses. In six alternating pairs the grep over 0.95 GB went from 2.5 to 5.1 s (median 3.6) to 1.6 to 4.6 s (median 2.2).
+On 3 GB that gives 71% with awk (76 s against 54) and 33% with grep, again in one run each; on 0.37 GB, 76 to 108% with awk. So the goal is missed. The grep runs put decompression and copying at 8 of those 22 s. The rest is
+unexplained, and within this machine's variation.
 
 Pieces are cut in the node's own process, at its priority, although each holds a task's slot. Its effect on the node's read latency has not been measured.

@@ -16,6 +16,8 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
 )
 
 const (
@@ -24,8 +26,9 @@ const (
 	sampleSize = 4 << 10
 
 	// A BGZF block is a gzip member whose header ends in the block's size less one.
-	bgzfHeaderSize  = 18
-	gzipTrailerSize = 8
+	bgzfHeaderSize   = 18
+	gzipTrailerSize  = 8
+	maxBlockDataSize = 64 << 10
 )
 
 var (
@@ -53,18 +56,57 @@ func openStream(file *io.SectionReader, offset, end int64, isCompressed bool) (*
 	if !isCompressed || offset == end {
 		return source, nil
 	}
-	members, err := gzip.NewReader(source)
-	if err != nil {
-		return nil, classifyError(err)
-	}
-	return bufio.NewReaderSize(gzipReader{members}, bufferSize), nil
+	return bufio.NewReaderSize(&gzipReader{source: source}, bufferSize), nil
 }
 
-type gzipReader struct{ members *gzip.Reader }
+// gzipReader decodes BGZF blocks whole, which is faster. From the first member that is no intact block it streams, which names the error.
+type gzipReader struct {
+	source  *bufio.Reader
+	decoder gunzip.Decoder
+	decoded []byte
+	members *gzip.Reader
+}
 
-func (r gzipReader) Read(data []byte) (int, error) {
-	count, err := r.members.Read(data)
-	return count, classifyError(err)
+func (r *gzipReader) Read(data []byte) (count int, err error) {
+	for len(r.decoded) == 0 && r.members == nil {
+		if !r.decodeBlock() {
+			members, err := gzip.NewReader(r.source)
+			if err != nil {
+				return 0, classifyError(err)
+			}
+			r.members = members
+		}
+	}
+	if r.members != nil {
+		count, err = r.members.Read(data)
+		return count, classifyError(err)
+	}
+	count = copy(data, r.decoded)
+	r.decoded = r.decoded[count:]
+	return count, nil
+}
+
+func (r *gzipReader) decodeBlock() (isDecoded bool) {
+	header, _ := r.source.Peek(bgzfHeaderSize)
+	blockSize := parseBlockSize(header)
+	if blockSize == 0 {
+		return false
+	}
+	block, _ := r.source.Peek(blockSize)
+	decoded, isDecoded := r.decoder.Decompress(block, maxBlockDataSize)
+	if isDecoded {
+		r.decoded = decoded
+		_, _ = r.source.Discard(len(block))
+	}
+	return isDecoded
+}
+
+// parseBlockSize returns 0 unless header is that of a BGZF block.
+func parseBlockSize(header []byte) int {
+	if len(header) < bgzfHeaderSize || string(header[:4]) != "\x1f\x8b\x08\x04" || string(header[10:16]) != "\x06\x00BC\x02\x00" {
+		return 0
+	}
+	return int(binary.LittleEndian.Uint16(header[16:])) + 1
 }
 
 func classifyError(err error) error {
@@ -112,11 +154,11 @@ func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk) {
 	dataSize, header := buffer[:4], buffer[4:]
 	count, _ := file.ReadAt(header, 0)
 	for offset := int64(0); offset < file.Size(); {
-		if count < bgzfHeaderSize || string(header[:4]) != "\x1f\x8b\x08\x04" || string(header[10:16]) != "\x06\x00BC\x02\x00" {
+		blockSize := int64(parseBlockSize(header[:count]))
+		if blockSize < bgzfHeaderSize+gzipTrailerSize {
 			return nil
 		}
-		blockSize := int64(binary.LittleEndian.Uint16(header[16:])) + 1
-		if count, _ = file.ReadAt(buffer[:], offset+blockSize-4); count < len(dataSize) || blockSize < bgzfHeaderSize+gzipTrailerSize {
+		if count, _ = file.ReadAt(buffer[:], offset+blockSize-4); count < len(dataSize) {
 			return nil
 		}
 		size := int64(binary.LittleEndian.Uint32(dataSize))
