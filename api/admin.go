@@ -25,6 +25,10 @@ type ClusterStatus struct {
 	Problems []string `json:"problems"`
 	// ToolWarnings name the nodes that lack gawk, or whose tasks see other programs than most. They do not affect Health.
 	ToolWarnings []string `json:"tool_warnings,omitempty"`
+	// UnreadableCount is the number of objects with no copy on a live node that a bounded sample has found.
+	// MoreMayBeUnreadable is set if storage nodes of every data site are down, and the sample was not complete.
+	UnreadableCount     int64 `json:"unreadable_count"`
+	MoreMayBeUnreadable bool  `json:"more_may_be_unreadable,omitempty"`
 	// DivergedNodes names the metadata nodes of the other half, after each site has removed the other.
 	DivergedNodes []string `json:"diverged_nodes,omitempty"`
 	// TwoSiteDurability is false from the removal of a site until its restoration has ended.
@@ -61,6 +65,12 @@ type NodeStatus struct {
 	Site    string   `json:"site"`
 	Address string   `json:"address"`
 	Roles   []string `json:"roles"`
+	// Version is the build of the node's last start.
+	Version string `json:"version"`
+	// TaskState is empty if the node is not meant to run tasks.
+	TaskState string `json:"task_state,omitempty"`
+	// SourcelessRepairCount is the pending repairs that find no intact copy on a live node.
+	SourcelessRepairCount uint64 `json:"sourceless_repair_count"`
 	// State is "active", "draining" or "removed".
 	State            string `json:"state"`
 	Live             bool   `json:"live"`

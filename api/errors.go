@@ -30,3 +30,6 @@ type Error struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
 }
+
+// NoIntactCopy starts the message of a 503 for an object whose copies are all missing or damaged.
+const NoIntactCopy = "there is no intact copy"

@@ -479,6 +479,26 @@ paths:
       responses:
         "200": {description: The plan., content: {application/json: {schema: {$ref: "#/components/schemas/RestorePlan"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /admin/nodes/{name}/cordon:
+    post:
+      summary: Start no new task on a node (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/nodes/{name}/uncordon:
+    post:
+      summary: Start tasks on a cordoned node again (administrators only)
+      parameters: [{$ref: "#/components/parameters/TargetName"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangePlan"}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     SignatureV4:
@@ -860,6 +880,8 @@ components:
       properties:
         warning: {type: string, description: Set if the gateway reaches no majority and reports its cached map.}
         health: {type: string, enum: [healthy, degraded, read-only, unavailable]}
+        unreadable_count: {type: integer, description: The objects with no copy on a live node that a bounded sample has found.}
+        more_may_be_unreadable: {type: boolean, description: Storage nodes of every data site are down and the sample was not complete.}
         problems: {type: array, items: {type: string}, description: The most severe first.}
         tool_warnings: {type: array, items: {type: string}, description: "Nodes that lack gawk, or whose tasks see other programs than most."}
         diverged_nodes: {type: array, items: {type: string}, description: Metadata nodes of the other half after each site has removed the other.}
@@ -886,7 +908,7 @@ components:
       type: object
       properties:
         name: {type: string, description: control or shard-N.}
-        leader: {type: string, description: Empty if no reachable replica leads.}
+        leader: {type: string, description: Empty if no reachable replica has a leader.}
         term: {type: integer}
         forced_recovery_count: {type: integer}
         applied_index: {type: integer}
@@ -934,6 +956,9 @@ components:
         state: {type: string, enum: [active, draining, removed]}
         live: {type: boolean}
         down_seconds: {type: integer}
+        version: {type: string, description: The build of the node's last start.}
+        task_state: {type: string, enum: [accepted, finishing, cordoned, no-sandbox], description: Absent if the node is not meant to run tasks.}
+        sourceless_repair_count: {type: integer, description: The pending repairs that find no intact copy on a live node.}
         problem: {type: string, description: Why a live node's metadata role is out of service.}
         replica_count: {type: integer}
         pending_repair_count: {type: integer}

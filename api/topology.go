@@ -3,10 +3,10 @@ package api
 // The verdicts of ClusterStatus.Health.
 const (
 	HealthHealthy = "healthy"
-	// HealthDegraded serves every request with less redundancy than configured.
+	// HealthDegraded serves reads and writes, with less redundancy or fewer task nodes than configured.
 	HealthDegraded = "degraded"
 	HealthReadOnly = "read-only"
-	// HealthUnavailable has a Raft group that has lost metadata, or has no leader that the gateway can reach.
+	// HealthUnavailable fails some reads: a Raft group has lost metadata or has no leader, or objects have no readable copy.
 	HealthUnavailable = "unavailable"
 )
 
@@ -16,6 +16,16 @@ const (
 	StateRemoved = "removed"
 	NodeDraining = "draining"
 	SiteJoining  = "joining"
+)
+
+// The values of NodeStatus.TaskState.
+const (
+	TasksAccepted = "accepted"
+	// TasksFinishing is a cordoned node that may still run tasks, and TasksCordoned one that does not.
+	TasksFinishing = "finishing"
+	TasksCordoned  = "cordoned"
+	// TasksNoSandbox is a node that should run tasks and cannot.
+	TasksNoSandbox = "no-sandbox"
 )
 
 // The states of a replica.
@@ -35,7 +45,7 @@ const (
 type GroupStatus struct {
 	// Name is "control" or "shard-N".
 	Name string `json:"name"`
-	// Leader is empty if no reachable replica leads.
+	// Leader is empty if no reachable replica has a leader.
 	Leader string `json:"leader"`
 	// Term counts from the last forced recovery.
 	Term                uint64 `json:"term"`

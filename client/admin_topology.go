@@ -25,6 +25,16 @@ func (c *Client) UndrainNode(ctx context.Context, name string, change api.Change
 	return c.requestChange(ctx, "nodes/"+escapeSegment(name)+"/undrain", change)
 }
 
+// CordonNode plans, or carries out, a stop of new tasks on a node. NodeStatus.TaskState reports the end of the others. It requires an administrator.
+func (c *Client) CordonNode(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
+	return c.requestChange(ctx, "nodes/"+escapeSegment(name)+"/cordon", change)
+}
+
+// UncordonNode plans, or carries out, the reversal of CordonNode. It requires an administrator.
+func (c *Client) UncordonNode(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
+	return c.requestChange(ctx, "nodes/"+escapeSegment(name)+"/uncordon", change)
+}
+
 // RemoveNode plans, or carries out, the permanent removal of a node. It requires an administrator.
 func (c *Client) RemoveNode(ctx context.Context, name string, change api.ChangeRequest) (*api.ChangePlan, error) {
 	return c.requestChange(ctx, "nodes/"+escapeSegment(name)+"/remove", change)

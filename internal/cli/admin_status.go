@@ -61,7 +61,7 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 		printRow(table, group.Name, cmp.Or(group.Leader, "none"), group.Term, group.AppliedIndex, lag, strings.Join(replicas, ", "))
 	}
 	printRow(table)
-	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "REPLICAS", "FREE", "COPIES", "TASKS")
+	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "REPLICAS", "FREE", "COPIES", "TASKS", "VERSION")
 	for _, node := range status.Nodes {
 		live, storage := formatYesNo(node.Live), []any{"-", "-", "-"}
 		if node.DownSeconds > 0 {
@@ -74,7 +74,10 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 				storage[0], storage[2] = formatCapacity(node.FreeBytes, node.CapacityBytes), node.RunningTaskCount
 			}
 		}
-		printRow(table, append([]any{node.Name, node.Site, strings.Join(node.Roles, ","), node.State, live, node.ReplicaCount}, storage...)...)
+		if node.TaskState != "" && node.TaskState != api.TasksAccepted {
+			storage[2] = fmt.Sprintf("%v (%s)", storage[2], node.TaskState)
+		}
+		printRow(table, node.Name, node.Site, strings.Join(node.Roles, ","), node.State, live, node.ReplicaCount, storage[0], storage[1], storage[2], cmp.Or(node.Version, "-"))
 	}
 	return table.Flush()
 }

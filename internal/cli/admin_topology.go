@@ -13,7 +13,9 @@ import (
 )
 
 func newAdminNodeCommand() *cobra.Command {
-	return newGroupCommand("node", "Drain and remove nodes",
+	return newGroupCommand("node", "Cordon, drain and remove nodes",
+		newCordonCommand(),
+		newChangeCommand("uncordon NODE", "Start tasks on a cordoned node again", "", (*client.Client).UncordonNode),
 		newChangeCommand("drain NODE", "Move a node's copies and replicas to the other nodes of its site",
 			"drain even if they do not fit", (*client.Client).DrainNode),
 		newChangeCommand("undrain NODE", "Return a draining node to service", "", (*client.Client).UndrainNode),

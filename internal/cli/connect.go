@@ -62,6 +62,9 @@ func addAdvice(err error) error {
 		}
 	case api.CodeServiceUnavailable, api.CodeSlowDown:
 		advice = "Try again later. 'mobula admin status' shows the state of the sites."
+		if strings.Contains(err.Error(), api.NoIntactCopy) {
+			advice = "Waiting will not help. Tell an administrator: 'mobula admin fsck' lists such objects, and an old disk may still hold them."
+		}
 	}
 	if advice == "" {
 		return err

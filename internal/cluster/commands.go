@@ -32,6 +32,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return registerNode(m, operation.RegisterNode)
 	case *clusterpb.Command_SetNodeState:
 		return setNodeState(m, rpc.NodeID(operation.SetNodeState.Id), operation.SetNodeState.State)
+	case *clusterpb.Command_SetNodeCordon:
+		return setNodeCordon(m, operation.SetNodeCordon)
 	case *clusterpb.Command_SetReplicas:
 		return setReplicas(m, operation.SetReplicas)
 	case *clusterpb.Command_SetDataSites:
@@ -104,7 +106,7 @@ func registerNode(m *Map, request *clusterpb.Node) ([]*clusterpb.Row, error) {
 		return nil, rpc.Errorf(rpc.Conflict, "node %q holds Raft replicas and must keep the metadata role", request.Name)
 	}
 	node := proto.CloneOf(request)
-	node.Id, node.State = uint32(id), existing.GetState()
+	node.Id, node.State, node.Cordoned = uint32(id), existing.GetState(), existing.GetCordoned()
 	return []*clusterpb.Row{newNodeRow(node)}, nil
 }
 
@@ -132,6 +134,15 @@ func setNodeState(m *Map, id rpc.NodeID, state clusterpb.NodeState) ([]*clusterp
 	}
 	node := proto.CloneOf(existing)
 	node.State = state
+	return []*clusterpb.Row{newNodeRow(node)}, nil
+}
+
+func setNodeCordon(m *Map, request *clusterpb.Node) ([]*clusterpb.Row, error) {
+	node := proto.CloneOf(m.nodes[rpc.NodeID(request.Id)])
+	if node == nil {
+		return nil, rpc.Errorf(rpc.Absent, "node %d does not exist", request.Id)
+	}
+	node.Cordoned = request.Cordoned
 	return []*clusterpb.Row{newNodeRow(node)}, nil
 }
 

@@ -27,7 +27,9 @@ type MemberConfig struct {
 	Roles   []clusterpb.Role
 	// The resources available to tasks. All are zero if the node runs none.
 	TaskMillicores, TaskMemoryBytes, TaskDiskBytes uint64
-	Logger                                         *slog.Logger
+	// Version names the node's build in its row.
+	Version string
+	Logger  *slog.Logger
 	// Keyring seals secret keys on a metadata node, and opens them on a gateway.
 	Keyring *pki.Keyring
 	// TopologyPath, if set, is the file in which the node saves the location of the Raft groups.
@@ -94,7 +96,7 @@ type view struct {
 func NewMember(config MemberConfig) (*Member, error) {
 	peer := config.Transport.Self()
 	self := &clusterpb.Node{
-		Id: uint32(peer.ID), Name: peer.Name, Site: peer.Site, Address: config.Address,
+		Id: uint32(peer.ID), Name: peer.Name, Site: peer.Site, Address: config.Address, Version: config.Version,
 		Roles:          slices.Compact(slices.Sorted(slices.Values(config.Roles))),
 		TaskMillicores: config.TaskMillicores, TaskMemoryBytes: config.TaskMemoryBytes, TaskDiskBytes: config.TaskDiskBytes,
 	}

@@ -120,6 +120,12 @@ func (m *Member) SetNodeState(ctx context.Context, id rpc.NodeID, state clusterp
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetNodeState{SetNodeState: node}})
 }
 
+// SetNodeCordon stops or resumes new tasks on a node.
+func (m *Member) SetNodeCordon(ctx context.Context, id rpc.NodeID, isCordoned bool) error {
+	node := &clusterpb.Node{Id: uint32(id), Cordoned: isCordoned}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetNodeCordon{SetNodeCordon: node}})
+}
+
 // SetReplicas assigns a group to metadata nodes, at least one in each data site. It changes the map only.
 func (m *Member) SetReplicas(ctx context.Context, id consensus.GroupID, replicas []rpc.NodeID) error {
 	group := &clusterpb.Group{Id: uint32(id), Replicas: rpc.ConvertIDs[uint32](replicas)}

@@ -38,7 +38,7 @@ func (m *Member) isRowCurrent() bool {
 		return false
 	}
 	row := proto.CloneOf(clusterMap.GetNode(m.id))
-	row.State = m.self.State
+	row.State, row.Cordoned = m.self.State, m.self.Cordoned
 	return proto.Equal(row, m.self)
 }
 

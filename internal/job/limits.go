@@ -53,6 +53,13 @@ func parseLimits(limits api.Limits, base *jobpb.Limits) (*jobpb.Limits, error) {
 
 // CountSlots returns how many tasks with these limits node runs at once when it has no other work.
 func CountSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
+	if node.Cordoned {
+		return 0
+	}
+	return countUncordonedSlots(node, limits)
+}
+
+func countUncordonedSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
 	if node.TaskMillicores == 0 || node.State != clusterpb.NodeState_NODE_STATE_ACTIVE {
 		return 0
 	}
@@ -69,14 +76,14 @@ func CountSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
 	return int(count)
 }
 
-// checkLimitsFit fails unless one of nodes can run a task with these limits.
+// checkLimitsFit fails unless one of nodes can run a task with these limits. A job waits for a cordoned one.
 func checkLimitsFit(nodes []*clusterpb.Node, limits *jobpb.Limits) error {
 	var millicores, memoryBytes, diskBytes uint64
 	for _, node := range nodes {
-		if CountSlots(node, limits) > 0 {
+		if countUncordonedSlots(node, limits) > 0 {
 			return nil
 		}
-		if CountSlots(node, nil) > 0 {
+		if countUncordonedSlots(node, nil) > 0 {
 			millicores = max(millicores, node.TaskMillicores)
 			memoryBytes = max(memoryBytes, node.TaskMemoryBytes)
 			diskBytes = max(diskBytes, node.TaskDiskBytes)

@@ -3,7 +3,9 @@ package maintenance
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,12 +38,16 @@ type repairQueue struct {
 	repairs map[copyKey]*repair
 	// wake is notified of each added copy.
 	wake chan struct{}
+	// sourcelessCount counts the repairs with lacksSource.
+	sourcelessCount atomic.Int64
 }
 
 type repair struct {
 	id        *blobpb.WriteID
 	retry     backoff
 	isClaimed bool
+	// lacksSource is set if the last attempt found every other copy damaged, absent or on a dead node.
+	lacksSource bool
 }
 
 // findOrAdd returns nil if the queue is full. The caller holds mutex.
@@ -89,12 +95,24 @@ func (q *repairQueue) finishRepair(id *blobpb.WriteID, size int64, err error) er
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if r := q.repairs[makeCopyKey(id)]; r != nil && err != nil {
+		q.setLacksSource(r, blob.IsDamage(err) || errors.Is(err, errNoSource))
 		r.isClaimed = false
 		r.retry.postpone(minRepairRetryInterval, maxInterval)
-	} else {
+	} else if r != nil {
+		q.setLacksSource(r, false)
 		delete(q.repairs, makeCopyKey(id))
 	}
 	return err
+}
+
+// setLacksSource runs under the mutex.
+func (q *repairQueue) setLacksSource(r *repair, lacksSource bool) {
+	if lacksSource && !r.lacksSource {
+		q.sourcelessCount.Add(1)
+	} else if !lacksSource && r.lacksSource {
+		q.sourcelessCount.Add(-1)
+	}
+	r.lacksSource = lacksSource
 }
 
 func (q *repairQueue) countCopies() int {

@@ -48,7 +48,7 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	member := s.objects.Member
 	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
 		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
-		status.Reconciling = !w.hasReconciled.Load()
+		status.Reconciling, status.SourcelessRepairCount = !w.hasReconciled.Load(), uint64(w.repairs.sourcelessCount.Load())
 	})
 	store.SetCorruptionHandler(w.queueRepair)
 	reportDamageMethod.HandleInline(member.GetTransport(), func(_ rpc.NodeID, id *blobpb.WriteID, reply func(*rpc.Empty, error)) {

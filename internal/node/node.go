@@ -32,6 +32,7 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/version"
 )
 
 // Node is a running node. A field is nil unless one of the node's roles needs it.
@@ -161,7 +162,7 @@ func (n *Node) createMember() error {
 	n.addCloser(n.transport.Close)
 	n.Member, err = cluster.NewMember(cluster.MemberConfig{
 		Cluster: n.clusterConfig, Transport: n.transport, Address: self.Address, Roles: n.config.Roles, Logger: n.logger,
-		TopologyPath: n.getDataPath(topologyFileName), Seeds: n.config.Seeds, Keyring: keyring,
+		TopologyPath: n.getDataPath(topologyFileName), Seeds: n.config.Seeds, Keyring: keyring, Version: version.GetBuild().Version,
 		TaskMillicores: n.taskResources.Millicores, TaskMemoryBytes: n.taskResources.MemoryBytes, TaskDiskBytes: n.taskResources.DiskBytes,
 	})
 	if err != nil {

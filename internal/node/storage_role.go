@@ -68,6 +68,7 @@ func (n *Node) startStorage() error {
 		usage := n.Store.GetUsage()
 		// Placement takes a capacity of 0 for unknown, and this store's usage is known.
 		status.CapacityBytes, status.FreeBytes, status.CopyCount = max(usage.CapacityBytes, 1), usage.FreeBytes, usage.CopyCount
+		status.LacksSandbox = !n.config.DisableTasks && n.taskResources.Millicores == 0
 	})
 	if n.Sandboxes == nil && n.config.TaskSimulator == nil {
 		return nil

@@ -3,17 +3,23 @@ package object
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+// ErrNoIntactCopy marks a failed read that a retry will not cure.
+var ErrNoIntactCopy = errors.New(api.NoIntactCopy)
 
 // confirmationTimeout bounds the wait for a node to say that it holds a copy.
 const confirmationTimeout = 2 * time.Second
@@ -67,6 +73,9 @@ func (s *Service) OpenVersion(ctx context.Context, bucket *clusterpb.Bucket, key
 
 // newUnreadableError is transient whatever the cause: the key exists, so the answer is never "absent".
 func newUnreadableError(key string, cause error) error {
+	if blob.IsDamage(cause) {
+		return rpc.Errorf(rpc.NotReady, "%w of %q: each of its nodes answers that its copy is missing or damaged: %w", ErrNoIntactCopy, key, cause)
+	}
 	return rpc.Errorf(rpc.NotReady, "no copy of %q is readable: %w", key, cause)
 }
 

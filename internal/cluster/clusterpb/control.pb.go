@@ -726,6 +726,7 @@ type Command struct {
 	//	*Command_ChangeTopology
 	//	*Command_SetVersioning
 	//	*Command_SetLifecycle
+	//	*Command_SetNodeCordon
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -972,6 +973,15 @@ func (x *Command) GetSetLifecycle() *Bucket {
 	return nil
 }
 
+func (x *Command) GetSetNodeCordon() *Node {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetNodeCordon); ok {
+			return x.SetNodeCordon
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1056,6 +1066,11 @@ type Command_SetLifecycle struct {
 	SetLifecycle *Bucket `protobuf:"bytes,51,opt,name=set_lifecycle,json=setLifecycle,proto3,oneof"`
 }
 
+type Command_SetNodeCordon struct {
+	// id and cordoned.
+	SetNodeCordon *Node `protobuf:"bytes,60,opt,name=set_node_cordon,json=setNodeCordon,proto3,oneof"`
+}
+
 func (*Command_RegisterNode) isCommand_Operation() {}
 
 func (*Command_SetNodeState) isCommand_Operation() {}
@@ -1091,6 +1106,8 @@ func (*Command_ChangeTopology) isCommand_Operation() {}
 func (*Command_SetVersioning) isCommand_Operation() {}
 
 func (*Command_SetLifecycle) isCommand_Operation() {}
+
+func (*Command_SetNodeCordon) isCommand_Operation() {}
 
 // Outcome is the result of a command's first application.
 type Outcome struct {
@@ -1777,7 +1794,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\x86\v\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xc6\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -1805,7 +1822,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\rchange_access\x18\x1e \x01(\v2\x1c.mobula.cluster.AccessChangeH\x00R\fchangeAccess\x12I\n" +
 	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopology\x12?\n" +
 	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
-	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycleB\v\n" +
+	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycle\x12>\n" +
+	"\x0fset_node_cordon\x18< \x01(\v2\x14.mobula.cluster.NodeH\x00R\rsetNodeCordonB\v\n" +
 	"\toperation\"^\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -1923,24 +1941,25 @@ var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	7,  // 27: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
 	23, // 28: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
 	23, // 29: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	2,  // 30: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	8,  // 31: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	10, // 32: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	9,  // 33: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 34: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	28, // 35: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	28, // 36: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	15, // 37: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	16, // 38: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	10, // 39: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	15, // 40: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 41: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	17, // 42: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	20, // 30: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	2,  // 31: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	8,  // 32: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	10, // 33: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	9,  // 34: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 35: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	28, // 36: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	28, // 37: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	15, // 38: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	16, // 39: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	10, // 40: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	15, // 41: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 42: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	17, // 43: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -1980,6 +1999,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_ChangeTopology)(nil),
 		(*Command_SetVersioning)(nil),
 		(*Command_SetLifecycle)(nil),
+		(*Command_SetNodeCordon)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -191,8 +191,12 @@ type Node struct {
 	TaskMillicores  uint64 `protobuf:"varint,7,opt,name=task_millicores,json=taskMillicores,proto3" json:"task_millicores,omitempty"`
 	TaskMemoryBytes uint64 `protobuf:"varint,8,opt,name=task_memory_bytes,json=taskMemoryBytes,proto3" json:"task_memory_bytes,omitempty"`
 	TaskDiskBytes   uint64 `protobuf:"varint,9,opt,name=task_disk_bytes,json=taskDiskBytes,proto3" json:"task_disk_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The build of the node's last start.
+	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
+	// An operator has stopped new tasks on the node.
+	Cordoned      bool `protobuf:"varint,61,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -288,6 +292,20 @@ func (x *Node) GetTaskDiskBytes() uint64 {
 	return 0
 }
 
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Node) GetCordoned() bool {
+	if x != nil {
+		return x.Cordoned
+	}
+	return false
+}
+
 // NodeStatus travels in heartbeats and never enters a Raft log.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -309,8 +327,14 @@ type NodeStatus struct {
 	// Identifies the ProgramList of the node's tasks. Zero if it runs none.
 	ProgramsDigest uint64 `protobuf:"fixed64,40,opt,name=programs_digest,json=programsDigest,proto3" json:"programs_digest,omitempty"`
 	LacksGawk      bool   `protobuf:"varint,41,opt,name=lacks_gawk,json=lacksGawk,proto3" json:"lacks_gawk,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node should run tasks, and cannot build a sandbox.
+	LacksSandbox bool `protobuf:"varint,60,opt,name=lacks_sandbox,json=lacksSandbox,proto3" json:"lacks_sandbox,omitempty"`
+	// The node knows that it is cordoned, and has no attempt left.
+	TasksStopped bool `protobuf:"varint,61,opt,name=tasks_stopped,json=tasksStopped,proto3" json:"tasks_stopped,omitempty"`
+	// The pending repairs whose last attempt found no intact source.
+	SourcelessRepairCount uint64 `protobuf:"varint,62,opt,name=sourceless_repair_count,json=sourcelessRepairCount,proto3" json:"sourceless_repair_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -425,6 +449,27 @@ func (x *NodeStatus) GetLacksGawk() bool {
 		return x.LacksGawk
 	}
 	return false
+}
+
+func (x *NodeStatus) GetLacksSandbox() bool {
+	if x != nil {
+		return x.LacksSandbox
+	}
+	return false
+}
+
+func (x *NodeStatus) GetTasksStopped() bool {
+	if x != nil {
+		return x.TasksStopped
+	}
+	return false
+}
+
+func (x *NodeStatus) GetSourcelessRepairCount() uint64 {
+	if x != nil {
+		return x.SourcelessRepairCount
+	}
+	return 0
 }
 
 // ProgramList holds the size of each program on the PATH of a node's tasks.
@@ -831,7 +876,7 @@ var File_internal_cluster_clusterpb_map_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
-	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\xb2\x02\n" +
+	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\xe8\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -841,7 +886,9 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\x0e2\x19.mobula.cluster.NodeStateR\x05state\x12'\n" +
 	"\x0ftask_millicores\x18\a \x01(\x04R\x0etaskMillicores\x12*\n" +
 	"\x11task_memory_bytes\x18\b \x01(\x04R\x0ftaskMemoryBytes\x12&\n" +
-	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\"\xc0\x03\n" +
+	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\x12\x18\n" +
+	"\aversion\x18< \x01(\tR\aversion\x12\x1a\n" +
+	"\bcordoned\x18= \x01(\bR\bcordoned\"\xc2\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -858,7 +905,10 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\vreconciling\x18\x16 \x01(\bR\vreconciling\x12'\n" +
 	"\x0fprograms_digest\x18( \x01(\x06R\x0eprogramsDigest\x12\x1d\n" +
 	"\n" +
-	"lacks_gawk\x18) \x01(\bR\tlacksGawk\"\x85\x01\n" +
+	"lacks_gawk\x18) \x01(\bR\tlacksGawk\x12#\n" +
+	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x12#\n" +
+	"\rtasks_stopped\x18= \x01(\bR\ftasksStopped\x126\n" +
+	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\"\x85\x01\n" +
 	"\vProgramList\x12<\n" +
 	"\x05sizes\x18\x01 \x03(\v2&.mobula.cluster.ProgramList.SizesEntryR\x05sizes\x1a8\n" +
 	"\n" +

@@ -82,6 +82,8 @@ func (h *handler) listRoutes() []route {
 		{"GET", "admin/traffic", accessAdministrator, withReply(h.getTraffic)},
 		{"POST", "admin/nodes/{name}/drain", accessAdministrator, h.withChange((*topology.Administrator).DrainNode)},
 		{"POST", "admin/nodes/{name}/undrain", accessAdministrator, h.withChange((*topology.Administrator).UndrainNode)},
+		{"POST", "admin/nodes/{name}/cordon", accessAdministrator, h.withChange((*topology.Administrator).CordonNode)},
+		{"POST", "admin/nodes/{name}/uncordon", accessAdministrator, h.withChange((*topology.Administrator).UncordonNode)},
 		{"POST", "admin/nodes/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveNode)},
 		{"POST", "admin/sites/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveSite)},
 		{"POST", "admin/restore", accessAdministrator, h.withChange((*topology.Administrator).RestoreMetadata)},

@@ -65,6 +65,8 @@ func classifyError(err error) *auth.Error {
 	code := rpc.GetCode(err)
 	cause, unavailable := unavailabilityCauses[code]
 	switch {
+	case errors.Is(err, object.ErrNoIntactCopy):
+		return auth.Errorf(http.StatusServiceUnavailable, "ServiceUnavailable", "%v", err)
 	case code == rpc.Overloaded:
 		return auth.Errorf(http.StatusServiceUnavailable, "SlowDown", "%s: %v", cause, err)
 	case unavailable:

@@ -113,7 +113,19 @@ func (m *machine) updateNodes(infos []nodeInfo) {
 		case n.isUsable():
 			m.markDirty(n)
 		case wasUsable:
+			m.revokeQueuedAttempts(n)
 			m.placeQueueElsewhere(n)
+		}
+	}
+}
+
+// revokeQueuedAttempts leaves a node that is cordoned or draining only the attempts that it has started.
+func (m *machine) revokeQueuedAttempts(n *node) {
+	for _, entry := range slices.Clone(n.attempts) {
+		if a := entry.attempt; !a.isStarted {
+			if m.revokeAttempt(a); len(a.task.attempts) == 0 {
+				m.placeTask(a.task)
+			}
 		}
 	}
 }

@@ -3,7 +3,6 @@ package topology
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -13,9 +12,6 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
-
-// maxListedNames bounds the names in one line of a status.
-const maxListedNames = 4
 
 // GetStatus also answers without a majority, which is when an operator needs it most.
 func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
@@ -30,6 +26,9 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		var err error
 		if backlog, err = maintenance.GetBacklog(backlogCtx, a.objects); err != nil {
 			status.Warning = "the garbage is not counted: " + err.Error()
+		} else {
+			count, isExact := a.countBlobsWithoutLiveCopy(ctx, v)
+			status.UnreadableCount, status.MoreMayBeUnreadable = count, !isExact
 		}
 	}
 	replicaCounts := v.buildLayout(func(rpc.NodeID) bool { return false }).countReplicas()
@@ -52,6 +51,9 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		status.Sites = append(status.Sites, summary)
 	}
 	status.ToolWarnings = a.describeTools(ctx, v)
+	if !slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return node.TaskState != "" }) {
+		status.ToolWarnings = append(status.ToolWarnings, "jobs cannot run: no storage node has joined without --no-tasks")
+	}
 	for _, group := range v.ListGroups() {
 		status.Groups = append(status.Groups, v.describeGroup(group))
 	}
@@ -74,12 +76,22 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 	id := rpc.NodeID(node.Id)
 	heartbeat := a.member.GetNodeStatus(id)
 	status := api.NodeStatus{
-		Name: node.Name, Site: node.Site, Address: node.Address,
+		Name: node.Name, Site: node.Site, Address: node.Address, Version: node.Version,
 		State: strings.ToLower(strings.TrimPrefix(node.State.String(), "NODE_STATE_")),
 		Live:  a.member.IsLive(id), DownSeconds: int64(a.member.GetDownDuration(id).Seconds()),
 		CapacityBytes: heartbeat.GetCapacityBytes(), FreeBytes: heartbeat.GetFreeBytes(), CopyCount: heartbeat.GetCopyCount(),
 		RunningTaskCount: heartbeat.GetRunningTaskCount(), QueuedTaskCount: heartbeat.GetQueuedTaskCount(),
-		PendingRepairCount: heartbeat.GetPendingRepairCount(),
+		PendingRepairCount: heartbeat.GetPendingRepairCount(), SourcelessRepairCount: heartbeat.GetSourcelessRepairCount(),
+	}
+	switch {
+	case node.Cordoned && node.TaskMillicores > 0 && status.Live && !heartbeat.GetTasksStopped():
+		status.TaskState = api.TasksFinishing
+	case node.Cordoned:
+		status.TaskState = api.TasksCordoned
+	case heartbeat.GetLacksSandbox():
+		status.TaskState = api.TasksNoSandbox
+	case node.TaskMillicores > 0:
+		status.TaskState = api.TasksAccepted
 	}
 	for _, role := range node.Roles {
 		status.Roles = append(status.Roles, clusterpb.FormatRole(role))
@@ -103,8 +115,18 @@ func addNodeToSite(site *api.SiteStatus, node api.NodeStatus) {
 	}
 }
 
+// findFollower returns a replica that follows a leader which did not answer. A gateway reads through it, as in a cut between the data sites.
+func (v view) findFollower(group consensus.GroupID) (follower *clusterpb.ReplicaReport) {
+	for _, replica := range v.listReplicas(group) {
+		if replica.Leader != 0 && v.reports[rpc.NodeID(replica.Leader)] == nil && !replica.Recovering && replica.Term >= follower.GetTerm() {
+			follower = replica.ReplicaReport
+		}
+	}
+	return follower
+}
+
 func (v view) describeGroup(group consensus.GroupID) api.GroupStatus {
-	leader := v.findLeader(group)
+	leader := cmp.Or(v.findLeader(group), v.findFollower(group))
 	status := api.GroupStatus{Name: formatGroup(group), SilentSite: leader.GetSilentSite()}
 	if leader != nil {
 		status.Leader = v.getName(rpc.NodeID(leader.Leader))
@@ -142,89 +164,4 @@ func (v view) describeGroup(group consensus.GroupID) api.GroupStatus {
 	}
 	slices.SortFunc(status.Replicas, func(a, b api.ReplicaStatus) int { return cmp.Compare(a.Node, b.Node) })
 	return status
-}
-
-func formatNames(names []string) string {
-	if len(names) > maxListedNames {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
-	}
-	return strings.Join(names, ", ")
-}
-
-// findings groups names by what is wrong with them, in order of first appearance.
-type findings struct {
-	descriptions []string
-	names        map[string][]string
-}
-
-func (f *findings) add(description, name string) {
-	if f.names == nil {
-		f.names = map[string][]string{}
-	}
-	if f.names[description] == nil {
-		f.descriptions = append(f.descriptions, description)
-	}
-	if !slices.Contains(f.names[description], name) {
-		f.names[description] = append(f.names[description], name)
-	}
-}
-
-// evaluateHealth sets the verdict, and the problems from the most to the least severe.
-func evaluateHealth(status *api.ClusterStatus) {
-	var unavailable, readOnly, degraded findings
-	for _, name := range status.DivergedNodes {
-		degraded.add("the sites have diverged: each has removed the other and keeps its own writes; copy what is needed out of one half, and empty it; the other half has", name)
-	}
-	isSiteInUse := map[string]bool{}
-	for _, site := range status.Sites {
-		isSiteInUse[site.Name] = site.State != api.StateRemoved
-		switch {
-		case site.State == api.StateRemoved:
-			degraded.add("writes are in one site only; removed site", site.Name)
-		case site.State == api.SiteJoining:
-			degraded.add("not every object is in both sites yet; joining site", site.Name)
-		case !site.Reachable && site.Witness:
-			degraded.add("unreachable site", site.Name)
-		case !site.Reachable:
-			readOnly.add("unreachable site", site.Name)
-		case !site.Witness && site.CapacityBytes == 0:
-			readOnly.add("no live storage node in site", site.Name)
-		case !site.Witness && site.FreeBytes == 0:
-			readOnly.add("no free space on a live storage node in site", site.Name)
-		}
-	}
-	for _, node := range status.Nodes {
-		switch {
-		case node.State == api.StateRemoved || !isSiteInUse[node.Site]:
-		case !node.Live:
-			degraded.add("nodes down", node.Name)
-		case node.Problem != "":
-			degraded.add(node.Problem, node.Name)
-		case node.PendingRepairCount > 0:
-			degraded.add("copies await repair on", node.Name)
-		}
-	}
-	for _, group := range status.Groups {
-		if group.MetadataLost {
-			unavailable.add("metadata was lost or rolled back; start any intact replica, or run 'mobula admin restore'; stopped", group.Name)
-		} else if group.Leader == "" {
-			unavailable.add("no leader", group.Name)
-		} else if group.SilentSite != "" {
-			readOnly.add("writes are not acknowledged by site", group.SilentSite)
-		}
-		for _, replica := range group.Replicas {
-			if replica.State != api.ReplicaVoter {
-				degraded.add(replica.State+" replicas", group.Name)
-			}
-		}
-	}
-	status.Health, status.Problems = api.HealthHealthy, []string{}
-	for index, level := range []findings{unavailable, readOnly, degraded} {
-		for _, description := range level.descriptions {
-			if len(status.Problems) == 0 {
-				status.Health = []string{api.HealthUnavailable, api.HealthReadOnly, api.HealthDegraded}[index]
-			}
-			appendFormatted(&status.Problems, "%s: %s", description, formatNames(level.names[description]))
-		}
-	}
 }
