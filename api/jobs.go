@@ -123,6 +123,12 @@ type JobStatus struct {
 	RemoteInputCount int64    `json:"remote_input_count"`
 	// ReusedCount counts the inputs whose results come from a reused or retried job.
 	ReusedCount int64 `json:"reused_count"`
+	// EndedReducerCount counts the tasks of all reduce phases that have a result. While the job runs, FailedReducerCount covers the current phase only.
+	EndedReducerCount  int64 `json:"ended_reducer_count,omitempty"`
+	FailedReducerCount int64 `json:"failed_reducer_count,omitempty"`
+	// Inputs are the first inputs as they were submitted, and OmittedInputCount counts the others.
+	Inputs            []string `json:"inputs,omitempty"`
+	OmittedInputCount int64    `json:"omitted_input_count,omitempty"`
 	// Waiting says why a running job makes no progress.
 	Waiting string `json:"waiting,omitempty"`
 	// Stderr is unset if no successful task wrote to stderr.

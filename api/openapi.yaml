@@ -537,6 +537,7 @@ components:
         reads: {$ref: "#/components/schemas/RequestSummary"}
         writes: {$ref: "#/components/schemas/RequestSummary"}
         error_count: {type: integer}
+        incomplete: {type: boolean, description: A gateway does not answer or has started since.}
     RequestSummary:
       type: object
       properties:
@@ -794,6 +795,10 @@ components:
       properties:
         id: {type: string}
         state: {type: string, enum: [running, succeeded, failed, cancelled]}
+        inputs: {type: array, items: {type: string}, description: The first inputs as they were submitted.}
+        omitted_input_count: {type: integer, description: The submitted inputs beyond those.}
+        ended_reducer_count: {type: integer, description: The tasks of all reduce phases that have a result.}
+        failed_reducer_count: {type: integer, description: Those that failed; of the current phase only while the job runs.}
         input_count: {type: integer}
         succeeded_count: {type: integer}
         failed_count: {type: integer}

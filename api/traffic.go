@@ -13,6 +13,8 @@ type TrafficInterval struct {
 	Reads      RequestSummary `json:"reads"`
 	Writes     RequestSummary `json:"writes"`
 	ErrorCount uint64         `json:"error_count"`
+	// Incomplete is set if a gateway does not answer, or has started since.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // RequestSummary is a count of requests and their latency. A percentile is rounded up by at most 19%.

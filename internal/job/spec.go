@@ -53,8 +53,15 @@ type parsedSpec struct {
 	publish location
 }
 
+// maxShownInputCount bounds the inputs that a status repeats.
+const maxShownInputCount = 8
+
 func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 	plan := &jobpb.Plan{Init: spec.Init, AllowPartial: spec.AllowPartial, OutputSuffix: spec.OutputSuffix}
+	for _, inputs := range [][]string{spec.Inputs, spec.LiteralInputs} {
+		plan.ShownInputs = append(plan.ShownInputs, inputs[:min(len(inputs), maxShownInputCount-len(plan.ShownInputs))]...)
+	}
+	plan.OmittedInputCount = int64(len(spec.Inputs) + len(spec.LiteralInputs) - len(plan.ShownInputs))
 	parsed := &parsedSpec{plan: plan}
 	var err error
 	if plan.Stages, err = parsePhases(spec.Phases); err != nil {

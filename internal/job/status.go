@@ -120,8 +120,14 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 	if plan.PublishBucket != nil {
 		status.Publish = location{plan.PublishBucket.Name, plan.PublishPrefix}.String()
 	}
+	status.Inputs, status.OmittedInputCount = plan.ShownInputs, plan.OmittedInputCount
+	status.EndedReducerCount, status.FailedReducerCount = progress.GetEndedReducerCount(), progress.GetFailedReducerCount()
 	if HasEnded(record) {
 		status.EndedAt = time.UnixMilli(record.EndedUnixMs).UTC()
+	} else {
+		for _, stage := range plan.Stages[:progress.GetStage()] {
+			status.EndedReducerCount += int64(stage.ReducerCount)
+		}
 	}
 	return status
 }
@@ -151,6 +157,8 @@ func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User) ([]*api.Jo
 			group.Go(func() error {
 				if current, err := s.queryScheduler(ctx, record, 0); err == nil {
 					statuses[index] = s.formatStatus(current)
+				} else if counted, err := s.countProgress(ctx, user, record.Plan.Id); err == nil {
+					statuses[index] = counted
 				} else {
 					statuses[index].Waiting = "the job's scheduler does not answer, and the counts are its last checkpoint"
 				}

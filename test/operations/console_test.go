@@ -139,7 +139,7 @@ func TestConsoleShowsTheClusterAndJobs(t *testing.T) {
 	b.runSteps(chromedp.Reload())
 	b.waitForText("degraded", "16 of 17", `west-storage-2\s+down`)
 	harness.WaitUntil(t, func(t *assert.CollectT) {
-		assert.Regexp(t, `^M[\d.,]+h0L`, b.evaluateText(`document.querySelector("svg path.second").getAttribute("d")`))
+		assert.Regexp(t, `M[\d.,]+h0L`, b.evaluateText(`document.querySelector("svg path.second").getAttribute("d")`))
 	})
 	b.saveScreenshot("cluster")
 	require.Empty(t, b.evaluateText(`performance.getEntriesByType("resource").map((entry) => entry.name).filter((url) => !url.startsWith(location.origin))`))

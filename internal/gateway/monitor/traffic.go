@@ -85,7 +85,9 @@ func (c *latencyCounts) takeCounts() []uint64 {
 func FetchTraffic(ctx context.Context, member *cluster.Member) *api.Traffic {
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	gateways := member.GetMap().ListNodes(clusterpb.Role_ROLE_GATEWAY)
+	gateways := slices.DeleteFunc(slices.Clone(member.GetMap().ListNodes(clusterpb.Role_ROLE_GATEWAY)), func(node *clusterpb.Node) bool {
+		return node.State == clusterpb.NodeState_NODE_STATE_REMOVED
+	})
 	histories := make([]*monitorpb.History, len(gateways))
 	var calls sync.WaitGroup
 	for index, gateway := range gateways {
@@ -95,26 +97,30 @@ func FetchTraffic(ctx context.Context, member *cluster.Member) *api.Traffic {
 		}
 	}
 	calls.Wait()
-	return mergeHistories(slices.DeleteFunc(histories, func(history *monitorpb.History) bool { return history == nil }))
+	return mergeHistories(histories)
 }
 
-// mergeHistories aligns intervals by age, so it does not depend on the gateways' clocks.
+// mergeHistories aligns intervals by age, so it does not depend on the gateways' clocks. The history of a gateway that did not answer is nil.
 func mergeHistories(histories []*monitorpb.History) *api.Traffic {
+	expectedCount := len(histories)
+	histories = slices.DeleteFunc(histories, func(history *monitorpb.History) bool { return history == nil })
 	traffic := &api.Traffic{IntervalSeconds: int(intervalLength.Seconds()), GatewayCount: len(histories), Intervals: []api.TrafficInterval{}}
 	for age := range intervalCount {
 		var reads, writes [bucketCount]uint64
 		var errorCount uint64
-		exists := false
+		recordedCount := 0
 		for _, history := range histories {
 			if age < len(history.Intervals) {
 				interval := history.Intervals[age]
 				addCounts(&reads, interval.ReadCounts)
 				addCounts(&writes, interval.WriteCounts)
-				errorCount, exists = errorCount+interval.ErrorCount, true
+				errorCount, recordedCount = errorCount+interval.ErrorCount, recordedCount+1
 			}
 		}
-		if exists {
-			traffic.Intervals = append(traffic.Intervals, api.TrafficInterval{Reads: summarizeCounts(&reads), Writes: summarizeCounts(&writes), ErrorCount: errorCount})
+		if recordedCount > 0 {
+			traffic.Intervals = append(traffic.Intervals, api.TrafficInterval{
+				Reads: summarizeCounts(&reads), Writes: summarizeCounts(&writes), ErrorCount: errorCount, Incomplete: recordedCount < expectedCount,
+			})
 		}
 	}
 	slices.Reverse(traffic.Intervals)

@@ -501,8 +501,11 @@ type Plan struct {
 	// Zero unless inputs are split.
 	PieceSize       int64 `protobuf:"varint,48,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
 	RecordLineCount int64 `protobuf:"varint,49,opt,name=record_line_count,json=recordLineCount,proto3" json:"record_line_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first inputs as they were submitted, for display, and the number of the others.
+	ShownInputs       []string `protobuf:"bytes,60,rep,name=shown_inputs,json=shownInputs,proto3" json:"shown_inputs,omitempty"`
+	OmittedInputCount int64    `protobuf:"varint,61,opt,name=omitted_input_count,json=omittedInputCount,proto3" json:"omitted_input_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -717,6 +720,20 @@ func (x *Plan) GetRecordLineCount() int64 {
 	return 0
 }
 
+func (x *Plan) GetShownInputs() []string {
+	if x != nil {
+		return x.ShownInputs
+	}
+	return nil
+}
+
+func (x *Plan) GetOmittedInputCount() int64 {
+	if x != nil {
+		return x.OmittedInputCount
+	}
+	return 0
+}
+
 // AssetSummary describes an object or a directory that the user named as an asset.
 type AssetSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -800,10 +817,13 @@ type Progress struct {
 	Stage            uint32 `protobuf:"varint,7,opt,name=stage,proto3" json:"stage,omitempty"`
 	Waiting          string `protobuf:"bytes,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Unset if no successful task wrote to stderr, and in a checkpoint.
-	Stderr        *StderrSummary `protobuf:"bytes,9,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	ReusedCount   int64          `protobuf:"varint,30,opt,name=reused_count,json=reusedCount,proto3" json:"reused_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stderr      *StderrSummary `protobuf:"bytes,9,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	ReusedCount int64          `protobuf:"varint,30,opt,name=reused_count,json=reusedCount,proto3" json:"reused_count,omitempty"`
+	// The tasks with a result in the current stage, unless that is stage 0. In a final state, those of all later stages.
+	EndedReducerCount  int64 `protobuf:"varint,60,opt,name=ended_reducer_count,json=endedReducerCount,proto3" json:"ended_reducer_count,omitempty"`
+	FailedReducerCount int64 `protobuf:"varint,61,opt,name=failed_reducer_count,json=failedReducerCount,proto3" json:"failed_reducer_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -902,6 +922,20 @@ func (x *Progress) GetStderr() *StderrSummary {
 func (x *Progress) GetReusedCount() int64 {
 	if x != nil {
 		return x.ReusedCount
+	}
+	return 0
+}
+
+func (x *Progress) GetEndedReducerCount() int64 {
+	if x != nil {
+		return x.EndedReducerCount
+	}
+	return 0
+}
+
+func (x *Progress) GetFailedReducerCount() int64 {
+	if x != nil {
+		return x.FailedReducerCount
 	}
 	return 0
 }
@@ -3022,7 +3056,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xa1\b\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xf4\b\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3058,12 +3092,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"map_digest\x18/ \x01(\fR\tmapDigest\x12\x1d\n" +
 	"\n" +
 	"piece_size\x180 \x01(\x03R\tpieceSize\x12*\n" +
-	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\"f\n" +
+	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\x12!\n" +
+	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
+	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\"f\n" +
 	"\fAssetSummary\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"\xf1\x02\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"\xd3\x03\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -3076,7 +3112,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x05stage\x18\a \x01(\rR\x05stage\x12\x18\n" +
 	"\awaiting\x18\b \x01(\tR\awaiting\x121\n" +
 	"\x06stderr\x18\t \x01(\v2\x19.mobula.job.StderrSummaryR\x06stderr\x12!\n" +
-	"\freused_count\x18\x1e \x01(\x03R\vreusedCount\"\x8f\x01\n" +
+	"\freused_count\x18\x1e \x01(\x03R\vreusedCount\x12.\n" +
+	"\x13ended_reducer_count\x18< \x01(\x03R\x11endedReducerCount\x120\n" +
+	"\x14failed_reducer_count\x18= \x01(\x03R\x12failedReducerCount\"\x8f\x01\n" +
 	"\rStderrSummary\x12\x1d\n" +
 	"\n" +
 	"task_count\x18\x01 \x01(\x03R\ttaskCount\x125\n" +

@@ -279,11 +279,12 @@ func (r *runner) endSessions() {
 }
 
 func (r *runner) getProgress() *jobpb.Progress {
-	counts := r.inputCounts
+	counts, reducerCounts := r.inputCounts, r.machine.counts
 	if r.stage == 0 {
-		counts = r.machine.counts
+		counts, reducerCounts = r.machine.counts, stageCounts{}
 	}
 	return &jobpb.Progress{
+		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed,
 		InputCount: r.inputCount, SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
 		Waiting: cmp.Or(r.machine.describeWaiting(), r.describeQuotaWait()), Stderr: r.machine.stderr.Summarize(),

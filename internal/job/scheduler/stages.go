@@ -332,6 +332,10 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 			record.Error = fmt.Sprintf("internal error: stage %d has %d result rows for %d tasks", stage, rowCount, expected)
 		}
 		hasFailure = hasFailure || counts[stage].Failed > 0
+		if stage > 0 {
+			record.Progress.EndedReducerCount += counts[stage].Succeeded + counts[stage].Failed
+			record.Progress.FailedReducerCount += counts[stage].Failed
+		}
 	}
 	switch {
 	case record.Error == "" && !hasFailure:

@@ -48,11 +48,10 @@ export async function fetchJson(credentials, path) {
   return (await sendRequest(credentials, path)).json();
 }
 
-// fetchFailures returns the first maxCount failed results of a job.
-export async function fetchFailures(credentials, jobId, maxCount) {
-  const response = await sendRequest(credentials, `jobs/${jobId}/results`, "failed=true");
+// scanFailures yields the failed results of a job, after the first skipCount.
+export async function* scanFailures(credentials, jobId, skipCount) {
+  const response = await sendRequest(credentials, `jobs/${jobId}/results`, `failed=true&skip=${skipCount}`);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  const results = [];
   try {
     for (let remainder = ""; ; ) {
       const { value, done } = await reader.read();
@@ -61,7 +60,8 @@ export async function fetchFailures(credentials, jobId, maxCount) {
       remainder = lines.pop();
       for (const { result, error, end } of lines.map((line) => JSON.parse(line))) {
         if (error) throw new ApiError(error);
-        if (end || results.push(result) === maxCount) return results;
+        if (end) return;
+        yield result;
       }
     }
   } finally {

@@ -60,15 +60,17 @@ function createFigures(status, nodes, traffic) {
 }
 
 function createTrafficPlots({ intervals, interval_seconds: seconds }) {
-  const selectRate = (getCount) => intervals.map((interval) => getCount(interval) / seconds);
+  const gaps = intervals.map((interval) => Boolean(interval.incomplete));
+  const selectRate = (getCount) => intervals.map((interval) => (interval.incomplete && getCount(interval) === 0 ? null : getCount(interval) / seconds));
   const selectLatency = (kind, field) => intervals.map((interval) => (interval[kind].count > 0 ? interval[kind][field] : null));
   return [
-    createPlot("Requests per second", seconds, [
-      { label: "failed", className: "bad", values: selectRate((interval) => interval.error_count) },
+    createPlot("Requests per second", seconds, gaps, [
       { label: "reads", className: "accent", values: selectRate((interval) => interval.reads.count) },
       { label: "writes", className: "second", values: selectRate((interval) => interval.writes.count) },
+      // This line is on top, because it equals another when all requests fail.
+      { label: "failed", className: "bad", values: selectRate((interval) => interval.error_count).map((rate) => rate || null) },
     ]),
-    createPlot("Latency in milliseconds", seconds, [
+    createPlot("Latency in milliseconds", seconds, gaps, [
       { label: "read p50", className: "accent", values: selectLatency("reads", "p50_ms") },
       { label: "p99", className: "accent.dashed", values: selectLatency("reads", "p99_ms") },
       { label: "write p50", className: "second", values: selectLatency("writes", "p50_ms") },
@@ -110,7 +112,8 @@ function createGroups(groups) {
 function createNodeState(node) {
   if (!node.live) return createBadge("bad", "down");
   if (node.problem) return [createBadge("bad", "failed"), createNote(node.problem)];
-  return node.state === "active" ? createBadge("good", "live") : createBadge("warn", node.state);
+  if (node.state !== "active") return createBadge("warn", node.state);
+  return (node.task_state ?? "accepted") === "accepted" ? createBadge("good", "live") : createBadge("warn", node.task_state);
 }
 
 // createNodes lists the nodes that need attention first, and then the storage nodes.
@@ -124,7 +127,7 @@ function createNodes(nodes) {
       ["State", createNodeState],
       ["Site", (node) => node.site],
       ["Roles", (node) => createNote(node.roles.join(", "))],
-      ["Address", (node) => createElement("code.muted", node.address)],
+      ["Address and version", (node) => [createElement("code.muted", node.address), createNote(node.version)]],
       ["Space", (node) => createUsage([node])],
       ["Copies", renderStorageCount("copy_count"), "number"],
       ["To repair", renderStorageCount("pending_repair_count"), "number"],

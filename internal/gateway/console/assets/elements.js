@@ -13,8 +13,14 @@ export const createBadge = (tone, text) => createElement(`span.badge.${tone}`, t
 export const createBanner = (tone, text) => text && createElement(`p.banner.${tone}`, text);
 export const createNote = (text) => createElement("div.muted", text);
 
+// setKey names an element for patchChildren.
+function setKey(element, key) {
+  element.dataset.key = key;
+  return element;
+}
+
 export const createCard = (title, annotation, ...content) =>
-  createElement("section.card", createElement("div.heading", createElement("h2", title), annotation), content);
+  setKey(createElement("section.card", createElement("div.heading", createElement("h2", title), annotation), content), title);
 
 export const createFigure = (label, value, ...details) =>
   createElement("section.card", createNote(label), createElement("div.figure", value), details);
@@ -29,12 +35,12 @@ export function createBar(total, ...segments) {
 }
 
 // createTable takes columns of the form [title, renderCell, className].
-export function createTable(rows, columns) {
+export function createTable(rows, columns, getKey = (row) => row.name) {
   const createRow = (tag, render) =>
     createElement("tr", columns.map((column) => createElement(column[2] ? `${tag}.${column[2]}` : tag, render(column))));
   return createElement("table",
     createElement("thead", createRow("th", ([title]) => title)),
-    createElement("tbody", rows.map((row) => createRow("td", ([, renderCell]) => renderCell(row)))));
+    createElement("tbody", rows.map((row) => setKey(createRow("td", ([, renderCell]) => renderCell(row)), getKey(row)))));
 }
 
 export const formatCount = (count) => count.toLocaleString("en-US", { maximumFractionDigits: count < 10 ? 1 : 0 });

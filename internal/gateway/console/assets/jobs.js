@@ -1,68 +1,107 @@
 // The list of jobs, and one job with its failures.
 
-import { fetchFailures, fetchJson } from "./api.js";
+import { fetchJson, scanFailures } from "./api.js";
 import {
-  createBadge, createBanner, createBar, createCard, createElement, createFigure, createNote, createTable, formatCount, formatDuration,
+  createBadge, createBanner, createBar, createCard, createElement, createFigure, createNote, createTable, formatCount, formatDuration, sumValues,
 } from "./elements.js";
+import { createPager, matchesSearch, pageSize } from "./route.js";
 
-const maxListedJobs = 200;
-const maxListedFailures = 100;
 const stateTones = { running: "accent", succeeded: "good", failed: "bad" };
 
-const createStateBadge = (job) => createBadge(stateTones[job.state] ?? "neutral", job.state);
+const createStateBadge = (job) => (job.waiting ? createBadge("warn", "waiting") : createBadge(stateTones[job.state] ?? "neutral", job.state));
 const formatJobDuration = (job) => formatDuration(((job.ended_at ? new Date(job.ended_at) : new Date()) - new Date(job.submitted_at)) / 1000);
 const formatSubmission = (job) => new Date(job.submitted_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-const createProgress = (job) => createBar(job.input_count, ["good", job.succeeded_count], ["bad", job.failed_count]);
+const countReducers = (job) => sumValues(job.phases, (phase) => (phase.type === "map" ? 0 : phase.reducer_count || 1));
+const countFailures = (job) => job.failed_count + (job.failed_reducer_count ?? 0);
 
-function createJobLink(id) {
-  const link = createElement("a", createElement("code", id));
-  link.href = `#/jobs/${id}`;
-  return link;
+// createProgress returns a bar for the inputs, and one for the reduce tasks if there are any.
+function createProgress(job) {
+  const reducerCount = countReducers(job), failedCount = job.failed_reducer_count ?? 0;
+  const endedCount = job.state === "succeeded" ? reducerCount : job.ended_reducer_count ?? 0;
+  const isReducing = job.state === "running" && job.phases[job.current_phase].type !== "map";
+  return [
+    createBar(job.input_count, ["good", job.succeeded_count], ["bad", job.failed_count]),
+    createNote(`${formatCount(job.succeeded_count + job.failed_count)} of ${formatCount(job.input_count)} inputs`),
+    reducerCount > 0 && [
+      createBar(reducerCount, ["good", endedCount - failedCount], ["bad", failedCount]),
+      createNote(`${isReducing ? "reducing: " : ""}${formatCount(endedCount)} of ${formatCount(reducerCount)} reducers${failedCount > 0 ? `, ${formatCount(failedCount)} failed` : ""}`),
+    ],
+  ];
 }
 
-export async function renderJobs(credentials) {
+const createJobLink = (id) => Object.assign(createElement("a", createElement("code", id)), { href: `#/jobs/${id}` });
+
+export async function renderJobs(credentials, route) {
   const { jobs } = await fetchJson(credentials, "jobs");
-  jobs.sort((a, b) => (b.state === "running") - (a.state === "running") || new Date(b.submitted_at) - new Date(a.submitted_at));
-  const table = createTable(jobs.slice(0, maxListedJobs), [
+  if (jobs.length === 0) return [createCard("Jobs", null, createNote("There are no jobs. Start one with mobula run."))];
+  const matches = jobs
+    .filter((job) => matchesSearch(route.search, job.id, job.owner, job.state, job.inputs ?? [], job.phases.map((phase) => phase.command)))
+    .sort((a, b) => (b.state === "running") - (a.state === "running") || new Date(b.submitted_at) - new Date(a.submitted_at));
+  const listed = matches.slice((route.page - 1) * pageSize, route.page * pageSize);
+  const pager = createPager(route, {
+    label: "Search ID, owner, state, input or command", rowCount: listed.length, hasNext: matches.length > route.page * pageSize, totalCount: matches.length,
+  });
+  return [createCard("Jobs", pager, createTable(listed, [
     ["Job", (job) => [createJobLink(job.id), createNote(`${job.owner}, ${formatSubmission(job)}`)]],
-    ["State", createStateBadge],
+    ["State", (job) => [createStateBadge(job), job.waiting && createElement("div.muted.reason", job.waiting)]],
     ["Commands", (job) => job.phases.map((phase) => createElement("code.command", createElement("span.muted", `${phase.type} `), phase.command))],
-    ["Progress", (job) => [createProgress(job), createNote(`${formatCount(job.succeeded_count + job.failed_count)} of ${formatCount(job.input_count)}`)]],
-    ["Failed", (job) => formatCount(job.failed_count), "number"],
+    ["Progress", createProgress],
+    ["Failed", (job) => formatCount(countFailures(job)), "number"],
     ["Duration", formatJobDuration, "number"],
-  ]);
-  return [createCard("Jobs", jobs.length > maxListedJobs && createNote(`${maxListedJobs} of ${formatCount(jobs.length)}`),
-    jobs.length > 0 ? table : createNote("There are no jobs. Start one with mobula run."))];
+  ], (job) => job.id))];
 }
 
-// lastFailures avoids a scan of the results while a job's failures have not changed.
+const describeTask = (result) => result.input ?? `phase ${result.phase}, reducer ${result.reducer}`;
+
+// fetchFailurePage returns a page of the failures that match the route's search, and one more if there is a next page.
+async function fetchFailurePage(credentials, { search, page }, id) {
+  const offset = (page - 1) * pageSize, results = [];
+  let skipCount = search ? offset : 0;
+  for await (const result of scanFailures(credentials, id, offset - skipCount)) {
+    if (!matchesSearch(search, describeTask(result), result.node, result.error.code, result.error.message, result.error.stderr) || skipCount-- > 0) continue;
+    if (results.push(result) > pageSize) break;
+  }
+  return results;
+}
+
+// lastFailures avoids a scan of the results while a page is full, or the job's failures have not changed.
 let lastFailures = {};
 
-export async function renderJob(credentials, id) {
-  const job = await fetchJson(credentials, `jobs/${id}`);
-  const key = [id, job.state, Math.min(job.failed_count, maxListedFailures)].join();
-  if (lastFailures.key !== key) {
-    const hasFailures = job.failed_count > 0 || job.state === "failed";
-    lastFailures = { key, results: hasFailures ? await fetchFailures(credentials, id, maxListedFailures) : [] };
+async function renderFailures(credentials, route, job) {
+  const key = JSON.stringify([credentials.accessKey, route, job.state]), count = countFailures(job);
+  let failures = lastFailures;
+  if (failures.key !== key || (failures.count !== count && failures.results.length <= pageSize)) {
+    failures = lastFailures = { key, count, results: await fetchFailurePage(credentials, route, job.id) };
   }
-  const failures = lastFailures.results;
+  const listed = failures.results.slice(0, pageSize);
+  const pager = createPager(route, {
+    label: "Search input, node, error or stderr", rowCount: listed.length, hasNext: failures.results.length > pageSize, totalCount: route.search || count === 0 ? undefined : count,
+  });
+  return createCard("Failures", pager, createElement("div.failures", createTable(listed, [
+    ["Task", (result) => [createElement("code", describeTask(result)), createNote(result.node)]],
+    ["Error", ({ error }) => createBadge("bad", error.code)],
+    ["Details", ({ error }) => [error.message, error.stderr && createElement("pre", error.stderr)]],
+  ], describeTask)));
+}
+
+export async function renderJob(credentials, route, id) {
+  const job = await fetchJson(credentials, `jobs/${id}`);
+  const omittedCount = job.omitted_input_count ?? 0;
   return [
     createElement("div.title", createElement("h1", `Job ${job.id}`), createStateBadge(job)),
     createBanner("warn", job.waiting),
     createBanner("bad", job.error),
     createElement("div.columns",
-      createFigure("Succeeded", formatCount(job.succeeded_count), createProgress(job), createNote(`of ${formatCount(job.input_count)} inputs`)),
-      createFigure("Failed", formatCount(job.failed_count)),
+      createFigure("Succeeded", formatCount(job.succeeded_count), createProgress(job)),
+      createFigure("Failed", formatCount(countFailures(job)), job.failed_reducer_count > 0 && createNote(`${formatCount(job.failed_reducer_count)} in a reduce phase`)),
       createFigure("Running", formatCount(job.running_count), createNote(`${formatCount(job.retry_count)} attempts retried`)),
       createFigure("Duration", formatJobDuration(job), createNote(`${job.owner}, ${formatSubmission(job)}`))),
-    createCard("Phases", createElement("code.muted", job.output),
-      createTable(job.phases, [["Type", (phase) => phase.type], ["Command", (phase) => createElement("code", phase.command)]])),
-    failures.length > 0 && createCard("Failures",
-      failures.length === maxListedFailures && createNote(`The first ${maxListedFailures}; mobula job results lists all.`),
-      createTable(failures, [
-        ["Input", (result) => [createElement("code", result.input ?? `phase ${result.phase}, reducer ${result.reducer}`), createNote(result.node)]],
-        ["Error", ({ error }) => createBadge("bad", error.code)],
-        ["Details", ({ error }) => [error.message, error.stderr && createElement("pre", error.stderr)]],
-      ])),
+    job.inputs && createCard("Inputs", omittedCount > 0 && createNote(`and ${formatCount(omittedCount)} more`),
+      job.inputs.map((input) => createElement("div", createElement("code", input)))),
+    createCard("Phases", createElement("code.muted", job.output), createTable(job.phases, [
+      ["Type", (phase) => [phase.type, job.state === "running" && phase === job.phases[job.current_phase] && [" ", createBadge("accent", "current")]], "narrow"],
+      ["Command", (phase) => createElement("code", phase.command)],
+    ])),
+    (countFailures(job) > 0 || job.state === "failed") && await renderFailures(credentials, route, job),
   ];
 }

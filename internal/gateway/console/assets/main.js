@@ -1,78 +1,125 @@
 // Sign-in, routing and periodic refresh.
 
-import { fetchJson } from "./api.js";
+import { ApiError, fetchJson } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { renderJob, renderJobs } from "./jobs.js";
+import { patchChildren } from "./patch.js";
+import { formatRoute, parseRoute } from "./route.js";
 
 const refreshMilliseconds = 3000;
+// Browsers limit the rate of history.replaceState, and a search can scan a job's results.
+const debounceMilliseconds = 150;
 const storageKey = "mobula-session";
+const invalidKeyCodes = ["InvalidAccessKeyId", "SignatureDoesNotMatch"];
 const getElement = (id) => document.getElementById(id);
+const view = getElement("view");
 
 // session is {accessKey, secretKey, isAdministrator}, or null.
 let session = JSON.parse(sessionStorage.getItem(storageKey));
-// generation identifies the newest refresh, so that a late reply never replaces a newer view.
+// generation identifies the newest refresh, sign-in or sign-out, so that a late reply never replaces its effect.
 let generation = 0;
-let refreshTimer;
+let refreshTimer, scrollTimer;
+// renderedPath and renderedAt describe the view's content. pendingScrollY is applied once that is there.
+let renderedPath, renderedAt, pendingScrollY;
 
-function showError(error) {
-  getElement("error").hidden = !error;
-  getElement("error").textContent = error?.message ?? "";
+function showError(message) {
+  getElement("error").hidden = !message;
+  getElement("error").textContent = message ?? "";
 }
 
-function renderView() {
-  const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
-  const showsCluster = session.isAdministrator && !location.hash.startsWith("#/jobs");
+function renderView(route) {
+  const jobId = route.path.match(/^\/jobs\/([\w-]+)$/)?.[1];
+  const showsCluster = session.isAdministrator && !route.path.startsWith("/jobs");
   getElement("cluster-link").hidden = !session.isAdministrator;
   getElement("cluster-link").ariaCurrent = showsCluster;
   getElement("jobs-link").ariaCurrent = !showsCluster;
   if (showsCluster) return renderCluster(session);
-  return jobId ? renderJob(session, jobId) : renderJobs(session);
+  return jobId ? renderJob(session, route, jobId) : renderJobs(session, route);
+}
+
+function showFailure(error) {
+  if (error.code === "NotFound") view.replaceChildren();
+  const cause = error instanceof ApiError ? error.message : `The gateway does not answer (${error.message})`;
+  view.classList.add("stale");
+  showError(view.hasChildNodes() ? `Stale: the figures below are from ${renderedAt.toLocaleTimeString()}. ${cause}` : cause);
 }
 
 async function refreshView() {
-  const current = ++generation;
   clearTimeout(refreshTimer);
   if (!session || document.hidden) return;
-  const outcome = await renderView().then((elements) => ({ elements: elements.filter(Boolean) }), (error) => ({ error }));
+  const current = ++generation;
+  const { elements, error } = await renderView(parseRoute()).then((rendered) => ({ elements: rendered }), (failure) => ({ error: failure }));
   if (current !== generation) return;
-  showError(outcome.error);
-  // An unchanged element stays, and with it the user's selection and scroll position.
-  const view = getElement("view"), previous = [...view.children];
-  if (outcome.elements?.length === previous.length) {
-    outcome.elements.forEach((element, index) => element.isEqualNode(previous[index]) || previous[index].replaceWith(element));
-  } else if (outcome.elements) {
-    view.replaceChildren(...outcome.elements);
-  }
+  if (invalidKeyCodes.includes(error?.code)) return setSession(null, `Signed out: ${error.message}`);
   refreshTimer = setTimeout(refreshView, refreshMilliseconds);
+  if (error) return showFailure(error);
+  showError(null);
+  view.classList.remove("stale");
+  patchChildren(view, elements.filter(Boolean));
+  renderedAt = new Date();
+  if (pendingScrollY !== undefined) scrollTo(0, pendingScrollY);
+  pendingScrollY = undefined;
 }
 
-function resetView() {
+// enterRoute keeps the content, and the position, when only the page or the search changes.
+function enterRoute() {
+  clearTimeout(scrollTimer);
+  const { path } = parseRoute();
+  pendingScrollY = history.state?.scrollY ?? (path === renderedPath ? scrollY : 0);
+  if (path !== renderedPath) view.replaceChildren();
+  renderedPath = path;
+  refreshView();
+}
+
+function saveScrollPosition() {
+  if (pendingScrollY === undefined) history.replaceState({ scrollY }, "");
+}
+
+function setSession(next, message) {
+  generation++;
+  session = next;
+  if (session) sessionStorage.setItem(storageKey, JSON.stringify(session));
+  else sessionStorage.removeItem(storageKey);
   getElement("sign-in").hidden = Boolean(session);
   getElement("navigation").hidden = !session;
-  getElement("view").replaceChildren();
-  showError(null);
-  refreshView();
+  view.replaceChildren();
+  showError(message);
+  enterRoute();
 }
 
 getElement("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
+  if (session) return;
+  const current = ++generation;
   const credentials = { accessKey: getElement("access-key").value.trim(), secretKey: getElement("secret-key").value.trim() };
   // The gateway verifies the key before the role, so AccessDenied means a valid key of an ordinary user.
   const error = await fetchJson(credentials, "admin/traffic").then(() => null, (failure) => failure);
-  if (error && error.code !== "AccessDenied") return showError(error);
-  session = { ...credentials, isAdministrator: !error };
-  sessionStorage.setItem(storageKey, JSON.stringify(session));
+  if (current !== generation) return;
+  if (error && error.code !== "AccessDenied") return showError(error.message);
   getElement("sign-in").reset();
-  resetView();
+  setSession({ ...credentials, isAdministrator: !error });
 });
 
 getElement("sign-out").addEventListener("click", () => {
-  session = null;
-  sessionStorage.removeItem(storageKey);
   history.replaceState(null, "", location.pathname);
-  resetView();
+  setSession(null);
 });
 
-addEventListener("hashchange", resetView);
+view.addEventListener("input", ({ target }) => {
+  history.replaceState(history.state, "", formatRoute({ ...parseRoute(), search: target.value, page: 1 }));
+  generation++;
+  clearTimeout(refreshTimer);
+  refreshTimer = setTimeout(refreshView, debounceMilliseconds);
+});
+
+history.scrollRestoration = "manual";
+addEventListener("scroll", () => {
+  clearTimeout(scrollTimer);
+  scrollTimer = setTimeout(saveScrollPosition, debounceMilliseconds);
+});
+// A click may follow a link before the timer has run.
+addEventListener("click", saveScrollPosition);
+addEventListener("beforeunload", saveScrollPosition);
+addEventListener("hashchange", enterRoute);
 document.addEventListener("visibilitychange", refreshView);
-resetView();
+setSession(session);

@@ -20,8 +20,9 @@ function chooseStep(maximum) {
   return power * [1, 2, 5, 10].find((factor) => factor * power >= least);
 }
 
-// createPlot takes series of the form {label, className, values}. The last value is the present, and null is a gap.
-export function createPlot(title, intervalSeconds, series) {
+// createPlot takes series of the form {label, className, values}. The last value is the present, and null is unknown.
+// gaps is true for each interval of which some gateway has no record.
+export function createPlot(title, intervalSeconds, gaps, series) {
   const valueCount = series[0].values.length;
   const windowSeconds = windowChoicesSeconds.find((seconds) => seconds >= valueCount * intervalSeconds) ?? valueCount * intervalSeconds;
   const step = chooseStep(Math.max(0, ...series.flatMap(({ values }) => values)));
@@ -29,6 +30,9 @@ export function createPlot(title, intervalSeconds, series) {
   const computeY = (value) => height - bottom - ((height - top - bottom) * value) / (step * gridLineCount);
 
   const plot = createShape("svg", { class: "plot", viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title });
+  const intervalWidth = computeX(0) - computeX(intervalSeconds);
+  const gapCommands = gaps.map((isGap, index) => (isGap ? `M${computeX((valueCount - 1 - index) * intervalSeconds)},${top}h${-intervalWidth}V${height - bottom}h${intervalWidth}z` : ""));
+  plot.append(createShape("path", { class: "gap", d: gapCommands.join("") }));
   for (let index = 0; index <= gridLineCount; index++) {
     const y = computeY(index * step), ageSeconds = (windowSeconds * index) / gridLineCount;
     plot.append(
@@ -44,5 +48,6 @@ export function createPlot(title, intervalSeconds, series) {
     });
     plot.append(createShape("path", { class: className.replace(".", " "), d: commands.join("") }));
   }
-  return createCard(title, createElement("div.legend", series.map(({ label, className }) => createElement(`span.${className}`, label))), plot);
+  const legend = series.map(({ label, className }) => createElement(`span.${className}`, label));
+  return createCard(title, createElement("div.legend", legend, gaps.includes(true) && createElement("span.gap", "gateway missing")), plot);
 }
