@@ -32,4 +32,4 @@ type Error struct {
 }
 
 // NoIntactCopy starts the message of a 503 for an object whose copies are all missing or damaged.
-const NoIntactCopy = "there is no intact copy"
+const NoIntactCopy = "no copy is intact"

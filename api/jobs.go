@@ -126,6 +126,8 @@ type JobStatus struct {
 	// EndedReducerCount counts the tasks of all reduce phases that have a result. While the job runs, FailedReducerCount covers the current phase only.
 	EndedReducerCount  int64 `json:"ended_reducer_count,omitempty"`
 	FailedReducerCount int64 `json:"failed_reducer_count,omitempty"`
+	// CPUSeconds is the CPU time of the commands that have ended, in all attempts.
+	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
 	// Inputs are the first inputs as they were submitted, and OmittedInputCount counts the others.
 	Inputs            []string `json:"inputs,omitempty"`
 	OmittedInputCount int64    `json:"omitted_input_count,omitempty"`

@@ -499,6 +499,32 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ChangePlan"}
         default: {$ref: "#/components/responses/Error"}
+  /usage/buckets:
+    get:
+      summary: List what the caller's buckets hold, or all buckets for an administrator
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/BucketUsageList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/cpu:
+    get:
+      summary: Sum the CPU time of each user's jobs (administrators only)
+      parameters:
+        - {name: since_ms, in: query, schema: {type: integer}, description: A Unix time in milliseconds.}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/CPUUsageList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/audit:
+    get:
+      summary: Search the gateways' audit logs (administrators only)
+      parameters:
+        - {name: bucket, in: query, schema: {type: string}, description: Without it the records that concern no single object.}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: boolean}, description: Includes the keys that start with key.}
+        - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 10000}}
+        - {name: since_ms, in: query, schema: {type: integer}, description: A Unix time in milliseconds.}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/AuditReport"}}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     SignatureV4:
@@ -796,6 +822,7 @@ components:
         id: {type: string}
         state: {type: string, enum: [running, succeeded, failed, cancelled]}
         inputs: {type: array, items: {type: string}, description: The first inputs as they were submitted.}
+        cpu_seconds: {type: number, description: The CPU time of the commands that have ended.}
         omitted_input_count: {type: integer, description: The submitted inputs beyond those.}
         ended_reducer_count: {type: integer, description: The tasks of all reduce phases that have a result.}
         failed_reducer_count: {type: integer, description: Those that failed; of the current phase only while the job runs.}
@@ -1026,3 +1053,47 @@ components:
       properties:
         plan: {$ref: "#/components/schemas/ChangePlan"}
         uploads: {type: array, items: {$ref: "#/components/schemas/BackupGroup"}}
+    AuditRecord:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        user: {type: string}
+        operation: {type: string}
+        bucket: {type: string}
+        key: {type: string}
+        status: {type: integer}
+        size: {type: integer}
+        detail: {type: string}
+        request_id: {type: string}
+        address: {type: string}
+        gateway: {type: string}
+    AuditReport:
+      type: object
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
+        truncated: {type: boolean}
+        warnings: {type: array, items: {type: string}}
+    BucketUsage:
+      type: object
+      properties:
+        bucket: {type: string}
+        owner: {type: string}
+        object_count: {type: integer}
+        total_bytes: {type: integer}
+        object_bytes: {type: integer}
+        retained_bytes: {type: integer}
+        part_bytes: {type: integer}
+    BucketUsageList:
+      type: object
+      properties:
+        buckets: {type: array, items: {$ref: "#/components/schemas/BucketUsage"}}
+    CPUUsage:
+      type: object
+      properties:
+        user: {type: string}
+        job_count: {type: integer}
+        cpu_seconds: {type: number}
+    CPUUsageList:
+      type: object
+      properties:
+        users: {type: array, items: {$ref: "#/components/schemas/CPUUsage"}}

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -11,6 +13,8 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/gateway/audit"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
 )
@@ -46,7 +50,9 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
 	flags.BoolVar(&config.DisableCgroups, "no-cgroups", false, "limit tasks without cgroups")
 	flags.StringArrayVar(&config.ToolDirectories, "tool-dir", nil, "directory that tasks can read, with its bin on PATH; may repeat")
-	flags.IntVar(&config.NodesPerMachine, "nodes-per-machine", 1, "storage nodes on this machine, which divide its cores for short tasks")
+	flags.IntVar(&config.NodesPerMachine, "nodes-per-machine", 1, "storage nodes on this machine, which divide its memory, and its cores for short tasks")
+	taskMemory := flags.String("task-memory", cmp.Or(os.Getenv(devcluster.TaskMemoryVariable), "0"), "memory offered to tasks (0: three quarters of the machine's, divided by --nodes-per-machine)")
+	auditCapacity := flags.String("audit-capacity", humanize.IBytes(audit.DefaultCapacityBytes), "limit of the space for a gateway's audit log")
 	flags.IntVar(&config.TaskSlots, "task-slots", 0, "cores offered to tasks (0: all)")
 	seedSpecs := flags.StringSlice("seed", nil, "a running node as `NAME=SITE=HOST:PORT`, for a first start after all initial metadata nodes are gone; may repeat")
 	flags.DurationVar(&config.ReplicaRebuildDelay, "replica-rebuild-delay", topology.DefaultRebuildDelay, "time for which a metadata node must be down before its replicas are rebuilt on other nodes")
@@ -79,6 +85,12 @@ func newNodeCommand() *cobra.Command {
 		}
 		if config.MetadataCacheBytes, err = humanize.ParseBytes(*cacheSize); err != nil || config.MetadataCacheBytes > math.MaxInt64 {
 			return usageErrorf("--metadata-cache is %q, expected a size such as 4GiB", *cacheSize)
+		}
+		if config.TaskMemoryBytes, err = humanize.ParseBytes(*taskMemory); err != nil {
+			return usageErrorf("--task-memory is %q, expected a size such as 32GiB", *taskMemory)
+		}
+		if config.AuditCapacityBytes, err = humanize.ParseBytes(*auditCapacity); err != nil || config.AuditCapacityBytes < 1<<20 || config.AuditCapacityBytes > math.MaxInt64 {
+			return usageErrorf("--audit-capacity is %q, expected a size of at least 1MiB", *auditCapacity)
 		}
 		if err := readMaintenanceFlags(); err != nil {
 			return err

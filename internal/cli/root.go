@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 		newListCommand(),
 		newCatCommand(),
 		newStatCommand(),
-		newUsageCommand(),
+		newUsageCommand(), newDiskUsageCommand(),
 		newRemoveCommand(),
 		newVersioningCommand(),
 		newRestoreCommand(),

@@ -13,7 +13,12 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/wait"
+
+	"github.com/mobula-store/mobula/internal/job/agent"
 )
+
+// TaskMemoryVariable is the environment variable with the default of a node's --task-memory.
+const TaskMemoryVariable = "MOBULA_TASK_MEMORY"
 
 const (
 	pollInterval = 10 * time.Millisecond
@@ -68,6 +73,12 @@ func (c *Cluster) startProcess(name string, arguments ...string) error {
 	defer log.Close()
 	command := exec.Command(c.binary, arguments...)
 	command.Stdout, command.Stderr, command.Dir = log, log, c.directory
+	// A share for each of many nodes would fit no ordinary task, so each offers all the memory that one node would.
+	resources, err := agent.DetectResources(c.directory)
+	if err != nil {
+		return err
+	}
+	command.Env = append([]string{fmt.Sprint(TaskMemoryVariable, "=", resources.MemoryBytes)}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.attached {
 		command.SysProcAttr.Pdeathsig = syscall.SIGKILL

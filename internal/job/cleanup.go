@@ -93,7 +93,12 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 	if err := records.DeleteResults(ctx, record.Plan.Id); err != nil {
 		return err
 	}
+	var usage *jobpb.Progress
+	if record.Progress != nil {
+		usage = &jobpb.Progress{CpuUs: record.Progress.CpuUs}
+	}
 	return PutRecord(ctx, records, &jobpb.Record{
+		OwnerName: record.OwnerName, SubmittedUnixMs: record.SubmittedUnixMs, Progress: usage,
 		Revision: record.Revision, Plan: getProvenancePlan(record.Plan), State: record.State, RequestDigest: record.RequestDigest,
 		Removed: record.Removed, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
 	})

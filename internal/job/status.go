@@ -120,6 +120,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 	if plan.PublishBucket != nil {
 		status.Publish = location{plan.PublishBucket.Name, plan.PublishPrefix}.String()
 	}
+	status.CPUSeconds = convertCPUTime(progress.GetCpuUs())
 	status.Inputs, status.OmittedInputCount = plan.ShownInputs, plan.OmittedInputCount
 	status.EndedReducerCount, status.FailedReducerCount = progress.GetEndedReducerCount(), progress.GetFailedReducerCount()
 	if HasEnded(record) {

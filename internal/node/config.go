@@ -78,8 +78,12 @@ type Config struct {
 	ToolDirectories []string
 	// TaskSlots, if positive, is the number of cores offered to tasks. The default is all cores.
 	TaskSlots int
-	// NodesPerMachine is the number of storage nodes that share this machine's cores. Zero means 1.
+	// NodesPerMachine is the number of storage nodes that share this machine's cores and memory. Zero means 1.
 	NodesPerMachine int
+	// TaskMemoryBytes, if set, replaces the node's share of the memory for tasks.
+	TaskMemoryBytes uint64
+	// AuditCapacityBytes bounds a gateway's audit log. Zero means audit.DefaultCapacityBytes.
+	AuditCapacityBytes uint64
 
 	Maintenance maintenance.Config
 	// ReplicaRebuildDelay is how long a metadata node must be down before its replicas are rebuilt elsewhere.

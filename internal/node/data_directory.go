@@ -20,6 +20,7 @@ const (
 	identityFileName       = "identity"
 	topologyFileName       = "topology"
 	consensusDirectoryName = "consensus"
+	auditDirectoryName     = "audit"
 	blobDirectoryName      = "blobs"
 	sandboxDirectoryName   = "sandboxes"
 	agentDirectoryName     = "task-cache"

@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/api"
+	"github.com/mobula-store/mobula/internal/gateway/audit"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/console"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
@@ -63,7 +64,10 @@ func (n *Node) startGateway() error {
 	limits := admission.NewController()
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, limits, n.logger), s3.NewHandler(authenticator, n.Objects, limits)
 	s3Handler.SetDomains(n.config.HTTPDomains)
-	requestMonitor := n.startMonitor()
+	requestMonitor, err := n.startMonitor()
+	if err != nil {
+		return err
+	}
 	monitoredAPI, monitoredS3 := requestMonitor.Wrap(monitor.JSON, apiHandler), requestMonitor.Wrap(monitor.S3, s3Handler)
 	consoleHandler := console.NewHandler()
 	// http.ServeMux would redirect the paths of keys that contain "//" or "..".
@@ -90,12 +94,20 @@ func (n *Node) startGateway() error {
 	return nil
 }
 
-func (n *Node) startMonitor() *monitor.Monitor {
+func (n *Node) startMonitor() (*monitor.Monitor, error) {
 	traffic := new(monitor.Traffic)
 	ctx, cancel := context.WithCancel(context.Background())
 	n.addCloser(cancel)
 	go traffic.Run(ctx, n.transport)
-	return monitor.New(n.registry, traffic, n.logger, n.config.AccessLog)
+	auditLog, err := audit.Open(n.getDataPath(auditDirectoryName), cmp.Or(int64(n.config.AuditCapacityBytes), audit.DefaultCapacityBytes), n.logger)
+	if err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, auditLog.Close)
+	auditLog.Serve(n.transport)
+	requestMonitor := monitor.New(n.registry, traffic, n.logger, n.config.AccessLog)
+	requestMonitor.SetAuditLog(auditLog)
+	return requestMonitor, nil
 }
 
 func serveHealth(response http.ResponseWriter, _ *http.Request) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -53,6 +54,7 @@ func (n *Node) openSandboxes() error {
 	n.Sandboxes = manager
 	n.addTaskCloser(manager.Close)
 	n.taskResources, err = agent.DetectResources(n.config.DataDirectory)
+	n.taskResources.MemoryBytes = cmp.Or(n.config.TaskMemoryBytes, n.taskResources.MemoryBytes/uint64(max(1, n.config.NodesPerMachine)))
 	if n.config.TaskSlots > 0 {
 		n.taskResources.Millicores = uint64(n.config.TaskSlots) * 1000
 	}

@@ -74,7 +74,7 @@ func (s *Service) OpenVersion(ctx context.Context, bucket *clusterpb.Bucket, key
 // newUnreadableError is transient whatever the cause: the key exists, so the answer is never "absent".
 func newUnreadableError(key string, cause error) error {
 	if blob.IsDamage(cause) {
-		return rpc.Errorf(rpc.NotReady, "%w of %q: each of its nodes answers that its copy is missing or damaged: %w", ErrNoIntactCopy, key, cause)
+		return rpc.Errorf(rpc.NotReady, "%w: each node answers that its copy of %q is missing or damaged: %w", ErrNoIntactCopy, key, cause)
 	}
 	return rpc.Errorf(rpc.NotReady, "no copy of %q is readable: %w", key, cause)
 }

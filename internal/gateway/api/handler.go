@@ -47,6 +47,8 @@ type call struct {
 	response http.ResponseWriter
 	user     *clusterpb.User
 	ticket   admission.Ticket
+	// change is nil unless the call is audited.
+	change *monitor.Change
 }
 
 // operation serves a route. The types of its bodies are nil where there is no JSON body.
@@ -78,6 +80,9 @@ func (h *handler) listRoutes() []route {
 		{"GET", "jobs/{id}/outputs", accessUser, operation{serve: h.streamOutputs}},
 		{"GET", "admin/fsck", accessAdministrator, operation{replyType: reflect.TypeFor[api.FsckLine](), serve: h.streamFsck}},
 		{"POST", "admin/gc", accessAdministrator, withReply(h.collectGarbage)},
+		{"GET", "usage/buckets", accessUser, withReply(h.listBucketUsages)},
+		{"GET", "admin/cpu", accessAdministrator, withReply(h.listCPUUsages)},
+		{"GET", "admin/audit", accessAdministrator, withReply(h.findAuditRecords)},
 		{"GET", "admin/counters", accessAdministrator, withReply(h.getCounters)},
 		{"GET", "admin/traffic", accessAdministrator, withReply(h.getTraffic)},
 		{"POST", "admin/nodes/{name}/drain", accessAdministrator, h.withChange((*topology.Administrator).DrainNode)},
@@ -113,6 +118,9 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 			monitored := monitor.GetRequest(response)
 			response.Header().Set(monitor.RequestIDHeader, monitored.ID)
 			monitored.Operation, monitored.User = name, c.user.GetName()
+			if err == nil && route.isAudited() {
+				c.auditCall()
+			}
 			if err == nil && route.changesMap() {
 				err = h.beginAttempt(c)
 			}
@@ -179,6 +187,9 @@ func withBody[Body, Reply any](maxBytes int64, serve func(*call, *Body) (*Reply,
 		body := new(Body)
 		if err := c.decodeBody(maxBytes, body); err != nil {
 			return nil, err
+		}
+		if maxBytes == maxBodyBytes {
+			c.auditBody(body)
 		}
 		return serve(c, body)
 	})

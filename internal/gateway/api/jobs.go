@@ -13,6 +13,7 @@ const streamBufferBytes = 64 << 10
 
 func (h *handler) submitJob(c *call, request *api.SubmitRequest) (*api.JobReference, error) {
 	id, err := h.jobs.SubmitJob(c.Context(), c.user, request)
+	c.auditBody(api.JobReference{ID: id})
 	return &api.JobReference{ID: id}, err
 }
 

@@ -18,6 +18,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
+
+	"github.com/mobula-store/mobula/internal/gateway/audit"
 )
 
 const (
@@ -43,6 +45,9 @@ type Request struct {
 
 	status    int
 	sentBytes int64
+	// changes starts in firstChange.
+	changes     []Change
+	firstChange [1]Change
 }
 
 // GetRequest returns the description of the request that response answers. Outside Monitor.Wrap it is a new, unrecorded one.
@@ -85,6 +90,7 @@ type Monitor struct {
 	errorLog     limitedLog
 	denialLog    limitedLog
 	traffic      *Traffic
+	auditLog     *audit.Log
 	inProgress   atomic.Int64
 	requestCount *prometheus.CounterVec
 	duration     *prometheus.HistogramVec
@@ -144,6 +150,7 @@ func (m *Monitor) Wrap(api API, handler http.Handler) http.Handler {
 			duration := time.Since(start)
 			m.countRequest(api, request, incoming, status, duration)
 			m.logRequest(request, incoming, status, duration)
+			m.auditRequest(request, incoming, status, start.Add(duration))
 		}()
 		handler.ServeHTTP(request, incoming)
 		hasReturned = true

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/object"
@@ -103,7 +104,7 @@ func (e *exchange) listBuckets() error {
 	prefix, startAfter := e.query.Get("prefix"), e.query.Get("continuation-token")
 	var buckets []*clusterpb.Bucket
 	for _, bucket := range current.ListBuckets() {
-		if (bucket.OwnerId == e.user.Id || current.HasGrant(e.user, bucket)) && strings.HasPrefix(bucket.Name, prefix) && bucket.Name > startAfter {
+		if (cluster.IsBucketManager(e.user, bucket) || current.HasGrant(e.user, bucket)) && strings.HasPrefix(bucket.Name, prefix) && bucket.Name > startAfter {
 			buckets = append(buckets, bucket)
 		}
 	}

@@ -109,6 +109,7 @@ func (e *exchange) deleteObjects() error {
 		}
 	}
 	deletions.Wait()
+	e.auditDeletions(request.Objects, outcomes)
 
 	// Clients retry a 503 but overlook errors inside a 200, so an unknown outcome fails the whole request.
 	for _, err := range outcomes {

@@ -60,9 +60,11 @@ type exchange struct {
 	request   *http.Request
 	response  http.ResponseWriter
 	monitored *monitor.Request
-	query     auth.Query
-	body      requestBody
-	user      *clusterpb.User
+	// change is nil unless the operation has one audit record.
+	change *monitor.Change
+	query  auth.Query
+	body   requestBody
+	user   *clusterpb.User
 	// attempt is set for a write. admissionTimer is set once that may take long.
 	attempt        invocation.Attempt
 	admissionTimer *time.Timer
@@ -131,6 +133,7 @@ func (e *exchange) serveRequest() (err error) {
 		return err
 	}
 	e.monitored.Operation = selected.name
+	e.auditOperation(selected)
 	return e.runAttempt(selected)
 }
 

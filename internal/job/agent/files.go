@@ -40,6 +40,7 @@ func transferFiles(ctx context.Context, count int, transfer func(ctx context.Con
 
 // addReport takes over the report of one of the task's commands.
 func (e *execution) addReport(report *sandbox.Report) {
+	e.attempt.job.unreportedCPUMicroseconds.Add(report.CPUMicroseconds)
 	e.peakMemoryBytes, e.stderrSize = max(e.peakMemoryBytes, report.PeakMemoryBytes), e.stderrSize+report.StderrSize
 	e.leftWorkFiles, e.fileSize = report.LeftWorkFiles, e.fileSize+report.FileSize
 	for _, file := range report.Files {

@@ -104,6 +104,8 @@ type jobState struct {
 	turnEnd time.Time
 	// opensInputFile is set once a task has opened the placeholder of a streamed input.
 	opensInputFile atomic.Bool
+	// unreportedCPUMicroseconds is the CPU time of the commands that have ended since the last response.
+	unreportedCPUMicroseconds atomic.Int64
 
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
@@ -312,6 +314,7 @@ func (a *Agent) sendResponse(j *jobState) {
 	j.started = slices.DeleteFunc(j.started, func(id uint64) bool { return j.attempts[id] == nil })
 	response := &jobpb.ExchangeResponse{
 		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
+		CpuUs: j.unreportedCPUMicroseconds.Swap(0),
 	}
 	response.TaskIntervalUs = uint32(min(j.meanDuration/time.Duration(max(1, j.runningCount)), time.Hour).Microseconds())
 	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {

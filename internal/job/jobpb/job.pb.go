@@ -822,6 +822,7 @@ type Progress struct {
 	// The tasks with a result in the current stage, unless that is stage 0. In a final state, those of all later stages.
 	EndedReducerCount  int64 `protobuf:"varint,60,opt,name=ended_reducer_count,json=endedReducerCount,proto3" json:"ended_reducer_count,omitempty"`
 	FailedReducerCount int64 `protobuf:"varint,61,opt,name=failed_reducer_count,json=failedReducerCount,proto3" json:"failed_reducer_count,omitempty"`
+	CpuUs              int64 `protobuf:"varint,62,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -936,6 +937,13 @@ func (x *Progress) GetEndedReducerCount() int64 {
 func (x *Progress) GetFailedReducerCount() int64 {
 	if x != nil {
 		return x.FailedReducerCount
+	}
+	return 0
+}
+
+func (x *Progress) GetCpuUs() int64 {
+	if x != nil {
+		return x.CpuUs
 	}
 	return 0
 }
@@ -2095,6 +2103,8 @@ type ExchangeResponse struct {
 	Window uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
 	// The mean time between the ends of two tasks on the busy node, or zero if it is unknown.
 	TaskIntervalUs uint32 `protobuf:"varint,6,opt,name=task_interval_us,json=taskIntervalUs,proto3" json:"task_interval_us,omitempty"`
+	// The CPU time of the commands that have ended since the last response.
+	CpuUs int64 `protobuf:"varint,60,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// Why outputs cannot commit.
 	Waiting       string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2162,6 +2172,13 @@ func (x *ExchangeResponse) GetWindow() uint32 {
 func (x *ExchangeResponse) GetTaskIntervalUs() uint32 {
 	if x != nil {
 		return x.TaskIntervalUs
+	}
+	return 0
+}
+
+func (x *ExchangeResponse) GetCpuUs() int64 {
+	if x != nil {
+		return x.CpuUs
 	}
 	return 0
 }
@@ -3099,7 +3116,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"\xd3\x03\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"\xea\x03\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -3114,7 +3131,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06stderr\x18\t \x01(\v2\x19.mobula.job.StderrSummaryR\x06stderr\x12!\n" +
 	"\freused_count\x18\x1e \x01(\x03R\vreusedCount\x12.\n" +
 	"\x13ended_reducer_count\x18< \x01(\x03R\x11endedReducerCount\x120\n" +
-	"\x14failed_reducer_count\x18= \x01(\x03R\x12failedReducerCount\"\x8f\x01\n" +
+	"\x14failed_reducer_count\x18= \x01(\x03R\x12failedReducerCount\x12\x15\n" +
+	"\x06cpu_us\x18> \x01(\x03R\x05cpuUs\"\x8f\x01\n" +
 	"\rStderrSummary\x12\x1d\n" +
 	"\n" +
 	"task_count\x18\x01 \x01(\x03R\ttaskCount\x125\n" +
@@ -3231,13 +3249,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tis_reused\x18\x1f \x01(\bR\bisReused\x12\x16\n" +
 	"\x06result\x18\t \x01(\fR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
-	"isRetained\"\xef\x01\n" +
+	"isRetained\"\x86\x02\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
 	"\rrunning_count\x18\x03 \x01(\rR\frunningCount\x12\x16\n" +
 	"\x06window\x18\x04 \x01(\rR\x06window\x12(\n" +
-	"\x10task_interval_us\x18\x06 \x01(\rR\x0etaskIntervalUs\x12\x18\n" +
+	"\x10task_interval_us\x18\x06 \x01(\rR\x0etaskIntervalUs\x12\x15\n" +
+	"\x06cpu_us\x18< \x01(\x03R\x05cpuUs\x12\x18\n" +
 	"\awaiting\x18\x05 \x01(\tR\awaiting\"#\n" +
 	"\n" +
 	"EndRequest\x12\x15\n" +

@@ -34,7 +34,8 @@ type runnerHandle struct {
 	replies   frameReader
 	replyFile *os.File
 	// lastReply ended the last task. It aliases the buffer of the next reply.
-	lastReply *sandboxpb.Reply
+	lastReply           *sandboxpb.Reply
+	lastCPUMicroseconds int64
 	// diagnostics is the runner's own stderr.
 	diagnostics *os.File
 	// process is a pidfd. An os.File lets kill race with stop.
@@ -282,9 +283,11 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		if reply.Failure.GetCode() == string(api.MemoryLimitExceeded) {
 			h.hasNewOOMKills()
 		}
-		runnerCPUCounter.Add(reply.RunnerCpuNanoseconds/1000 - h.lastReply.GetRunnerCpuNanoseconds()/1000)
-		programCPUCounter.Add(reply.ProgramCpuNanoseconds/1000 - h.lastReply.GetProgramCpuNanoseconds()/1000)
-		h.lastReply = reply
+		runnerTime := reply.RunnerCpuNanoseconds/1000 - h.lastReply.GetRunnerCpuNanoseconds()/1000
+		programTime := reply.ProgramCpuNanoseconds/1000 - h.lastReply.GetProgramCpuNanoseconds()/1000
+		runnerCPUCounter.Add(runnerTime)
+		programCPUCounter.Add(programTime)
+		h.lastReply, h.lastCPUMicroseconds = reply, runnerTime+programTime
 		return reply.Failure, nil
 	}
 }

@@ -11,6 +11,8 @@ import (
 type Report struct {
 	// PeakMemoryBytes is the largest process's resident size, or the largest sampled sum of all processes' own memory.
 	PeakMemoryBytes int64
+	// CPUMicroseconds is the CPU time of the task's programs and of the runner.
+	CPUMicroseconds int64
 	// StderrSize counts all bytes of stderr.
 	StderrSize int64
 	// Files are the regular files that a successful task left in $MOBULA_OUTPUT_DIR, named by their relative

@@ -204,7 +204,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	}
 	reply := runner.lastReply
 	if task.Report != nil {
-		*task.Report = Report{StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles}
+		*task.Report = Report{StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles, CPUMicroseconds: runner.lastCPUMicroseconds}
 	}
 	if reply.HasOutputFiles {
 		if result != nil {

@@ -73,6 +73,7 @@ type machine struct {
 	unfinishedCount int
 	counts          stageCounts
 	retryCount      int64
+	cpuMicroseconds int64
 	// stderr covers the rows of all stages.
 	stderr job.StderrCounter
 	// The samples of the current stage give a task's expected duration.
@@ -181,6 +182,7 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 	if response.Window == 0 {
 		return
 	}
+	m.cpuMicroseconds += response.CpuUs
 	n.window, n.runningCount = int(response.Window), int(response.RunningCount)
 	n.taskInterval = time.Duration(response.TaskIntervalUs) * time.Microsecond
 	if response.Waiting != "" {

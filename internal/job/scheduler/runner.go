@@ -74,7 +74,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.publisher = job.NewPublisher(objects, claim.Plan, r.retryTransient)
-	r.machine.retryCount = claim.Progress.GetRetryCount()
+	r.machine.retryCount, r.machine.cpuMicroseconds = claim.Progress.GetRetryCount(), claim.Progress.GetCpuUs()
 	if claim.CancelRequested {
 		r.cancelTasks()
 	}
@@ -284,7 +284,7 @@ func (r *runner) getProgress() *jobpb.Progress {
 		counts, reducerCounts = r.machine.counts, stageCounts{}
 	}
 	return &jobpb.Progress{
-		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed,
+		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed, CpuUs: r.machine.cpuMicroseconds,
 		InputCount: r.inputCount, SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
 		Waiting: cmp.Or(r.machine.describeWaiting(), r.describeQuotaWait()), Stderr: r.machine.stderr.Summarize(),

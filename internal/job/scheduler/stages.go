@@ -20,6 +20,9 @@ const (
 	// maxUnfinishedCount pauses the listing of inputs, which bounds a job's memory.
 	maxUnfinishedCount = 1 << 20
 	checkpointInterval = time.Second
+	// The CPU time is saved once it has grown by this fraction, and by minCPUCheckpoint.
+	cpuCheckpointDivisor = 20
+	minCPUCheckpoint     = time.Minute
 )
 
 // run claims the job and drives it to a final state. After an error a later claim continues from the rows.
@@ -105,7 +108,11 @@ func (r *runner) writeCheckpoints() error {
 		progress, err := queryLoop(r, r.getProgress)
 		if err == nil {
 			_, err = r.updateRecord(func(record *jobpb.Record) {
-				record.Progress = &jobpb.Progress{InputCount: progress.InputCount, RetryCount: progress.RetryCount, Stage: progress.Stage}
+				cpuTime := record.Progress.GetCpuUs()
+				if progress.CpuUs-cpuTime > max(cpuTime/cpuCheckpointDivisor, minCPUCheckpoint.Microseconds()) {
+					cpuTime = progress.CpuUs
+				}
+				record.Progress = &jobpb.Progress{InputCount: progress.InputCount, RetryCount: progress.RetryCount, Stage: progress.Stage, CpuUs: cpuTime}
 			})
 		}
 		if err != nil {
@@ -324,7 +331,7 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 	record.Progress = &jobpb.Progress{
 		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
 		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
-		ReusedCount: progress.ReusedCount,
+		ReusedCount: progress.ReusedCount, CpuUs: progress.CpuUs,
 	}
 	hasFailure := false
 	for stage := range uint32(len(record.Plan.Stages)) {

@@ -100,8 +100,8 @@ function createReplica(group, replica) {
 
 function createGroups(groups) {
   return createCard("Metadata shards", null, createTable(groups, [
-    ["Group", (group) => group.name],
-    ["Leader", (group) => group.leader || createBadge("bad", "none")],
+    ["Group", (group) => group.name, "name"],
+    ["Leader", (group) => group.leader || createBadge("bad", "none"), "name"],
     ["Replicas", (group) => createElement("div.tags", group.replicas.map((replica) => createReplica(group, replica)))],
     ["Term", (group) => formatCount(group.term), "number"],
     ["Applied", (group) => formatCount(group.applied_index), "number"],

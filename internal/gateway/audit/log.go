@@ -1,0 +1,223 @@
+// Package audit keeps a log of the changes that a gateway has made, on that gateway's disk.
+//
+// A request only appends to a buffer. One goroutine writes the buffers, so no request waits for a disk or another node.
+//
+//	STREAM-UNIX_NANOSECONDS.1.zst    Zstandard frames of auditpb.Record, each after its length as a uvarint
+//
+// The stream "writes" has the new versions of objects, and "changes" everything else. Each has half of the capacity and
+// loses its oldest files first, so that a flood of uploads displaces no deletion. Every start begins new files.
+package audit
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/mobula-store/mobula/internal/gateway/audit/auditpb"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	// DefaultCapacityBytes holds about a hundred million records.
+	DefaultCapacityBytes = 4 << 30
+	// flushInterval is the most that a killed process loses.
+	flushInterval = 250 * time.Millisecond
+	// maxBufferBytes bounds the records that wait for a stalled disk. Further ones are counted and dropped.
+	maxBufferBytes = 64 << 20
+	// A file holds at most a filesPerStream-th of its stream's capacity, and maxFileBytes.
+	filesPerStream = 8
+	maxFileBytes   = 16 << 20
+	fileSuffix     = ".1.zst"
+)
+
+// Log is safe for concurrent use. A nil Log records nothing.
+type Log struct {
+	directory       string
+	streamBytes     int64
+	logger          *slog.Logger
+	writes, changes stream
+	// isDirty wakes the goroutine that flushes.
+	isDirty chan struct{}
+
+	// fileMutex guards encoder and the streams' files.
+	fileMutex sync.Mutex
+	encoder   *zstd.Encoder
+
+	cancel  context.CancelFunc
+	flusher sync.WaitGroup
+}
+
+type stream struct {
+	name string
+
+	mutex        sync.Mutex
+	buffer       []byte
+	droppedCount int
+
+	// file is nil until the next flush. spare and frame are reused buffers.
+	file         *os.File
+	fileBytes    int64
+	spare, frame []byte
+}
+
+// Open returns a Log that keeps about capacityBytes in directory. It does no I/O before the first record.
+func Open(directory string, capacityBytes int64, logger *slog.Logger) (*Log, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &Log{
+		directory: directory, streamBytes: capacityBytes / 2, logger: logger, encoder: encoder, cancel: cancel,
+		writes: stream{name: "writes"}, changes: stream{name: "changes"}, isDirty: make(chan struct{}, 1),
+	}
+	l.flusher.Go(func() { l.runFlushes(ctx) })
+	return l, nil
+}
+
+// Close writes and syncs the remaining records.
+func (l *Log) Close() error {
+	l.cancel()
+	l.flusher.Wait()
+	err := l.flush()
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	return errors.Join(err, l.writes.closeFile(), l.changes.closeFile())
+}
+
+// Append copies record. isWrite selects the stream of new versions.
+func (l *Log) Append(record *auditpb.Record, isWrite bool) {
+	if l == nil {
+		return
+	}
+	s, size := &l.changes, record.SizeVT()
+	if isWrite {
+		s = &l.writes
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.buffer) >= maxBufferBytes {
+		s.droppedCount++
+		return
+	}
+	if len(s.buffer) == 0 {
+		wait.Notify(l.isDirty)
+	}
+	buffer := slices.Grow(binary.AppendUvarint(s.buffer, uint64(size)), size)
+	s.buffer = buffer[:len(buffer)+size]
+	_, _ = record.MarshalToSizedBufferVT(s.buffer) // A Record has no field whose encoding can fail.
+}
+
+func (l *Log) runFlushes(ctx context.Context) {
+	for hasFailed := false; ; {
+		select {
+		case <-l.isDirty:
+		case <-ctx.Done():
+			return
+		}
+		wait.Pause(ctx, flushInterval)
+		err := l.flush()
+		if err != nil && !hasFailed {
+			l.logger.Error("the audit log is not being written", "error", err)
+		}
+		hasFailed = err != nil
+	}
+}
+
+func (l *Log) flush() error {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	return errors.Join(l.flushStream(&l.changes), l.flushStream(&l.writes))
+}
+
+// flushStream keeps the records after an error, for another file.
+func (l *Log) flushStream(s *stream) error {
+	s.mutex.Lock()
+	records, droppedCount := s.buffer, s.droppedCount
+	s.buffer, s.spare, s.droppedCount = s.spare[:0], nil, 0
+	s.mutex.Unlock()
+	if droppedCount > 0 {
+		l.logger.Error("records of the audit log were dropped", "record_count", droppedCount)
+	}
+	err := l.writeFrame(s, records)
+	if err == nil {
+		s.spare = records
+		return nil
+	}
+	s.mutex.Lock()
+	s.buffer = append(records, s.buffer...)
+	s.mutex.Unlock()
+	wait.Notify(l.isDirty)
+	return errors.Join(err, s.closeFile())
+}
+
+func (l *Log) writeFrame(s *stream, records []byte) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if s.file == nil || s.fileBytes >= min(l.streamBytes/filesPerStream, maxFileBytes) {
+		if err := l.startFile(s); err != nil {
+			return err
+		}
+	}
+	s.frame = l.encoder.EncodeAll(records, s.frame[:0])
+	count, err := s.file.Write(s.frame)
+	if s.fileBytes += int64(count); err != nil && s.fileBytes == 0 {
+		_ = os.Remove(s.file.Name()) // A full disk must not collect an empty file for each attempt.
+	}
+	return err
+}
+
+func (s *stream) closeFile() (err error) {
+	if s.file != nil {
+		err = errors.Join(s.file.Sync(), s.file.Close())
+	}
+	s.file, s.fileBytes = nil, 0
+	return err
+}
+
+// listFiles returns a stream's files, newest first.
+func (l *Log) listFiles(s *stream) (files []os.FileInfo, err error) {
+	entries, err := os.ReadDir(l.directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range slices.Backward(entries) {
+		if strings.HasPrefix(entry.Name(), s.name+"-") && strings.HasSuffix(entry.Name(), fileSuffix) {
+			if info, err := entry.Info(); err == nil { // It may have been removed since.
+				files = append(files, info)
+			}
+		}
+	}
+	return files, err
+}
+
+// startFile also removes the files beyond the stream's capacity.
+func (l *Log) startFile(s *stream) error {
+	if err := errors.Join(s.closeFile(), os.MkdirAll(l.directory, 0o700)); err != nil {
+		return err
+	}
+	files, err := l.listFiles(s)
+	var totalBytes int64
+	for _, file := range files {
+		if totalBytes += file.Size(); totalBytes > l.streamBytes {
+			err = errors.Join(err, os.Remove(filepath.Join(l.directory, file.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%s-%020d%s", s.name, time.Now().UnixNano(), fileSuffix)
+	s.file, err = os.OpenFile(filepath.Join(l.directory, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	return err
+}

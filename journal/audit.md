@@ -1,0 +1,27 @@
+# The audit log
+
+## Problem
+
+Nobody could find who had deleted or replaced an object. `--access-log` is off by default, omits the keys of DeleteObjects, and is spread over the gateways' logs.
+The write path has no room for another row, call or sync.
+
+## Options
+
+All reasoned; the last was built.
+
+| Option | Cost to a write | Weakness |
+| --- | --- | --- |
+| A row in the shard for each delete and overwrite | A row on five replicas, its compaction and its expiry | Exact and replicated, but it adds to the work that limits writes, and a mutation does not carry its user. |
+| The shard tells the gateway that a write replaced a version | A value in the reply, and a lookup for staged writes, which are confirmed before they execute | Saves only log space. |
+| Batches of records as objects in a system bucket | One write each second for each gateway | Replicated, but the log stops when the cluster does, and needs expiry and a hidden bucket. |
+| A file on each gateway | A copy into a buffer | A gateway's lost disk takes its records with it. |
+
+The gateway does not know whether a PUT replaced anything, so it records every write. That also shows who wrote the replaced version. At 10,000 writes a second one shared
+capacity would then push deletions out within hours, so writes and other changes have half of it each.
+
+A lookup scans the compressed files of all gateways. An index would cost every write for the sake of a rare command.
+A gateway that does not answer makes the command fail after it has printed the rest, so an incomplete answer never looks complete.
+
+## Cost
+
+COST
