@@ -48,3 +48,22 @@ type RestorePlan struct {
 	// Uploads names the groups that continue from the backup, and the node that must receive each.
 	Uploads []BackupGroup `json:"uploads"`
 }
+
+// SalvageRequest copies one page of a node's kept copies into Bucket. Cursor is empty, or the Next of a report.
+type SalvageRequest struct {
+	Bucket string `json:"bucket"`
+	Node   string `json:"node"`
+	Cursor string `json:"cursor,omitempty"`
+	// SinceMilliseconds is the Unix time from which the audit logs are searched for names.
+	SinceMilliseconds int64 `json:"since_ms,omitempty"`
+}
+
+// SalvageReport describes one page. Next is empty after the node's last one.
+type SalvageReport struct {
+	CopyCount    int64  `json:"copy_count"`
+	CreatedCount int64  `json:"created_count"`
+	DamagedCount int64  `json:"damaged_count"`
+	Next         string `json:"next,omitempty"`
+	// Warnings say why names may be missing.
+	Warnings []string `json:"warnings,omitempty"`
+}

@@ -525,6 +525,15 @@ paths:
       responses:
         "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/AuditReport"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /admin/salvage:
+    post:
+      summary: Make objects of one page of a node's copies that a restore has left without a record (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SalvageRequest"}}}
+      responses:
+        "200": {description: The page's counts., content: {application/json: {schema: {$ref: "#/components/schemas/SalvageReport"}}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     SignatureV4:
@@ -1064,6 +1073,7 @@ components:
         status: {type: integer}
         size: {type: integer}
         detail: {type: string}
+        checksum: {type: string}
         request_id: {type: string}
         address: {type: string}
         gateway: {type: string}
@@ -1097,3 +1107,18 @@ components:
       type: object
       properties:
         users: {type: array, items: {$ref: "#/components/schemas/CPUUsage"}}
+    SalvageRequest:
+      type: object
+      properties:
+        bucket: {type: string}
+        node: {type: string}
+        cursor: {type: string, description: The field next of the previous report.}
+        since_ms: {type: integer, description: The Unix time from which the audit logs are searched for names.}
+    SalvageReport:
+      type: object
+      properties:
+        copy_count: {type: integer}
+        created_count: {type: integer}
+        damaged_count: {type: integer}
+        next: {type: string, description: Absent after the node's last page.}
+        warnings: {type: array, items: {type: string}}

@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,8 @@ const (
 	manifestFormat   = 1
 	// maxConcurrentUploads bounds the groups that a restore sends at once.
 	maxConcurrentUploads = 8
+	// salvageHoldTime covers a copy of the largest object.
+	salvageHoldTime = 24 * time.Hour
 )
 
 type manifest struct {
@@ -204,4 +207,9 @@ func (c *Client) uploadGroup(ctx context.Context, backupID string, group api.Bac
 		}
 	}
 	return nil
+}
+
+// SalvageCopies makes objects of one page of the copies that a restore has left without a record. It requires an administrator.
+func (c *Client) SalvageCopies(ctx context.Context, page api.SalvageRequest) (*api.SalvageReport, error) {
+	return callAPI[api.SalvageReport](ctx, c, request{method: http.MethodPost, path: "admin/salvage", holdTime: salvageHoldTime}, page)
 }

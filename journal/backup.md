@@ -36,6 +36,15 @@ with itself as the only voter, and restarts on it. Marks, kept copies and the ju
 - **A newer replica wins over the backup**, by index within an epoch. Terms would be wrong: a group that was rolled back can have elected higher ones.
 - **The plan waits for the replicas' verdict.** Just after a start, some groups know of their loss and others do not yet, and a plan made then would restore a part.
 
+## Salvage
+
+The plan was a header in each copy with its bucket and key. It was not built. It changes three stored layouts (segment records, block files and manifests), and must pass through uploads,
+repair, composition and compaction, all on the write path. The audit log already has each write's key, size and CRC-64, and a copy knows the last two, also after a repair has changed its ID.
+So salvage joins the two, at no further cost to a write. What headers would add: names for jobs' outputs, and names that survive the loss of a gateway's disk.
+
+Salvage copies bytes instead of linking the kept copies, because the restored shard has already decided, or will decide, that their write IDs can never be referenced.
+All objects go to one bucket that the operator names: the original bucket may be gone, or its name may now belong to another user.
+
 ## Not covered
 
 A backup does not retain bytes. A copy that was deleted or moved after it is not where its record says, and fsck reports it. The time of a backup and restore of a full shard was not measured.

@@ -127,6 +127,13 @@ func (s *Store) ReadSmall(id *blobpb.WriteID, buffer []byte) ([]byte, error) {
 	return o.data, nil
 }
 
+// ReadChecksum returns the checksum with which a copy was stored.
+func (s *Store) ReadChecksum(id *blobpb.WriteID) (uint64, error) {
+	o, err := s.open(makeKey(id))
+	defer o.release()
+	return o.checksum, err
+}
+
 // findIntactEntry returns the entry of k unless it is recorded as corrupt.
 func (s *Store) findIntactEntry(k key) (entry, error) {
 	s.mutex.RLock()

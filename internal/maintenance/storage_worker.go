@@ -58,6 +58,7 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	sweepMethod.Handle(member.GetTransport(), func(ctx context.Context, _ rpc.NodeID, request *maintenancepb.SweepRequest) (*maintenancepb.SweepResponse, error) {
 		return w.sweepStore(ctx, request.DeleteKept)
 	})
+	ListKeptMethod.Handle(member.GetTransport(), w.listKeptBlobs)
 	deleteGarbageMethod.Handle(member.GetTransport(), w.deleteGarbage)
 	if !s.config.Disabled {
 		store.TakeNewCopies() // The first reconciliation covers the earlier ones.

@@ -1,12 +1,15 @@
 package topology
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -121,4 +124,46 @@ func TestRestoreVerifiesTheBackupAndReplacesIntactGroupsOnlyWithConsent(t *testi
 	f.requireObjects(f.West)
 	_, _, err = f.West.GetObject(ctx, topologyBucket, "later")
 	require.ErrorContains(t, err, "NoSuchKey")
+}
+
+func TestSalvageRecoversTheWritesAfterTheBackup(t *testing.T) {
+	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
+	directory := t.TempDir()
+	f.runAdmin("backup", directory)
+	named := map[string][]byte{"small": harness.GenerateBytes(101, 5000), "nested/large": harness.GenerateBytes(102, 3<<20), "object-3": []byte("replaced")}
+	harness.PutObjects(t, f.East, named)
+	// The records of this write are lost with the gateways' disks.
+	unnamed := harness.GenerateBytes(103, 7000)
+	harness.PutObjects(t, f.West, map[string][]byte{"forgotten": unnamed})
+	westGateways := []string{"west-gateway-1", "west-gateway-2"}
+	require.NoError(t, f.Kill(ctx, westGateways...))
+	for _, name := range westGateways {
+		require.NoError(t, os.RemoveAll(f.GetDataDirectory(name)))
+	}
+	require.NoError(t, f.Start(ctx, westGateways...))
+	f.destroyMetadata(false)
+	f.runAdmin("restore", directory)
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assertFiveVoters(t, status)
+		assert.False(t, slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return !node.Live }))
+	})
+
+	require.NoError(t, f.East.CreateBucket(ctx, "salvage"))
+	f.runAdmin("salvage", "s3://salvage")
+	require.NotRegexp(t, "[1-9] new objects", f.runAdmin("salvage", "s3://salvage"))
+	_, err := f.East.DeleteKeptCopies(ctx)
+	require.NoError(t, err)
+	salvaged := map[string][]byte{}
+	for entry, err := range f.East.ListObjects(ctx, "salvage", client.ListOptions{}) {
+		require.NoError(t, err)
+		name, _, _ := strings.Cut(strings.TrimPrefix(entry.Key, "lost+found/"+topologyBucket+"/"), "~")
+		if strings.HasPrefix(name, "lost+found/_unnamed/") {
+			name = "unnamed"
+		}
+		require.NotContains(t, salvaged, name)
+		salvaged[name], _, err = f.West.GetObject(ctx, "salvage", entry.Key)
+		require.NoError(t, err)
+	}
+	named["unnamed"] = unnamed
+	require.True(t, maps.EqualFunc(named, salvaged, bytes.Equal), "salvaged %q", slices.Sorted(maps.Keys(salvaged)))
 }

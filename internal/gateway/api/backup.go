@@ -17,6 +17,7 @@ func (h *handler) listBackupRoutes() []route {
 		{"GET", backupChunksPath, accessAdministrator, withReply(h.readBackupChunk)},
 		{"POST", backupChunksPath, accessAdministrator, withBody(maxSpecBytes, h.writeRestoreChunk)},
 		{"POST", "admin/restore/backup", accessAdministrator, withBody(maxBodyBytes, h.restoreBackup)},
+		{"POST", "admin/salvage", accessAdministrator, withBody(maxBodyBytes, h.salvagePage)},
 	}
 }
 

@@ -336,6 +336,68 @@ func (x *Clock) GetUnixMs() int64 {
 	return 0
 }
 
+// KeptPage lists kept copies that no record references, each as a blob with one copy.
+type KeptPage struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Blobs        []*blobpb.Blob         `protobuf:"bytes,1,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	DamagedCount int64                  `protobuf:"varint,2,opt,name=damaged_count,json=damagedCount,proto3" json:"damaged_count,omitempty"`
+	// The request for the next page, if there is one.
+	Next          *blobpb.WriteID `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptPage) Reset() {
+	*x = KeptPage{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptPage) ProtoMessage() {}
+
+func (x *KeptPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptPage.ProtoReflect.Descriptor instead.
+func (*KeptPage) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeptPage) GetBlobs() []*blobpb.Blob {
+	if x != nil {
+		return x.Blobs
+	}
+	return nil
+}
+
+func (x *KeptPage) GetDamagedCount() int64 {
+	if x != nil {
+		return x.DamagedCount
+	}
+	return 0
+}
+
+func (x *KeptPage) GetNext() *blobpb.WriteID {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 var File_internal_maintenance_maintenancepb_maintenance_proto protoreflect.FileDescriptor
 
 const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
@@ -360,7 +422,11 @@ const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"kept_count\x18\x02 \x01(\x03R\tkeptCount\" \n" +
 	"\x05Clock\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMsBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\x82\x01\n" +
+	"\bKeptPage\x12'\n" +
+	"\x05blobs\x18\x01 \x03(\v2\x11.mobula.blob.BlobR\x05blobs\x12#\n" +
+	"\rdamaged_count\x18\x02 \x01(\x03R\fdamagedCount\x12(\n" +
+	"\x04next\x18\x03 \x01(\v2\x14.mobula.blob.WriteIDR\x04nextBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
 
 var (
 	file_internal_maintenance_maintenancepb_maintenance_proto_rawDescOnce sync.Once
@@ -374,7 +440,7 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP() []b
 	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescData
 }
 
-var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
 	(*MarkState)(nil),        // 0: mobula.maintenance.MarkState
 	(*GarbageRequest)(nil),   // 1: mobula.maintenance.GarbageRequest
@@ -382,18 +448,22 @@ var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
 	(*WriterList)(nil),       // 3: mobula.maintenance.WriterList
 	(*SweepResponse)(nil),    // 4: mobula.maintenance.SweepResponse
 	(*Clock)(nil),            // 5: mobula.maintenance.Clock
-	(*consensuspb.Mark)(nil), // 6: mobula.consensus.Mark
-	(*blobpb.WriteID)(nil),   // 7: mobula.blob.WriteID
+	(*KeptPage)(nil),         // 6: mobula.maintenance.KeptPage
+	(*consensuspb.Mark)(nil), // 7: mobula.consensus.Mark
+	(*blobpb.WriteID)(nil),   // 8: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),      // 9: mobula.blob.Blob
 }
 var file_internal_maintenance_maintenancepb_maintenance_proto_depIdxs = []int32{
-	6, // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
-	7, // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
-	7, // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
+	8, // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
+	8, // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
+	9, // 3: mobula.maintenance.KeptPage.blobs:type_name -> mobula.blob.Blob
+	8, // 4: mobula.maintenance.KeptPage.next:type_name -> mobula.blob.WriteID
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_maintenancepb_maintenance_proto_init() }
@@ -407,7 +477,7 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc), len(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,12 +154,14 @@ func (x *Record) GetChecksum() uint64 {
 
 // Query selects the records of one key or prefix. Without a bucket, it selects those that have no key.
 type Query struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	IsPrefix      bool                   `protobuf:"varint,3,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
-	SinceUnixMs   int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Bucket      string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key         string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	IsPrefix    bool                   `protobuf:"varint,3,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
+	SinceUnixMs int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	Limit       uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the query selects the writes with one of these checksums instead. Sorted.
+	Checksums     []uint64 `protobuf:"fixed64,6,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Query) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *Query) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
 }
 
 type Matches struct {
@@ -309,13 +318,14 @@ const file_internal_gateway_audit_auditpb_audit_proto_rawDesc = "" +
 	"\x06detail\x18\t \x01(\tR\x06detail\x12\x12\n" +
 	"\x04size\x18\n" +
 	" \x01(\x03R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\x06R\bchecksum\"\x88\x01\n" +
+	"\bchecksum\x18\v \x01(\x06R\bchecksum\"\xa6\x01\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tis_prefix\x18\x03 \x01(\bR\bisPrefix\x12\"\n" +
 	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"x\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
+	"\tchecksums\x18\x06 \x03(\x06R\tchecksums\"x\n" +
 	"\aMatches\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.mobula.audit.RecordR\arecords\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12\x1a\n" +
