@@ -17,11 +17,21 @@ All reasoned; the last was built.
 | A file on each gateway | A copy into a buffer | A gateway's lost disk takes its records with it. |
 
 The gateway does not know whether a PUT replaced anything, so it records every write. That also shows who wrote the replaced version. At 10,000 writes a second one shared
-capacity would then push deletions out within hours, so writes and other changes have half of it each.
+capacity would then push deletions out within a few hours, so writes and other changes have half of it each.
 
 A lookup scans the compressed files of all gateways. An index would cost every write for the sake of a rare command.
 A gateway that does not answer makes the command fail after it has printed the rest, so an incomplete answer never looks complete.
 
 ## Cost
 
-COST
+`go test -bench Append ./internal/gateway/audit` on four reserved cores: 470 to 640 ns and 25.8 bytes of disk for a record, including compression and the write, with no allocation.
+
+`mobula bench write --size 4096 --rate 2000 --duration 5s --costs`, with the whole cluster on those four cores, alternating with the commit before:
+
+| For each write | Before | With the log |
+| --- | --- | --- |
+| Gateway CPU, µs | 386, 375, 361 | 374, 368, 371 |
+| Database rows | 24.0, 23.8, 23.9 | 24.1, 24.0, 23.7 |
+| p99, ms | 331, 251, 87 | 162, 144, 120 |
+
+The cost is below the spread of the runs. The latencies say nothing: the disk was shared with other work. A file is synced only when it is closed, once in 650,000 records. A lookup over a full log was not timed.

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// DefaultCapacityBytes holds about a hundred million records.
+	// DefaultCapacityBytes holds about 80 million records in each stream.
 	DefaultCapacityBytes = 4 << 30
 	// flushInterval is the most that a killed process loses.
 	flushInterval = 250 * time.Millisecond
