@@ -144,7 +144,7 @@ func TestEveryOperationForEveryPrincipal(t *testing.T) {
 	for name, principal := range principals {
 		listing, err := principal.east.ListBuckets(owner.ctx, &awss3.ListBucketsInput{})
 		require.NoError(t, err)
-		assert.Equal(t, name != "no-grant" && name != "administrator", len(listing.Buckets) == 1, name)
+		assert.Equal(t, name != "no-grant", len(listing.Buckets) == 1, name)
 		for key, allowed := range map[string][]string{"in/source": grantees, "in2/source": readers, "in2/absent": readers} {
 			_, err = principal.connectAPI().StatRecord(owner.ctx, bucket, key)
 			assert.Equal(t, !slices.Contains(allowed, name), client.GetErrorCode(err) == api.CodeAccessDenied, "%s: stat %s: %v", name, key, err)
