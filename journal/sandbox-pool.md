@@ -34,3 +34,6 @@ The turn only breaks ties: users' shares and jobs' running tasks come first, so 
 | --- | --- | --- | --- |
 | Version 1 | 19 s | 165 s | 6,167 |
 | With turns | 16 s | 13 s | 144 |
+
+A job of 10 inputs behind another user's 100 ms tasks did not suffer: on an idle 32-vCPU guest, alternately, its p50 was 236, 192 and 189 ms with version 1
+and 134, 124 and 126 ms at commit 0e51a01, which has many other changes too.
