@@ -146,8 +146,8 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 	if l.queuedPackets.Load() >= maxQueuedPackets {
 		return
 	}
-	if packet.Congested {
-		l.host.gate.RecordPeerCongestion()
+	if packet.QueueDelayMs > 0 {
+		l.host.gate.RecordPeerDelay(time.Duration(packet.QueueDelayMs) * time.Millisecond)
 	}
 	l.queuedPackets.Add(1)
 	l.pacedEvents.Push(func() {
@@ -187,7 +187,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.envelope.RecoveryEpoch = p.replica.getEpoch()
 		p.sealEnvelope()
 	}
-	box.packet.Congested = l.host.gate.IsCongested()
+	box.packet.QueueDelayMs = uint32(l.host.gate.GetQueueDelay().Milliseconds())
 	// Raft, proposals, reads and surveys all recover from a lost packet.
 	packetCount.Add(1)
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)

@@ -24,8 +24,6 @@ var (
 
 // Gate admits the work of one host. It is safe for concurrent use.
 type Gate struct {
-	maxQueueDelay time.Duration
-
 	mutex sync.Mutex
 	controller
 	intervalEnd time.Time
@@ -54,7 +52,8 @@ type waiter struct {
 // NewGate returns a gate that delays nothing until writes queue for maxQueueDelay. Zero selects the default.
 func NewGate(maxQueueDelay time.Duration) *Gate {
 	now := time.Now()
-	return &Gate{maxQueueDelay: cmp.Or(maxQueueDelay, DefaultMaxQueueDelay), controller: controller{rate: maxRate}, intervalEnd: now, balanceTime: now}
+	idle := background{maxQueueDelay: cmp.Or(maxQueueDelay, DefaultMaxQueueDelay)}
+	return &Gate{controller: controller{rate: maxRate, background: idle}, intervalEnd: now, balanceTime: now}
 }
 
 // advanceTime ends the elapsed intervals and adds their credit. The caller holds mutex.
@@ -62,7 +61,7 @@ func (g *Gate) advanceTime() (now time.Time) {
 	now = time.Now()
 	if elapsed := now.Sub(g.intervalEnd); elapsed >= 0 {
 		for range min(1+elapsed/controlInterval, maxIdleIntervalCount) {
-			if g.endInterval(); g.isCongested {
+			if g.endInterval(); g.clearCount == 0 {
 				congestedMicroseconds.Add(controlInterval.Microseconds())
 			}
 		}
@@ -80,25 +79,23 @@ func (g *Gate) RecordWrite(baseline *Baseline, latency time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.lastBaseline = baseline.addSample(g.advanceTime(), latency)
-	if g.sampleCount++; latency-g.lastBaseline > g.maxQueueDelay {
-		g.slowCount++
-	}
+	g.own.samples = append(g.own.samples, latency-g.lastBaseline)
 }
 
-// IsCongested reports whether this host's writes queue. Its peers pass that to RecordPeerCongestion, because their work loads it too.
-func (g *Gate) IsCongested() bool {
+// GetQueueDelay returns how long this host's writes queue. Its peers pass that to RecordPeerDelay, because their work loads it too.
+func (g *Gate) GetQueueDelay() time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.advanceTime()
-	return g.isCongested
+	return g.own.delay
 }
 
-// RecordPeerCongestion reports that a host with replicas of the same groups is congested.
-func (g *Gate) RecordPeerCongestion() {
+// RecordPeerDelay reports the delay of a host with replicas of the same groups.
+func (g *Gate) RecordPeerDelay(delay time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.advanceTime()
-	g.isPeerCongested = true
+	g.peerDelay = max(g.peerDelay, delay)
 }
 
 // Acquire returns once work may start, and Release must then follow. It fails only if ctx ends.
@@ -139,7 +136,7 @@ func (g *Gate) Release(work Work) {
 }
 
 func (g *Gate) hasCredit(class Class) bool {
-	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < g.rate*(g.lastBaseline+g.maxQueueDelay).Seconds())
+	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < g.rate*(g.lastBaseline+g.background.getLimit()).Seconds())
 }
 
 // chargeCost limits a debt to what minRate repays within MaxWait.

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -135,6 +136,30 @@ func TestShortStallsDoNotSlowJob(t *testing.T) {
 	})
 }
 
+func TestDelayThatJobDoesNotCauseDoesNotSlowIt(t *testing.T) {
+	// A delay that begins with the job cannot be told from its own until the rate has fallen.
+	for idleDuration, minShare := range map[time.Duration]float64{10 * time.Second: 0.9, 0: 0.3} {
+		synctest.Test(t, func(t *testing.T) {
+			host := newTestHost()
+			_, expected := host.runLoad(t, 10*time.Second, 0.1, map[Class]int{Job: 4})
+			host = newTestHost()
+			ctx, cancel := context.WithCancel(t.Context())
+			var peer sync.WaitGroup
+			peer.Go(func() {
+				for random := rand.New(rand.NewPCG(1, 0)); ctx.Err() == nil; time.Sleep(2 * controlInterval) {
+					host.gate.RecordPeerDelay(10*time.Millisecond + time.Duration(random.ExpFloat64()*float64(15*time.Millisecond)))
+				}
+			})
+			host.runLoad(t, idleDuration+time.Second, 0.1, nil)
+			_, rates := host.runLoad(t, 20*time.Second, 0.1, map[Class]int{Job: 4})
+			cancel()
+			peer.Wait()
+			t.Logf("rate %d, and %d without a slow peer", rates[Job], expected[Job])
+			require.Greater(t, float64(rates[Job]), minShare*float64(expected[Job]))
+		})
+	}
+}
+
 func TestCongestionAtStartDoesNotSlowWholeJob(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newTestHost()
@@ -166,9 +191,9 @@ func TestLongerPathStopsCountingAsQueue(t *testing.T) {
 		host.runLoad(t, time.Second, 0.1, nil)
 		host.roundTrip = 5 * testRoundTrip
 		host.runLoad(t, baselineWindow/2, 0.1, nil)
-		require.True(t, host.gate.IsCongested())
+		require.Greater(t, host.gate.GetQueueDelay(), DefaultMaxQueueDelay)
 		host.runLoad(t, 2*baselineWindow, 0.1, nil)
-		require.False(t, host.gate.IsCongested())
+		require.Less(t, host.gate.GetQueueDelay(), time.Millisecond)
 	})
 }
 
@@ -176,7 +201,7 @@ func TestOrderOfWaitingWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(0)
 		for range 50 {
-			gate.RecordPeerCongestion()
+			gate.RecordPeerDelay(time.Second)
 			time.Sleep(controlInterval)
 		}
 		require.NoError(t, gate.Acquire(t.Context(), Work{Job, batchCost}))

@@ -27,8 +27,8 @@ const (
 type Packet struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
-	// The writes on the sender queue. See package credit.
-	Congested     bool `protobuf:"varint,50,opt,name=congested,proto3" json:"congested,omitempty"`
+	// How long the writes on the sender queue. See package credit.
+	QueueDelayMs  uint32 `protobuf:"varint,50,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,11 +70,11 @@ func (x *Packet) GetEnvelopes() []*Envelope {
 	return nil
 }
 
-func (x *Packet) GetCongested() bool {
+func (x *Packet) GetQueueDelayMs() uint32 {
 	if x != nil {
-		return x.Congested
+		return x.QueueDelayMs
 	}
-	return false
+	return 0
 }
 
 // Envelope goes from one replica to another replica of the same group.
@@ -1962,10 +1962,10 @@ var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescrip
 
 const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"`\n" +
+	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"h\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12\x1c\n" +
-	"\tcongested\x182 \x01(\bR\tcongested\"\xed\a\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12$\n" +
+	"\x0equeue_delay_ms\x182 \x01(\rR\fqueueDelayMs\"\xed\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +

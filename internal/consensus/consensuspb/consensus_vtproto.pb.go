@@ -50,13 +50,8 @@ func (m *Packet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Congested {
-		i--
-		if m.Congested {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.QueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMs))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1760,8 +1755,8 @@ func (m *Packet) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Congested {
-		n += 3
+	if m.QueueDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2495,9 +2490,9 @@ func (m *Packet) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
 			}
-			var v int
+			m.QueueDelayMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2507,12 +2502,11 @@ func (m *Packet) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.QueueDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Congested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6816,9 +6810,9 @@ func (m *Packet) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Congested", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
 			}
-			var v int
+			m.QueueDelayMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6828,12 +6822,11 @@ func (m *Packet) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.QueueDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Congested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
