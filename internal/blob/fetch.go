@@ -22,9 +22,6 @@ const (
 
 // The rank of a source is its distance plus its penalties. The lowest rank is read.
 const (
-	sameNodeRank = iota
-	sameSiteRank
-	otherSiteRank
 	slowPenalty    = 4
 	suspectPenalty = 8
 	failurePenalty = 16
@@ -32,29 +29,23 @@ const (
 
 // source is one reader's knowledge of one copy.
 type source struct {
-	copy         *blobpb.Copy
-	distanceRank int
-	lease        *heldLease
+	copy     *blobpb.Copy
+	distance rpc.Distance
+	lease    *heldLease
 	// isSlow is set by a hedge and cleared by the next reply, so a reader returns to the nearest copy.
 	isSlow, hasFailed, isReported atomic.Bool
 }
 
 func (c *Client) makeSources(blob *blobpb.Blob) []source {
-	self := c.transport.Self()
 	sources := make([]source, len(blob.Copies))
 	for i, stored := range blob.Copies {
-		sources[i].copy, sources[i].distanceRank = stored, otherSiteRank
-		if rpc.NodeID(stored.Node) == self.ID {
-			sources[i].distanceRank = sameNodeRank
-		} else if peer, _ := c.transport.GetPeer(rpc.NodeID(stored.Node)); peer.Site == self.Site {
-			sources[i].distanceRank = sameSiteRank
-		}
+		sources[i].copy, sources[i].distance = stored, c.transport.GetDistance(rpc.NodeID(stored.Node))
 	}
 	return sources
 }
 
 func (s *source) getRank(transport *rpc.Transport) int {
-	rank := s.distanceRank
+	rank := int(s.distance)
 	if s.isSlow.Load() {
 		rank += slowPenalty
 	}

@@ -32,7 +32,7 @@ func (p *routePlan) recordFailure(replica rpc.NodeID, code rpc.Code) time.Durati
 }
 
 func (p *routePlan) isLive(replica rpc.NodeID) bool {
-	return computeDistance(p.router.transport, replica) != distanceSuspect
+	return computeDistance(p.router.transport, replica) != rpc.Unavailable
 }
 
 func (p *routePlan) hasLiveAttempt() bool { return slices.ContainsFunc(p.inFlight, p.isLive) }

@@ -22,31 +22,19 @@ const (
 
 var retryCount = counter.Get("retries_and_hedges")
 
-// distance ranks replicas; lower is better.
-type distance uint8
-
+// The rank of a replica is its distance, unless it has one of these lower ones.
 const (
-	distancePreferred distance = iota
-	distanceHolder
-	distanceSelf
-	distanceSameSite
-	distanceOtherSite
-	distanceSuspect
+	rankPreferred   = -2
+	rankLeaseHolder = -1
 )
 
-func computeDistance(transport *rpc.Transport, node rpc.NodeID) distance {
-	self := transport.Self()
-	if node == self.ID {
-		return distanceSelf
+// computeDistance treats a suspect replica as unavailable.
+func computeDistance(transport *rpc.Transport, replica rpc.NodeID) rpc.Distance {
+	distance := transport.GetDistance(replica)
+	if distance != rpc.SameNode && transport.IsSuspect(replica) {
+		return rpc.Unavailable
 	}
-	switch peer, known := transport.GetPeer(node); {
-	case !known || transport.IsSuspect(node):
-		return distanceSuspect
-	case peer.Site == self.Site:
-		return distanceSameSite
-	default:
-		return distanceOtherSite
-	}
+	return distance
 }
 
 // Router chooses the replica for a client's request.
@@ -89,7 +77,7 @@ func (r *Router) chooseReplica(group GroupID, excluded []rpc.NodeID) rpc.NodeID 
 	if value, found := r.preferences.Load(group); found && time.Now().Before(value.(preference).expiry) {
 		preferred = value.(preference).replica
 	}
-	bestDistance := distanceSuspect + 1
+	bestRank := int(rpc.Unavailable) + 1
 	replicas, holder := r.getReplicas(group), r.getLeaseHolder(group)
 	for i := range replicas {
 		// The rotation spreads the groups over equally near replicas.
@@ -97,14 +85,15 @@ func (r *Router) chooseReplica(group GroupID, excluded []rpc.NodeID) rpc.NodeID 
 		if slices.Contains(excluded, replica) {
 			continue
 		}
-		replicaDistance := computeDistance(r.transport, replica)
-		if replica == preferred && replicaDistance != distanceSuspect {
-			replicaDistance = distancePreferred
-		} else if replica == holder && replicaDistance <= distanceSameSite {
-			replicaDistance = distanceHolder
+		distance := computeDistance(r.transport, replica)
+		rank := int(distance)
+		if replica == preferred && distance != rpc.Unavailable {
+			rank = rankPreferred
+		} else if replica == holder && distance <= rpc.SameSite {
+			rank = rankLeaseHolder
 		}
-		if replicaDistance < bestDistance {
-			best, bestDistance = replica, replicaDistance
+		if rank < bestRank {
+			best, bestRank = replica, rank
 		}
 	}
 	return best

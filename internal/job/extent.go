@@ -110,9 +110,9 @@ func CopyExtent(ctx context.Context, objects *object.Service, extent Extent, out
 
 // CopyExtentWithinSite is CopyExtent, but reads another site's copy only after those of this site have failed, however slow they are.
 func CopyExtentWithinSite(ctx context.Context, objects *object.Service, extent Extent, output io.Writer) error {
-	distances := nodeDistances{objects: objects, byNode: map[uint32]int{}}
+	distances := newNodeDistances(objects)
 	near := proto.CloneOf(extent.Blob)
-	near.Copies = slices.DeleteFunc(near.Copies, func(stored *blobpb.Copy) bool { return distances.getDistance(stored.Node) > siteDistance })
+	near.Copies = slices.DeleteFunc(near.Copies, func(stored *blobpb.Copy) bool { return distances.getDistance(stored.Node) > rpc.SameSite })
 	writer := &extentWriter{extent: &extent, output: output}
 	if len(near.Copies) > 0 && extent.Length > 0 {
 		if _ = writer.copyFrom(ctx, objects, near); writer.err != nil {
@@ -204,7 +204,7 @@ func writeExtent(ctx context.Context, objects *object.Service, extent Extent, da
 func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
 	defer close(b.fetched)
 	b.data = make([][]byte, len(b.extents))
-	distances := nodeDistances{objects: objects, byNode: map[uint32]int{}}
+	distances := newNodeDistances(objects)
 	type nodeRequest struct {
 		indexes []int
 		ranges  []blob.Range
@@ -253,31 +253,25 @@ func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
 	}
 }
 
-const siteDistance = 1
-
-// nodeDistances ranks nodes as sources of reads: this node, its site, other sites, and nodes that do not answer.
+// nodeDistances ranks nodes as sources of reads. It caches each distance, so that the order is stable when a node's liveness changes.
 type nodeDistances struct {
 	objects *object.Service
-	byNode  map[uint32]int
+	byNode  map[uint32]rpc.Distance
 }
 
-func (d nodeDistances) getDistance(node uint32) int {
-	distance, isKnown := d.byNode[node]
-	if isKnown {
-		return distance
+func newNodeDistances(objects *object.Service) nodeDistances {
+	return nodeDistances{objects: objects, byNode: map[uint32]rpc.Distance{}}
+}
+
+func (d nodeDistances) getDistance(node uint32) rpc.Distance {
+	distance, isCached := d.byNode[node]
+	if !isCached {
+		member := d.objects.Member
+		if distance = member.GetTransport().GetDistance(rpc.NodeID(node)); distance != rpc.SameNode && !member.IsLive(rpc.NodeID(node)) {
+			distance = rpc.Unavailable
+		}
+		d.byNode[node] = distance
 	}
-	member := d.objects.Member
-	switch self := member.GetTransport().Self(); {
-	case rpc.NodeID(node) == self.ID:
-		distance = 0
-	case !member.IsLive(rpc.NodeID(node)):
-		distance = 3
-	case member.GetMap().GetNode(rpc.NodeID(node)).GetSite() == self.Site:
-		distance = siteDistance
-	default:
-		distance = 2
-	}
-	d.byNode[node] = distance
 	return distance
 }
 

@@ -122,7 +122,7 @@ const maxShellNodeCount = 3
 
 // startShell tries the input's holders, the nearest first, and then another node.
 func (s *Service) startShell(ctx context.Context, request *jobpb.OpenShellRequest) (*api.ShellReference, error) {
-	member, distances := s.objects.Member, nodeDistances{objects: s.objects, byNode: map[uint32]int{}}
+	member, distances := s.objects.Member, newNodeDistances(s.objects)
 	nodes := slices.DeleteFunc(slices.Clone(member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)), func(node *clusterpb.Node) bool {
 		return CountSlots(node, request.Plan.Limits) == 0 || !member.IsLive(rpc.NodeID(node.Id))
 	})
@@ -133,7 +133,7 @@ func (s *Service) startShell(ctx context.Context, request *jobpb.OpenShellReques
 		return 1
 	}
 	slices.SortFunc(nodes, func(first, second *clusterpb.Node) int {
-		return cmp.Or(getRank(first)-getRank(second), distances.getDistance(first.Id)-distances.getDistance(second.Id))
+		return cmp.Or(getRank(first)-getRank(second), cmp.Compare(distances.getDistance(first.Id), distances.getDistance(second.Id)))
 	})
 	ctx, cancel := context.WithTimeout(ctx, ShellStartTimeout)
 	defer cancel()
