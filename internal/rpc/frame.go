@@ -50,8 +50,8 @@ func (*Empty) SizeVT() int { return 0 }
 // MarshalToSizedBufferVT writes nothing.
 func (*Empty) MarshalToSizedBufferVT([]byte) (int, error) { return 0, nil }
 
-// UnmarshalVTUnsafe ignores its input, as protobuf does with unknown fields.
-func (*Empty) UnmarshalVTUnsafe([]byte) error { return nil }
+// UnmarshalVT ignores its input, as protobuf does with unknown fields.
+func (*Empty) UnmarshalVT([]byte) error { return nil }
 
 // errorText is the payload of a failed response.
 type errorText string

@@ -17,13 +17,16 @@ type Message[T any] interface {
 	decodable
 }
 
-type decodable interface{ UnmarshalVTUnsafe([]byte) error }
+type decodable interface{ UnmarshalVT([]byte) error }
+
+// aliasingDecodable is a message that can be decoded without copying. scripts/generate lists the files that have them.
+type aliasingDecodable interface{ UnmarshalVTUnsafe([]byte) error }
 
 // methodNames detects two methods with the same ID during package initialization.
 var methodNames sync.Map
 
 // Method is a typed remote procedure over vtprotobuf messages. The strings and
-// bytes of a decoded message alias one buffer that belongs to the receiver.
+// bytes of a decoded message may alias one buffer that belongs to the receiver.
 // A call to the transport's own ID bypasses the network.
 type Method[Request, Response any] struct {
 	id    uint32
@@ -54,7 +57,13 @@ func (m *Method[Request, Response]) WithoutPings() *Method[Request, Response] {
 
 func decodeMessage[T any](payload []byte, methodName string) (*T, error) {
 	decoded := new(T)
-	if err := any(decoded).(decodable).UnmarshalVTUnsafe(payload); err != nil {
+	var err error
+	if aliasing, ok := any(decoded).(aliasingDecodable); ok {
+		err = aliasing.UnmarshalVTUnsafe(payload)
+	} else {
+		err = any(decoded).(decodable).UnmarshalVT(payload)
+	}
+	if err != nil {
 		return nil, Errorf(Internal, "decode message of %s: %w", methodName, err)
 	}
 	return decoded, nil

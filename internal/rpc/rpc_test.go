@@ -24,7 +24,7 @@ func (p *payload) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 	return copy(buffer, p.data), nil
 }
 
-func (p *payload) UnmarshalVTUnsafe(data []byte) error {
+func (p *payload) UnmarshalVT(data []byte) error {
 	p.data = data
 	return nil
 }
