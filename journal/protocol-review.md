@@ -59,10 +59,10 @@ The first was tested, and the others were traced in the code.
 
 ## Field failures
 
-Of the data-loss cases that need no garbage collection, stale reads (4), a forgetful witness (5), apply and
-snapshot crashes (6), create-only races (11) and failed syncs (13) already had tests. Two halves were missing, and
-passed when they were added: listings after a rejoin (10, `TestListingsAfterARejoinOmitDeletedKeys`), and no
-repeated task while writes are refused (12, `TestMetadataOutageExpiresNoTask`).
+Of the known ways to lose data that involve no garbage collection, five already had tests: stale reads, a witness that forgets entries,
+crashes during apply or a snapshot, races of create-only writes and failed syncs. Two tests were missing, and passed when they were
+added: listings after a rejoin (`TestListingsAfterARejoinOmitDeletedKeys`), and no repeated task while writes are refused
+(`TestMetadataOutageExpiresNoTask`).
 
 # Second review: the latency steps, maintenance and forced recovery
 
@@ -76,7 +76,7 @@ lookup or applies a rejected one. Each finding has a test that failed before its
 | --- | --- | --- |
 | A staged write's gateway and one of its nodes die. The other node has restarted and lacks its copy. | Only the dead node's removal decides that write, and the scan of its copies waited for the write. Its repair in that shard stopped at that page, and `node remove --force` failed every time. | `TestDeadNodeOfAnUndecidableStagedWriteCanBeRemoved` |
 | A storage node restarts, and a gateway first writes to it much later. | The gateway staged on the old incarnation, which cannot refuse. So a restart at any earlier time counted as the second fault above. | `TestGatewayStagesNoIncarnationThatIsKnownToHaveEnded` |
-| Every metadata node starts with an empty directory, and the gateways keep running. | A writer registered again with its low-water mark, so all its confirmed copies were orphans: 600 of 600 were deleted, despite the limit of 256. | `TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState` |
+| Every metadata node starts with an empty directory, and the gateways keep running. | A writer registered again with its low-water mark, so all its confirmed copies were orphans: 600 of 600 were deleted, despite the limit of 256. | Since replaced by the tests of [marks](lost-metadata.md) |
 | A site is lost, and a replica of the survivor is rolled back, or is down and newer than the chosen log's membership. | A forced removal could lose a confirmed write without a warning. | `TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites` |
 | A lease holder's machine reboots. | Its boot clock was below its last granted request, so its site had no lease for the rest of the term. Tests share one clock and had missed it. | `TestHolderRegainsLeaseAfterRebootResetsItsClock` |
 | A replica restarts with a pending write, and serves a scan's first page before its next entry. | It gave that write's index as the bound for later pages, which a lagging replica could answer without later confirmed writes. The test shows the missing index; the stale page was traced. | `TestLoadedIndexIsPublishedBeforeAnyFurtherEntry` |
@@ -125,7 +125,7 @@ A third model closed the gaps that the journal listed as open. Each has a test t
 | --- | --- | --- |
 | A surveyed peer restarts too ([restart rule](restart-rule.md)). | Its old reply completed the survey. | `TestSurveyDiscardsRepliesOfEndedIncarnations` |
 | A replica learns a peer's incarnations in reverse order. | It passed on only the old one. | `TestOlderIncarnationDoesNotHideARestart` |
-| Every metadata node starts empty. | 6 of 6 copies were deleted. | `TestCopiesOfARunningWriterAreKeptByAShardThatLostItsState` |
+| Every metadata node starts empty. | 6 of 6 copies were deleted. | Since replaced by the tests of [marks](lost-metadata.md) |
 | A site is silent, a write is finalized unverified, and its node is lost. | The key was unreadable. | `TestUnverifiedWriteSurvivesTheLossOfItsNode`, `TestWriteWithOneCopyDoesNotReplaceItsPredecessor` |
 | A submission is resent after its bucket was deleted, or a retry after its first job was removed. | An error, although the job had started. | `testToken`, `testFailureAndRetry` |
 | PutBucketVersioning fails between the map and the fence. | The state read Enabled, and a stale gateway destroyed the old version. | `TestReportedVersioningIsInForce` |

@@ -218,17 +218,17 @@ func (r *replica) rankVoters() []rpc.NodeID {
 
 // balanceLeadership transfers leadership to a preferred replica, or to any if this one is unfit.
 func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
-	now, isFit := r.loop.now, r.canLead()
-	if r.isTransferring || isFit && now < r.nextTransferTime {
+	now, isEligible := r.loop.now, r.canLead()
+	if r.isTransferring || isEligible && now < r.nextTransferTime {
 		return
 	}
 	// A leader that only lags is selective too: under a general overload, a transfer would help nothing.
 	isSelective := r.isMakingProgress() && slices.Contains(r.loop.dataSites, r.getSite(r.self))
 	for _, id := range r.rankVoters() {
-		if id == r.self && isFit {
+		if id == r.self && isEligible {
 			return
 		}
-		if !isCaughtUp(id) || isSelective && (now-r.peers[id].eligibleSince < rebalanceDelay || !isFit && !slices.Contains(r.loop.dataSites, r.getSite(id))) {
+		if !isCaughtUp(id) || isSelective && (now-r.peers[id].eligibleSince < rebalanceDelay || !isEligible && !slices.Contains(r.loop.dataSites, r.getSite(id))) {
 			continue
 		}
 		if now > r.nextTransferTime+2*r.transferBackoff {
@@ -236,7 +236,7 @@ func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
 		}
 		r.transferBackoff = min(max(2*r.transferBackoff, minTransferBackoff), maxTransferBackoff)
 		r.nextTransferTime = now + r.transferBackoff
-		r.group.logger.Info("transferring leadership", "target", id, "can_lead", isFit)
+		r.group.logger.Info("transferring leadership", "target", id, "can_lead", isEligible)
 		r.node.TransferLeader(uint64(id))
 		r.observeLeader()
 		return

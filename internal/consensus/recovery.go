@@ -99,7 +99,7 @@ func (s survey) evaluate(self rpc.NodeID, own *consensuspb.SurveyReply, desiredV
 }
 
 func (s survey) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs bool) surveyProgress {
-	peerCount, replyCount, vouchingCount := 0, 0, 0
+	peerCount, replyCount, countedReplyCount := 0, 0, 0
 	for _, voter := range voters {
 		if rpc.NodeID(voter) == self {
 			continue
@@ -108,7 +108,7 @@ func (s survey) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs 
 		if reply := s[rpc.NodeID(voter)]; reply != nil {
 			replyCount++
 			if countEmptyLogs || getLastEntry(reply) != initialEntry {
-				vouchingCount++
+				countedReplyCount++
 			}
 		}
 	}
@@ -117,7 +117,7 @@ func (s survey) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs 
 	switch {
 	case replyCount == peerCount:
 		return surveyComplete
-	case peerCount-vouchingCount < otherMemberCount:
+	case peerCount-countedReplyCount < otherMemberCount:
 		return surveySufficient
 	default:
 		return surveyInsufficient

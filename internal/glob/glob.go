@@ -61,10 +61,8 @@ type Keys interface {
 	ListKeys(prefix string) iter.Seq2[string, error]
 }
 
-// Expand returns a selection for each alternative of the pattern text, whatever keys exist.
-func Expand(text string) ([]Selection, error) { return Resolve(text, nil) }
-
-// Resolve is Expand, except that brackets and braces before the first wildcard are literal if keys has them.
+// Resolve returns a selection for each alternative of the pattern text. Brackets and braces before the first
+// wildcard are literal if keys, which may be nil, has them.
 func Resolve(text string, keys Keys) ([]Selection, error) {
 	text, err := escapeStoredPrefix(text, keys)
 	if err != nil {

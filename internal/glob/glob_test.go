@@ -85,7 +85,7 @@ func TestBracesExpandAsInBash(t *testing.T) {
 	output, err := exec.Command("bash", "-c", "echo "+strings.Join(texts, "\necho ")).Output()
 	require.NoError(t, err)
 	for index, text := range texts {
-		selections, err := Expand(text)
+		selections, err := Resolve(text, nil)
 		require.NoError(t, err)
 		var actual []string
 		for _, selection := range selections {

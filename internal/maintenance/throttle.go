@@ -31,6 +31,7 @@ func withTransferTimeout(ctx context.Context, size int64) (context.Context, cont
 }
 
 // pacer spaces operations to an average rate. An operation's cost delays the next one. It is safe for concurrent use.
+// Unlike rate.Limiter it accepts any cost, such as a copy of 5 TiB, starts the first operation at once, and takes the rate with each call.
 type pacer struct {
 	mutex    sync.Mutex
 	nextTime time.Time

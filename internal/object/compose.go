@@ -14,8 +14,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// maxConcurrentRehomes bounds the sources that one node fetches at a time.
-const maxConcurrentRehomes = 4
+// maxConcurrentRelocations bounds the sources that one node fetches at a time.
+const maxConcurrentRelocations = 4
 
 // composeBlob creates the concatenation of sources on the nodes that hold most of their bytes.
 // The error is Absent or Corrupt if a source is, for example because it has been collected.
@@ -60,7 +60,7 @@ func (c *copySet) composeOnNode(ctx context.Context, node rpc.NodeID, sources []
 		}
 	}
 	for checked := false; ; checked = true {
-		release, err := c.rehomeSources(ctx, node, sources, ids)
+		release, err := c.relocateSources(ctx, node, sources, ids)
 		defer release()
 		if err != nil {
 			return err
@@ -82,12 +82,12 @@ func (c *copySet) composeOnNode(ctx context.Context, node rpc.NodeID, sources []
 	}
 }
 
-// rehomeSources gives node a temporary copy of each source whose ID is nil, and fills that ID in.
-func (c *copySet) rehomeSources(ctx context.Context, node rpc.NodeID, sources []*blobpb.Blob, ids []*blobpb.WriteID) (release func(), err error) {
+// relocateSources gives node a temporary copy of each source whose ID is nil, and fills that ID in.
+func (c *copySet) relocateSources(ctx context.Context, node rpc.NodeID, sources []*blobpb.Blob, ids []*blobpb.WriteID) (release func(), err error) {
 	var temporaries []*blobpb.WriteID
 	var closeTickets []func()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRehomes)
+	group.SetLimit(maxConcurrentRelocations)
 	for index, source := range sources {
 		if ids[index] == nil {
 			ticket := c.service.Metadata.OpenTicket(c.ticket.ID.Shard)

@@ -15,8 +15,8 @@ const (
 	// assumedTransferRate, in bytes a second, is what one holder may spend on temporary copies.
 	assumedTransferRate = 100 << 20
 	declineBackoff      = 2 * time.Second
-	// Tasks below shortTaskDuration fill a node's whole window, since one for each slot would leave it idle between reports.
-	shortTaskDuration = 100 * time.Millisecond
+	// Tasks below fullWindowTaskDuration fill a node's whole window, since one for each slot would leave it idle between reports.
+	fullWindowTaskDuration = 100 * time.Millisecond
 )
 
 // estimateBacklog extrapolates how long n needs for its half of its pending tasks, at the rate that it has shown.

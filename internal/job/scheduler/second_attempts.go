@@ -82,8 +82,8 @@ func (m *machine) shareShortTasks() {
 			if len(t.attempts) > 1 {
 				remainingCount--
 			} else if index := slices.IndexFunc(t.holders, func(id rpc.NodeID) bool { return isHelper[id] }); index >= 0 && !a.isStarted && t.backoffCount == 0 {
-				if helper := m.getNode(t.holders[index]); helper.hasRoom() && (len(helper.attempts)+1 < remainingCount || len(helper.attempts) == 0 && m.now-a.since > queueTimeout) {
-					m.assignTask(t, helper)
+				if otherHolder := m.getNode(t.holders[index]); otherHolder.hasRoom() && (len(otherHolder.attempts)+1 < remainingCount || len(otherHolder.attempts) == 0 && m.now-a.since > queueTimeout) {
+					m.assignTask(t, otherHolder)
 					remainingCount--
 				}
 			}
@@ -92,5 +92,5 @@ func (m *machine) shareShortTasks() {
 }
 
 func (m *machine) hasShortTasks() bool {
-	return m.sampleDuration < time.Duration(m.sampleCount)*shortTaskDuration
+	return m.sampleDuration < time.Duration(m.sampleCount)*fullWindowTaskDuration
 }

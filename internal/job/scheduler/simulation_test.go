@@ -257,8 +257,8 @@ func (s *simulation) stepAgent(agent *simulatedAgent) {
 		agent.queued, agent.running = agent.queued[1:], append(agent.running, attempt)
 		response.StartedAttempts = append(response.StartedAttempts, attempt.assignment.Attempt)
 	}
-	hasNews := len(response.Outcomes)+len(response.StartedAttempts) > 0 && now-agent.heldSince >= max(s.minReportDelay, agent.reportDelay)
-	if agent.isHolding && (hasNews || len(agent.running) == 0 || now-agent.heldSince >= 500*time.Millisecond) {
+	hasUpdates := len(response.Outcomes)+len(response.StartedAttempts) > 0 && now-agent.heldSince >= max(s.minReportDelay, agent.reportDelay)
+	if agent.isHolding && (hasUpdates || len(agent.running) == 0 || now-agent.heldSince >= 500*time.Millisecond) {
 		response.Window, response.RunningCount = uint32(s.windowPerSlot*agent.slotCount), uint32(len(agent.running))
 		response.TaskIntervalUs = uint32(min(time.Hour, s.taskDuration*agent.slowdown/time.Duration(agent.slotCount)).Microseconds())
 		s.respond(agent, agent.session, response)

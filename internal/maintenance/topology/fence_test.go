@@ -16,7 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-func TestWriteUnderAStaleMapIsRehomedBeforeItCommits(t *testing.T) {
+func TestWriteUnderAStaleMapIsRelocatedBeforeItCommits(t *testing.T) {
 	const drained, remaining = "east-storage-1", "east-storage-2"
 	c := nodetest.New(t, nodetest.Options{})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

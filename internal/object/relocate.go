@@ -14,13 +14,13 @@ import (
 // of stored, it adds the copies that the current map requires, updates stored.Copies and proposes again.
 func (c *copySet) retryStalePlacement(ctx context.Context, err error, stored *blobpb.Blob, propose func(context.Context, *metadatapb.BucketRef) error) error {
 	for errors.Is(err, metadata.ErrStalePlacement) {
-		var rehomed *blobpb.Blob
+		var relocated *blobpb.Blob
 		// Replication takes time in proportion to the size, so it has no timeout.
-		if rehomed, err = c.replicateMissing(ctx, stored.Size, stored.Checksum); err != nil {
+		if relocated, err = c.replicateMissing(ctx, stored.Size, stored.Checksum); err != nil {
 			return err
 		}
 		// The earlier copies stay: a delivery from before the fence may have linked them.
-		stored.Copies, c.proposed = rehomed.Copies, slices.Concat(c.proposed, rehomed.Copies)
+		stored.Copies, c.proposed = relocated.Copies, slices.Concat(c.proposed, relocated.Copies)
 		err = c.service.WithBucket(ctx, c.bucket, propose)
 	}
 	return err
