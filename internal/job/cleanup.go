@@ -33,7 +33,7 @@ func needsPins(record *jobpb.Record, now time.Time) bool {
 }
 
 // isRetained reports whether the job has nothing to release before its pins expire. Schedulers
-// do not list such a job. ReleaseOrphanSnapshots reaches it through its snapshot.
+// do not list such a job. ReleaseAbandonedSnapshots reaches it through its snapshot.
 func isRetained(record *jobpb.Record) bool {
 	return !record.Removed && !record.PinsExpired &&
 		(record.State == jobpb.State_STATE_FAILED || record.State == jobpb.State_STATE_CANCELLED && record.IntermediatesDeleted)
@@ -135,10 +135,10 @@ func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Re
 	return err == nil, err
 }
 
-// ReleaseOrphanSnapshots releases the snapshots of submissions that were interrupted before they started a job, and
+// ReleaseAbandonedSnapshots releases the snapshots of submissions that were interrupted before they started a job, and
 // cleans up the jobs whose retention has ended. It considers the snapshots that isSelected accepts.
 // A slow submission is fenced first, by a rejected record under its job's ID.
-func ReleaseOrphanSnapshots(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(snapshotID string) bool) error {
+func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(snapshotID string) bool) error {
 	snapshots, err := records.ListSnapshots(ctx)
 	if err != nil {
 		return err

@@ -353,13 +353,13 @@ func testAbandonedSubmission(f *fixture) {
 		selectors := []*metadatapb.Selector{{Bucket: metadatapb.NewBucketRef(f.bucket)}}
 		snapshot, err := records.PinSnapshot(f.Context(), metadata.SnapshotRequest{ID: snapshotID, Selectors: selectors})
 		require.NoError(f, err)
-		orphan := &jobpb.Record{Plan: &jobpb.Plan{SnapshotId: snapshot.ID, SnapshotIndexes: snapshot.Indexes, Stages: []*jobpb.Stage{{}, {}}}}
+		abandoned := &jobpb.Record{Plan: &jobpb.Plan{SnapshotId: snapshot.ID, SnapshotIndexes: snapshot.Indexes, Stages: []*jobpb.Stage{{}, {}}}}
 		isSelected := func(candidate string) bool { return candidate == snapshotID || strings.HasPrefix(candidate, id) }
 		for hourCount := range time.Duration(2) {
-			require.True(f, f.isPinned(orphan))
-			require.NoError(f, job.ReleaseOrphanSnapshots(f.Context(), records, time.Now().Add(hourCount*time.Hour), isSelected))
+			require.True(f, f.isPinned(abandoned))
+			require.NoError(f, job.ReleaseAbandonedSnapshots(f.Context(), records, time.Now().Add(hourCount*time.Hour), isSelected))
 		}
-		require.False(f, f.isPinned(orphan))
+		require.False(f, f.isPinned(abandoned))
 	}
 	require.True(f, f.isPinned(f.getRecord(id)))
 	late := &jobpb.Record{Plan: &jobpb.Plan{Id: "abandoned"}, State: jobpb.State_STATE_RUNNING}
@@ -378,7 +378,7 @@ func testExpiryBySnapshot(f *fixture) {
 	require.Empty(f, active)
 	for _, dayCount := range []time.Duration{6, 8} {
 		require.True(f, f.isPinned(f.getRecord(id)) && f.hasIntermediates(id) && f.hasIntermediates(retryID))
-		require.NoError(f, job.ReleaseOrphanSnapshots(f.Context(), f.objects.Metadata, time.Now().Add(dayCount*24*time.Hour),
+		require.NoError(f, job.ReleaseAbandonedSnapshots(f.Context(), f.objects.Metadata, time.Now().Add(dayCount*24*time.Hour),
 			func(snapshotID string) bool { return strings.HasPrefix(snapshotID, id) }))
 	}
 	require.False(f, f.isPinned(f.getRecord(id)) || f.hasIntermediates(id) || f.hasIntermediates(retryID))

@@ -73,7 +73,7 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
 	record := newRecord(resolved.plan, digest, user.Name)
-	// After an error the job may have started, so the snapshot is left to ReleaseOrphanSnapshots.
+	// After an error the job may have started, so the snapshot is left to ReleaseAbandonedSnapshots.
 	if record, err = s.startJob(ctx, record); err != nil {
 		return "", err
 	}
@@ -155,7 +155,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	return err
 }
 
-// releaseSnapshot releases a snapshot that no job uses. If it fails, ReleaseOrphanSnapshots does so later.
+// releaseSnapshot releases a snapshot that no job uses. If it fails, ReleaseAbandonedSnapshots does so later.
 func (s *Service) releaseSnapshot(ctx context.Context, id string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()

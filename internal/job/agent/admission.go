@@ -33,41 +33,41 @@ func (j *jobState) getCharge(capacity Resources) Resources {
 
 func (j *jobState) isInTurn() bool { return time.Until(j.turnEnd) > 0 }
 
-// ledger accounts for a node's running tasks and decides which job starts the next one.
-type ledger struct {
+// allocator accounts for a node's running tasks and decides which job starts the next one.
+type allocator struct {
 	capacity, used Resources
 	usedByUser     map[uint64]Resources
-	// launchLimit bounds the young attempts of a paced job. Zero means no bound.
+	// launchLimit bounds the launch slots of a paced job. Zero means no bound.
 	launchLimit int
 	// startCount orders starts, so that equal shares alternate.
 	startCount uint64
 }
 
-func (l *ledger) acquire(j *jobState) Resources {
-	charge := j.getCharge(l.capacity)
-	l.used = l.used.add(charge)
-	l.usedByUser[j.plan.OwnerId] = l.usedByUser[j.plan.OwnerId].add(charge)
-	l.startCount++
-	j.runningCount, j.lastStart = j.runningCount+1, l.startCount
+func (a *allocator) acquire(j *jobState) Resources {
+	charge := j.getCharge(a.capacity)
+	a.used = a.used.add(charge)
+	a.usedByUser[j.plan.OwnerId] = a.usedByUser[j.plan.OwnerId].add(charge)
+	a.startCount++
+	j.runningCount, j.lastStart = j.runningCount+1, a.startCount
 	return charge
 }
 
-func (l *ledger) release(j *jobState, charge Resources) {
-	l.used = l.used.subtract(charge)
-	if l.usedByUser[j.plan.OwnerId] = l.usedByUser[j.plan.OwnerId].subtract(charge); l.usedByUser[j.plan.OwnerId] == (Resources{}) {
-		delete(l.usedByUser, j.plan.OwnerId)
+func (a *allocator) release(j *jobState, charge Resources) {
+	a.used = a.used.subtract(charge)
+	if a.usedByUser[j.plan.OwnerId] = a.usedByUser[j.plan.OwnerId].subtract(charge); a.usedByUser[j.plan.OwnerId] == (Resources{}) {
+		delete(a.usedByUser, j.plan.OwnerId)
 	}
 	j.runningCount--
 }
 
 // precedes orders jobs by their users' dominant shares, then by their own running tasks,
 // then by whether they are in their turn, then by their last start.
-func (l *ledger) precedes(first, second *jobState) bool {
+func (a *allocator) precedes(first, second *jobState) bool {
 	if second == nil {
 		return true
 	}
-	firstShare := l.usedByUser[first.plan.OwnerId].getDominantShare(l.capacity)
-	secondShare := l.usedByUser[second.plan.OwnerId].getDominantShare(l.capacity)
+	firstShare := a.usedByUser[first.plan.OwnerId].getDominantShare(a.capacity)
+	secondShare := a.usedByUser[second.plan.OwnerId].getDominantShare(a.capacity)
 	switch {
 	case firstShare != secondShare:
 		return firstShare < secondShare
@@ -83,29 +83,29 @@ func (l *ledger) precedes(first, second *jobState) bool {
 // chooseJob returns the job whose next task starts now, or nil. If the first job in fair order does not fit, others do
 // not overtake it, so that a large reservation cannot starve. The exception is the headroom: a job with the default
 // CPU limit and no running task may exceed the node's CPU capacity, and so starts behind long tasks.
-func (l *ledger) chooseJob(jobs map[string]*jobState) *jobState {
-	withHeadroom := l.capacity
-	withHeadroom.Millicores += max(minHeadroomMillicores, l.capacity.Millicores/4)
+func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
+	withHeadroom := a.capacity
+	withHeadroom.Millicores += max(minHeadroomMillicores, a.capacity.Millicores/4)
 	var first, firstInHeadroom *jobState
 	for _, j := range jobs {
-		if len(j.queue) == 0 || l.launchLimit > 0 && j.youngCount >= l.launchLimit && j.isPaced() {
+		if len(j.queue) == 0 || a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
 			continue
 		}
-		if l.precedes(j, first) {
+		if a.precedes(j, first) {
 			first = j
 		}
-		if j.runningCount == 0 && j.plan.Limits.GetMillicores() == 0 && l.used.add(j.getCharge(l.capacity)).fitsIn(withHeadroom) && l.precedes(j, firstInHeadroom) {
+		if j.runningCount == 0 && j.plan.Limits.GetMillicores() == 0 && a.used.add(j.getCharge(a.capacity)).fitsIn(withHeadroom) && a.precedes(j, firstInHeadroom) {
 			firstInHeadroom = j
 		}
 	}
-	if first != nil && l.used.add(first.getCharge(l.capacity)).fitsIn(l.capacity) {
+	if first != nil && a.used.add(first.getCharge(a.capacity)).fitsIn(a.capacity) {
 		return first
 	}
 	return firstInHeadroom
 }
 
 // hasSpareCapacity reports whether another task of j would wait for j's own tasks at most, and delay no other job.
-func (l *ledger) hasSpareCapacity(j *jobState, jobs map[string]*jobState) bool {
+func (a *allocator) hasSpareCapacity(j *jobState, jobs map[string]*jobState) bool {
 	othersRun := false
 	for _, other := range jobs {
 		if other != j && len(other.queue) > 0 {
@@ -113,5 +113,5 @@ func (l *ledger) hasSpareCapacity(j *jobState, jobs map[string]*jobState) bool {
 		}
 		othersRun = othersRun || other != j && other.shell == nil && other.runningCount > 0
 	}
-	return !othersRun || len(j.queue) == 0 && l.used.add(j.getCharge(l.capacity)).fitsIn(l.capacity)
+	return !othersRun || len(j.queue) == 0 && a.used.add(j.getCharge(a.capacity)).fitsIn(a.capacity)
 }

@@ -2,7 +2,7 @@
 //
 // An attempt is queued, running or storing its output. It holds its share of the node only while it runs, so that
 // the round trip of its store overlaps later tasks. One goroutine carries an attempt from admission to its outcome.
-// Agent.mutex guards the ledger, every jobState and the state of every attempt, and is never held during I/O.
+// Agent.mutex guards the allocator, every jobState and the state of every attempt, and is never held during I/O.
 package agent
 
 import (
@@ -67,7 +67,7 @@ type Agent struct {
 	mutex        sync.Mutex
 	jobs         map[string]*jobState
 	shells       map[string]*shellSession
-	ledger       ledger
+	allocator    allocator
 	storingCount int
 	storingSize  int64
 	// storeBatch is closed when the stores that wait for it start. It is nil if none waits.
@@ -87,7 +87,7 @@ func New(config Config) (*Agent, error) {
 	member := config.Objects.Member
 	a := &Agent{
 		config: config, self: member.GetTransport().Self(), jobs: map[string]*jobState{}, shells: map[string]*shellSession{},
-		ledger: ledger{capacity: config.Resources, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(config.Resources.Millicores, config.NodesPerMachine)},
+		allocator: allocator{capacity: config.Resources, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(config.Resources.Millicores, config.NodesPerMachine)},
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.runTask = a.produceLimitedResult
@@ -150,7 +150,7 @@ func (a *Agent) dropJob(j *jobState) {
 	delete(a.jobs, j.plan.Id)
 	j.cancel()
 	j.closeSession()
-	j.dropOrphans()
+	j.dropDetachedAttempts()
 	a.sandboxes.closeIdle(func(idle idleSandbox) bool { return idle.job == j })
 	a.startAttempts()
 }
@@ -178,24 +178,24 @@ func (a *Agent) admitAttempt() *attempt {
 	if a.ctx.Err() != nil || a.storingCount >= maxStoringCount || a.storingSize >= maxStoringSize {
 		return nil
 	}
-	j := a.ledger.chooseJob(a.jobs)
+	j := a.allocator.chooseJob(a.jobs)
 	if j == nil {
 		return nil
 	}
 	t := j.queue[0]
 	j.queue[0], j.queue = nil, j.queue[1:]
-	t.charge, t.startedAt = a.ledger.acquire(j), time.Now()
+	t.charge, t.startedAt = a.allocator.acquire(j), time.Now()
 	t.ctx, t.cancel = context.WithCancel(j.ctx)
 	j.started = append(j.started, t.id)
-	a.markYoung(t)
+	a.acquireLaunchSlot(t)
 	a.scheduleResponse(j)
 	return t
 }
 
 // releaseSlot returns a running attempt's share of the node. The caller holds the mutex.
 func (a *Agent) releaseSlot(t *attempt) {
-	a.ledger.release(t.job, t.charge)
-	t.markOld()
+	a.allocator.release(t.job, t.charge)
+	t.releaseLaunchSlot()
 	if t.duration > 0 {
 		t.job.recordDuration(t.duration)
 	}
@@ -215,15 +215,15 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) (next *attempt
 		a.releaseSlot(t)
 	}
 	t.outcome, outcome.DurationUs = outcome, t.duration.Microseconds()
-	switch isOrphan := t.orphanKey != "" && j.orphans[t.orphanKey] == t; {
+	switch isDetached := t.detachedKey != "" && j.detached[t.detachedKey] == t; {
 	case j.attempts[t.id] == t:
 		delete(j.attempts, t.id)
 		j.reportOutcome(t)
 		a.scheduleResponse(j)
-	case !isOrphan:
+	case !isDetached:
 		t.output.close()
 	case !outcome.IsRetained:
-		delete(j.orphans, t.orphanKey)
+		delete(j.detached, t.detachedKey)
 	}
 	next = a.admitAttempt()
 	a.startAttempts()
@@ -239,7 +239,7 @@ func (a *Agent) runExpiry() {
 		a.expireShells(now)
 		a.mutex.Lock()
 		for _, j := range a.jobs {
-			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.retained)+len(j.orphans)+j.runningCount > 0
+			silence, hasAttempts := now.Sub(j.lastContact), len(j.attempts)+len(j.retained)+len(j.detached)+j.runningCount > 0
 			switch {
 			case j.shell != nil:
 			case !hasAttempts && silence > jobIdleTimeout:

@@ -15,36 +15,36 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-type ledgerFixture struct {
-	ledger
+type allocatorFixture struct {
+	allocator
 	jobs map[string]*jobState
 }
 
-func newLedgerFixture(coreCount uint64) *ledgerFixture {
-	return &ledgerFixture{ledger{capacity: Resources{coreCount * 1000, 4 << 30, 100 << 30}, usedByUser: map[uint64]Resources{}}, map[string]*jobState{}}
+func newAllocatorFixture(coreCount uint64) *allocatorFixture {
+	return &allocatorFixture{allocator{capacity: Resources{coreCount * 1000, 4 << 30, 100 << 30}, usedByUser: map[uint64]Resources{}}, map[string]*jobState{}}
 }
 
-func (f *ledgerFixture) addJob(ownerID uint64, limits *jobpb.Limits) *jobState {
+func (f *allocatorFixture) addJob(ownerID uint64, limits *jobpb.Limits) *jobState {
 	j := &jobState{plan: &jobpb.Plan{OwnerId: ownerID, Limits: limits}, queue: make([]*attempt, 1000)}
 	f.jobs[fmt.Sprint(len(f.jobs))] = j
 	return j
 }
 
-func (f *ledgerFixture) admitAll() {
+func (f *allocatorFixture) admitAll() {
 	for j := f.chooseJob(f.jobs); j != nil; j = f.chooseJob(f.jobs) {
 		j.queue = j.queue[1:]
 		f.acquire(j)
 	}
 }
 
-func (f *ledgerFixture) finishTask(j *jobState) {
+func (f *allocatorFixture) finishTask(j *jobState) {
 	f.release(j, j.getCharge(f.capacity))
 	f.admitAll()
 }
 
 func TestOnlyGivenLimitsAreReserved(t *testing.T) {
 	for expected, limits := range map[int]*jobpb.Limits{8: {}, 80: {Millicores: 100}, 4: {MemoryBytes: 1 << 30}, 2: {DiskBytes: 40 << 30}} {
-		f := newLedgerFixture(8)
+		f := newAllocatorFixture(8)
 		j := f.addJob(1, limits)
 		f.admitAll()
 		require.Equal(t, expected, j.runningCount)
@@ -52,7 +52,7 @@ func TestOnlyGivenLimitsAreReserved(t *testing.T) {
 }
 
 func TestJobKeepsItsSlotDuringItsTurn(t *testing.T) {
-	f := newLedgerFixture(1)
+	f := newAllocatorFixture(1)
 	limits := &jobpb.Limits{Millicores: 1000}
 	first := f.addJob(1, limits)
 	f.admitAll()
@@ -66,14 +66,14 @@ func TestJobKeepsItsSlotDuringItsTurn(t *testing.T) {
 }
 
 func TestSharesAreEqualByUserNotByJob(t *testing.T) {
-	f := newLedgerFixture(12)
+	f := newAllocatorFixture(12)
 	first, second, third, other := f.addJob(1, nil), f.addJob(1, nil), f.addJob(1, nil), f.addJob(2, nil)
 	f.admitAll()
 	require.Equal(t, []int{2, 2, 2, 6}, []int{first.runningCount, second.runningCount, third.runningCount, other.runningCount})
 }
 
 func TestSmallJobStartsBehindLongTasks(t *testing.T) {
-	f := newLedgerFixture(4)
+	f := newAllocatorFixture(4)
 	long := f.addJob(1, &jobpb.Limits{Millicores: 1000, MemoryBytes: 1 << 30})
 	f.admitAll()
 	small, reserving := f.addJob(2, nil), f.addJob(3, &jobpb.Limits{Millicores: 1000})
@@ -82,7 +82,7 @@ func TestSmallJobStartsBehindLongTasks(t *testing.T) {
 }
 
 func TestLargeReservationDoesNotStarve(t *testing.T) {
-	f := newLedgerFixture(4)
+	f := newAllocatorFixture(4)
 	small := f.addJob(1, &jobpb.Limits{Millicores: 1000})
 	f.admitAll()
 	large := f.addJob(2, &jobpb.Limits{Millicores: 4000})
@@ -164,12 +164,12 @@ func TestAssetTreeBoundsTheChildrenOfEveryNode(t *testing.T) {
 	require.Equal(t, 6, depths[1000])
 }
 
-func TestPacingBoundsOnlyYoungAttemptsOfShortTasks(t *testing.T) {
-	l := ledger{capacity: Resources{Millicores: 32_000}, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(32_000, 6)}
-	j := &jobState{plan: &jobpb.Plan{}, queue: []*attempt{{}}, youngCount: 10}
+func TestPacingBoundsOnlyLaunchesOfShortTasks(t *testing.T) {
+	l := allocator{capacity: Resources{Millicores: 32_000}, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(32_000, 6)}
+	j := &jobState{plan: &jobpb.Plan{}, queue: []*attempt{{}}, launchSlotCount: 10}
 	jobs := map[string]*jobState{"job": j}
 	require.Same(t, j, l.chooseJob(jobs))
-	j.youngCount++
+	j.launchSlotCount++
 	require.Nil(t, l.chooseJob(jobs))
 	j.recordDuration(time.Second)
 	require.Same(t, j, l.chooseJob(jobs))
@@ -178,7 +178,7 @@ func TestPacingBoundsOnlyYoungAttemptsOfShortTasks(t *testing.T) {
 }
 
 func TestOverflowIsDeclinedIfOtherJobsOccupyTheNode(t *testing.T) {
-	l := ledger{capacity: Resources{Millicores: 2000}, usedByUser: map[uint64]Resources{}}
+	l := allocator{capacity: Resources{Millicores: 2000}, usedByUser: map[uint64]Resources{}}
 	j, other := &jobState{plan: &jobpb.Plan{}}, &jobState{plan: &jobpb.Plan{OwnerId: 2}}
 	jobs := map[string]*jobState{"job": j, "other": other}
 	l.acquire(other)

@@ -3,11 +3,11 @@ package agent
 import "time"
 
 // Short tasks are bound by the CPU cost of their launch. Running more than two of them for each core only adds sandboxes,
-// context switches and lock contention, and a node that shares its machine has fewer cores than it offers. So a job has at
-// most launchLimit young attempts. Older ones do not count, which lets long tasks fill the node. See journal/job-launch-pacing.md.
+// context switches and lock contention, and a node that shares its machine has fewer cores than it offers. So a job has
+// launchLimit launch slots. An attempt holds one only at its start, which lets long tasks fill the node. See journal/job-launch-pacing.md.
 
 const (
-	youngAttemptAge = 100 * time.Millisecond
+	launchSlotTimeout = 100 * time.Millisecond
 	// A job whose tasks have all been long for shortTaskMemory is not paced.
 	shortTaskMemory = time.Second
 )
@@ -22,21 +22,21 @@ func (j *jobState) isPaced() bool {
 	return j.meanDuration == 0 || j.lastTaskEnd.Sub(j.lastShortTaskEnd) < shortTaskMemory
 }
 
-// markYoung counts an admitted attempt until markOld, or for youngAttemptAge. The caller holds the mutex.
-func (a *Agent) markYoung(t *attempt) {
-	t.job.youngCount++
-	t.youthTimer = time.AfterFunc(youngAttemptAge, func() {
+// acquireLaunchSlot gives an admitted attempt a slot until releaseLaunchSlot, or for launchSlotTimeout. The caller holds the mutex.
+func (a *Agent) acquireLaunchSlot(t *attempt) {
+	t.job.launchSlotCount++
+	t.launchSlotTimer = time.AfterFunc(launchSlotTimeout, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		t.markOld()
+		t.releaseLaunchSlot()
 		a.startAttempts()
 	})
 }
 
-func (t *attempt) markOld() {
-	if t.youthTimer != nil {
-		t.youthTimer.Stop()
-		t.youthTimer = nil
-		t.job.youngCount--
+func (t *attempt) releaseLaunchSlot() {
+	if t.launchSlotTimer != nil {
+		t.launchSlotTimer.Stop()
+		t.launchSlotTimer = nil
+		t.job.launchSlotCount--
 	}
 }

@@ -63,14 +63,14 @@ func (a *Agent) acquireIdleSlot(j *jobState) (release func()) {
 			return nil
 		}
 	}
-	if j.ctx.Err() != nil || !a.ledger.used.add(j.getCharge(a.ledger.capacity)).fitsIn(a.ledger.capacity) {
+	if j.ctx.Err() != nil || !a.allocator.used.add(j.getCharge(a.allocator.capacity)).fitsIn(a.allocator.capacity) {
 		return nil
 	}
-	charge := a.ledger.acquire(j)
+	charge := a.allocator.acquire(j)
 	return func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.ledger.release(j, charge)
+		a.allocator.release(j, charge)
 		a.startAttempts()
 	}
 }

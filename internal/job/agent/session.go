@@ -38,17 +38,17 @@ type attempt struct {
 	// isOverflow marks a remote attempt whose input's holders are usable but saturated.
 	isOverflow bool
 
-	// id is the attempt's ID in the current session. orphanKey is set once an earlier session has left it running.
-	id        uint64
-	orphanKey string
+	// id is the attempt's ID in the current session. detachedKey is set once an earlier session has left it running.
+	id          uint64
+	detachedKey string
 
 	// These are set at admission.
 	ctx       context.Context
 	cancel    context.CancelFunc
 	charge    Resources
 	startedAt time.Time
-	// youthTimer is set while the attempt counts as young.
-	youthTimer *time.Timer
+	// launchSlotTimer is set while the attempt holds a launch slot.
+	launchSlotTimer *time.Timer
 	// setupDuration is the wait for a sandbox, which says nothing of the job's later tasks.
 	setupDuration time.Duration
 
@@ -78,13 +78,13 @@ type jobState struct {
 	queue          []*attempt
 	// retained attempts have reported a result that may not be committed yet.
 	retained map[uint64]*attempt
-	// orphans were running or retained when their session ended. An assignment of the same task adopts them.
-	orphans map[string]*attempt
+	// detached has the attempts that were running or retained when their session ended. An assignment of the same task adopts them.
+	detached map[string]*attempt
 
 	runningCount, storingCount    int
 	lastStart                     uint64
 	meanDuration                  time.Duration
-	youngCount                    int
+	launchSlotCount               int
 	lastTaskEnd, lastShortTaskEnd time.Time
 
 	// heldReply answers the held request, at responseDeadline at the latest.
@@ -125,7 +125,7 @@ func (j *jobState) recordDuration(duration time.Duration) {
 	j.meanDuration += (duration - j.meanDuration) / 8
 }
 
-// closeSession drops the queued attempts and leaves the others running as orphans.
+// closeSession drops the queued attempts and leaves the others running, detached.
 func (j *jobState) closeSession() {
 	if j.heldReply != nil {
 		j.heldReply(nil, rpc.Errorf(rpc.Absent, "session %d of job %s has ended", j.session, j.plan.Id))
@@ -133,7 +133,7 @@ func (j *jobState) closeSession() {
 	for _, attempts := range []map[uint64]*attempt{j.retained, j.attempts} {
 		for _, t := range attempts {
 			if t.ctx != nil {
-				j.addOrphan(t)
+				j.detachAttempt(t)
 			}
 		}
 	}
@@ -142,19 +142,19 @@ func (j *jobState) closeSession() {
 	j.attempts, j.queue, j.outcomes, j.started, j.heldReply, j.reportedWindow = map[uint64]*attempt{}, nil, nil, nil, nil, 0
 }
 
-func (j *jobState) addOrphan(t *attempt) {
-	t.orphanKey = t.getTaskKey()
-	if replaced := j.orphans[t.orphanKey]; replaced != nil {
+func (j *jobState) detachAttempt(t *attempt) {
+	t.detachedKey = t.getTaskKey()
+	if replaced := j.detached[t.detachedKey]; replaced != nil {
 		replaced.abandon()
 	}
-	j.orphans[t.orphanKey] = t
+	j.detached[t.detachedKey] = t
 }
 
-func (j *jobState) dropOrphans() {
-	for _, t := range j.orphans {
+func (j *jobState) dropDetachedAttempts() {
+	for _, t := range j.detached {
 		t.abandon()
 	}
-	clear(j.orphans)
+	clear(j.detached)
 }
 
 // abandon ends an admitted attempt that the job no longer lists. finishAttempt releases the output of a running one.
@@ -173,7 +173,7 @@ func (j *jobState) reportOutcome(t *attempt) {
 }
 
 func (a *Agent) addJob(plan *jobpb.Plan) *jobState {
-	j := &jobState{plan: plan, orphans: map[string]*attempt{}}
+	j := &jobState{plan: plan, detached: map[string]*attempt{}}
 	j.ctx, j.cancel = context.WithCancel(a.ctx)
 	j.responseTimer = time.AfterFunc(heartbeatInterval, func() {
 		a.mutex.Lock()
@@ -201,7 +201,7 @@ func (a *Agent) getSession(request *jobpb.ExchangeRequest) (*jobState, error) {
 	}
 	j.closeSession()
 	j.epoch, j.session = request.Epoch, request.Session
-	if !j.getCharge(a.ledger.capacity).fitsIn(a.ledger.capacity) {
+	if !j.getCharge(a.allocator.capacity).fitsIn(a.allocator.capacity) {
 		a.dropJob(j)
 		return nil, rpc.Errorf(rpc.Invalid, "the task limits of job %s exceed the resources of node %s", request.JobId, a.self.Name)
 	}
@@ -226,7 +226,7 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 	}
 	j.lastContact, j.minReportDelay = time.Now(), time.Duration(request.ReportDelayMs)*time.Millisecond
 	for _, t := range attempts {
-		if t.isOverflow && !a.ledger.hasSpareCapacity(j, a.jobs) {
+		if t.isOverflow && !a.allocator.hasSpareCapacity(j, a.jobs) {
 			j.outcomes = append(j.outcomes, &jobpb.Outcome{Attempt: t.id, Kind: jobpb.OutcomeKind_OUTCOME_KIND_DECLINED})
 		} else {
 			j.addAttempt(t)
@@ -248,13 +248,13 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 
 func (j *jobState) addAttempt(t *attempt) {
 	t.job = j
-	if len(j.orphans) > 0 {
-		if orphan := j.orphans[t.getTaskKey()]; orphan != nil {
-			delete(j.orphans, orphan.orphanKey)
-			if orphan.id = t.id; orphan.outcome != nil {
-				j.reportOutcome(orphan)
+	if len(j.detached) > 0 {
+		if adopted := j.detached[t.getTaskKey()]; adopted != nil {
+			delete(j.detached, adopted.detachedKey)
+			if adopted.id = t.id; adopted.outcome != nil {
+				j.reportOutcome(adopted)
 			} else {
-				j.attempts[t.id], j.started = orphan, append(j.started, t.id)
+				j.attempts[t.id], j.started = adopted, append(j.started, t.id)
 			}
 			return
 		}
@@ -282,25 +282,25 @@ func (a *Agent) computeWindow(j *jobState) int {
 	if j.meanDuration > 0 {
 		queuedPerSlot = min(max(1, int(queueDuration/j.meanDuration)), maxQueuedPerSlot)
 	}
-	slotCount := max(1, j.getCharge(a.ledger.capacity).countFitting(a.ledger.capacity))
+	slotCount := max(1, j.getCharge(a.allocator.capacity).countFitting(a.allocator.capacity))
 	if j.meanDuration > 0 && j.meanDuration < shortTaskDuration {
-		slotCount = min(slotCount, max(a.ledger.launchLimit, j.runningCount))
+		slotCount = min(slotCount, max(a.allocator.launchLimit, j.runningCount))
 	}
 	return slotCount*(1+queuedPerSlot) + j.storingCount
 }
 
 // scheduleResponse answers the held request now if the scheduler is waiting for this node, and soon if there is news.
 func (a *Agent) scheduleResponse(j *jobState) {
-	hasNews := len(j.outcomes)+len(j.started) > 0
+	hasUpdates := len(j.outcomes)+len(j.started) > 0
 	delay := reportDelay
 	if time.Duration(len(j.queue))*j.meanDuration >= 2*backlogReportDelay*time.Duration(max(1, j.runningCount)) {
 		delay = backlogReportDelay
 	}
 	switch delay = max(delay, j.minReportDelay); {
 	case j.heldReply == nil:
-	case len(j.attempts) == 0, hasNews && j.minReportDelay == 0 && j.meanDuration > 0 && a.computeWindow(j) >= 2*j.reportedWindow:
+	case len(j.attempts) == 0, hasUpdates && j.minReportDelay == 0 && j.meanDuration > 0 && a.computeWindow(j) >= 2*j.reportedWindow:
 		a.sendResponse(j)
-	case hasNews && time.Until(j.responseDeadline) > delay:
+	case hasUpdates && time.Until(j.responseDeadline) > delay:
 		j.responseDeadline = time.Now().Add(delay)
 		j.responseTimer.Reset(delay)
 	}

@@ -206,7 +206,7 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 	}
 	stdin, stdout := task.Stdin, task.Stdout
 	if stdin == nil {
-		return h.exchange(request, stdout)
+		return h.executeRequest(request, stdout)
 	}
 	if reader, isPipe := stdin.(*os.File); isPipe {
 		return h.exchangeWithStdin(request, stdout, reader)
@@ -255,11 +255,11 @@ func (h *runnerHandle) exchangeWithStdin(request *sandboxpb.Request, stdout io.W
 	if err != nil {
 		return nil, err
 	}
-	return h.exchange(request, stdout, descriptor)
+	return h.executeRequest(request, stdout, descriptor)
 }
 
-// exchange sends a request, closes its descriptors and waits for the result.
-func (h *runnerHandle) exchange(request *sandboxpb.Request, stdout io.Writer, descriptors ...int) (*sandboxpb.Failure, error) {
+// executeRequest sends a request, closes its descriptors and waits for the result.
+func (h *runnerHandle) executeRequest(request *sandboxpb.Request, stdout io.Writer, descriptors ...int) (*sandboxpb.Failure, error) {
 	err := h.requests.send(request, descriptors...)
 	closeAll(descriptors...)
 	if err != nil {

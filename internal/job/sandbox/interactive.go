@@ -102,7 +102,7 @@ func (s *Shell) Close() {
 func (h *runnerHandle) runShell(request *sandboxpb.Request, s *Shell) (*sandboxpb.Failure, error) {
 	descriptors := s.descriptors
 	request.Shell, s.descriptors = s.request, nil
-	return h.exchange(request, io.Discard, descriptors...)
+	return h.executeRequest(request, io.Discard, descriptors...)
 }
 
 // startShell starts bash in its own session, as the task's only stage.

@@ -29,10 +29,10 @@ import (
 
 const (
 	// scanInterval separates scans of the active jobs. A change of the live schedulers also starts one.
-	scanInterval       = 5 * time.Second
-	scanTimeout        = 10 * time.Second
-	orphanScanInterval = time.Minute
-	sweepInterval      = 10 * time.Minute
+	scanInterval         = 5 * time.Second
+	scanTimeout          = 10 * time.Second
+	snapshotScanInterval = time.Minute
+	sweepInterval        = 10 * time.Minute
 	// maxCleanupCount bounds the jobs that one scan cleans up at once.
 	maxCleanupCount = 16
 	// listingTimeout bounds the wait of a status request for the input count.
@@ -47,10 +47,10 @@ type Scheduler struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
-	// lastOrphanScan belongs to the goroutine of runScans.
-	lastSweep      time.Time
-	lastOrphanScan time.Time
-	quotas         *taskQuotas
+	// lastSnapshotScan belongs to the goroutine of runScans.
+	lastSweep        time.Time
+	lastSnapshotScan time.Time
+	quotas           *taskQuotas
 
 	mutex   sync.Mutex
 	runners map[string]*runner
@@ -248,10 +248,10 @@ func (s *Scheduler) scanJobs() error {
 	for _, record := range cleanups {
 		group.Go(func() error { return job.CleanUp(ctx, s.objects.Metadata, record, time.Now()) })
 	}
-	if time.Since(s.lastOrphanScan) > orphanScanInterval {
-		s.lastOrphanScan = time.Now()
+	if time.Since(s.lastSnapshotScan) > snapshotScanInterval {
+		s.lastSnapshotScan = time.Now()
 		group.Go(func() error {
-			return job.ReleaseOrphanSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
+			return job.ReleaseAbandonedSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
 				return !isReferenced[snapshotID] && job.ChooseScheduler(s.objects.Member, snapshotID, "") == s.self
 			})
 		})

@@ -28,7 +28,7 @@ type simulatedAttempt struct {
 	endsAt     time.Duration
 }
 
-// simulatedAgent follows the agent's protocol: sessions, one held request, orphans and retained results.
+// simulatedAgent follows the agent's protocol: sessions, one held request, detached attempts and retained results.
 type simulatedAgent struct {
 	nodeInfo
 	isPaused         bool
@@ -198,8 +198,8 @@ func (s *simulation) receiveRequest(agent *simulatedAgent, sent exchange) {
 	case sent.opensSession && request.Session > agent.session:
 		agent.session, agent.queued, agent.isHolding, agent.response = request.Session, nil, false, &jobpb.ExchangeResponse{}
 		clear(agent.retained)
-		for _, orphan := range agent.running {
-			orphan.assignment = &jobpb.Assignment{}
+		for _, detached := range agent.running {
+			detached.assignment = &jobpb.Assignment{}
 		}
 	case request.Session != agent.session:
 		s.respond(agent, request.Session, nil)
