@@ -82,3 +82,19 @@ The 200,000-input job beside 15,000 writes a second, with 4-core metadata hosts.
 The job paid too much. The likely causes, from reading and from the simulated host: congestion during the listing of the inputs, while the average usage was
 still near zero, set the plateau to 16,000 results a second on a host that needed about 45,000; and pages of inputs, charged at four times their cost, waited behind the commits.
 The first reduction now starts from 60,000, and inputs go first. In the local rig that raised the write p99 from 95 to 106 ms (one run each).
+
+## Delay that the job does not cause
+
+With those changes, on machines where the hypervisor took up to 46% of a metadata host's busy time, the writes alone had a p99 of 73 to 166 ms. The 200,000-input
+job took 1.2 to 3.0 s. But a million inputs took 21 s instead of about 6, and a threshold of 8 ms held the smaller job at the minimum rate, 16 s, and the writers
+gained nothing from either. A fixed threshold had assumed that all queueing is the job's.
+
+| Option | Verdict |
+| --- | --- |
+| No throttling while the host has idle CPU | Not built: it would miss a saturated disk or network, and steal counts as busy |
+| A higher minimum rate unless the delay is severe | Not built: a host that is short of CPU would settle at the severe delay |
+| A limit that follows the delay seen without deferrable work | Chosen: its mean plus three deviations, at most four times the threshold, so that an overload by users still throttles |
+
+Hosts now exchange their delay instead of a verdict. Beside a simulated peer with a random delay of 25 ms on average, a job keeps its whole rate. If that delay begins only
+with the job, it keeps 45%, because the two cannot be told apart until the rate has reached its minimum. The local rig did not change beyond its spread: a write p99 of
+147, 112 and 95 ms, against 111, 112 and 145 before.
