@@ -94,12 +94,13 @@ var Mutants = []Mutant{
 	},
 	{
 		// A node closes an output's ticket before the commit, and the shard links the copies all the same.
+		// The orphan collector comes first if the result waits for a successor scheduler.
 		Name: "no-output-ticket",
 		Edits: []Edit{
 			{"internal/metadata/shard/results.go", "if !w.consumeSequence(result.Blob.Id, result.Node, result.Progress) {", "if false {"},
-			{"internal/job/agent/attempt.go", "outcome.IsRetained = t.output.writer != nil ||", "t.output.close()\noutcome.IsRetained ="},
+			{"internal/job/agent/attempt.go", "outcome.IsRetained = t.output.writer != nil ||", "defer t.output.close()\noutcome.IsRetained = t.output.writer != nil ||"},
 		},
-		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"pause-metadata"},
+		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"kill-scheduler"},
 	},
 	{
 		// A successor does not publish the files of its predecessor's results.
@@ -120,10 +121,10 @@ var Mutants = []Mutant{
 		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
 	},
 	{
-		// A retry does not recognize the version of its own first attempt, and fails its condition against it.
+		// A retry does not recognize the version of its own first attempt, and adds a second one.
 		Name:   "no-invocation-id-in-version",
 		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "operation.PutObject.Object.InvocationId = mutation.Attempt.GetInvocationId()", ""}},
-		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
+		Checks: []history.Check{history.CheckVersions}, Faults: []string{"gateway-burst"},
 	},
 	{
 		// A read returns a staged record that nobody has confirmed.

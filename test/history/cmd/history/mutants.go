@@ -65,6 +65,7 @@ func detectMutant(ctx context.Context, mutant mutation.Mutant) error {
 	}
 	defer os.RemoveAll(directory)
 	config := soak.Config{Binary: filepath.Join(directory, "mobula"), Faults: mutant.Faults, GroupCount: 4, RecoveryTimeout: mutantRecoveryTimeout, Log: io.Discard}
+	config.IsVersioned = slices.Contains(mutant.Checks, history.CheckVersions)
 	if err := mutation.BuildBinary(config.Binary, mutant.Edits...); err != nil {
 		return err
 	}
