@@ -20,6 +20,8 @@ It deletes the staged object last, so a successor knows what is left to do and n
 - My first version had nothing between jobs. Two submissions of one command run in step, so both would pass the check, and a BAM of one could get the index of the other.
   Hence claims: hidden objects, written if absent, in the order of the names so that one task wins all. `--overwrite` needs none.
 - The check must follow the reservation, because a key is released once it is written. It also precedes it, or a task that is doomed by an existing object could make a healthy one fail.
+- A conditional write was not enough against a superseded scheduler. One that was paused for 4 s in the middle of its copies resumed after the job's end and a `rm -r`, found the keys
+  absent, and brought 4 to 71 of 600 files back, in 5 of 10 trials. Its conditions now carry its epoch, which each shard already has from the successor's fence.
 - Staged files of a conflicting task are deleted only after its failure has committed. Before that, a successor may adopt the attempt, and would take the missing files for published ones.
 
 Measured on a local cluster of 4 storage nodes, all on four cores, 20 ms between sites, one run each:

@@ -47,7 +47,7 @@ func (p *Publication) claimKeys(ctx context.Context) error {
 }
 
 func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
-	for condition := (&metadatapb.Condition{MustNotExist: true}); ; {
+	for condition := p.newCondition(""); ; {
 		err := p.putClaim(ctx, getClaimKey(target), condition)
 		if !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey) {
 			return err
@@ -57,7 +57,7 @@ func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
 		if err != nil || holderID == p.plan.Id {
 			return err
 		}
-		if condition = (&metadatapb.Condition{MustNotExist: true}); claim == nil {
+		if condition = p.newCondition(""); claim == nil {
 			continue
 		}
 		holder, err := GetRecord(ctx, p.objects.Metadata, holderID)
@@ -67,7 +67,7 @@ func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
 		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
 			return err
 		}
-		condition = &metadatapb.Condition{Etag: claim.FormatETag()}
+		condition = p.newCondition(claim.FormatETag())
 	}
 }
 
@@ -100,7 +100,7 @@ func (p *Publication) releaseClaims(ctx context.Context) error {
 		if string(claim.GetBlob().GetData()) != p.plan.Id {
 			return err
 		}
-		err = p.objects.DeleteObject(ctx, intermediateBucket, getClaimKey(target), &metadatapb.Condition{Etag: hex.EncodeToString(digest[:])})
+		err = p.objects.DeleteObject(ctx, intermediateBucket, getClaimKey(target), p.newCondition(hex.EncodeToString(digest[:])))
 		if errors.Is(err, metadata.ErrPreconditionFailed) || errors.Is(err, metadata.ErrNoSuchKey) {
 			return nil
 		}

@@ -26,6 +26,7 @@ const maxConcurrentFileCount = 256
 type Publisher struct {
 	objects *object.Service
 	plan    *jobpb.Plan
+	epoch   uint64
 	// retry repeats a request while its error is transient.
 	retry    func(request func() error) error
 	requests *semaphore.Weighted
@@ -37,9 +38,18 @@ type Publisher struct {
 	failure string
 }
 
-// NewPublisher returns a Publisher that is safe for concurrent use.
-func NewPublisher(objects *object.Service, plan *jobpb.Plan, retry func(request func() error) error) *Publisher {
-	return &Publisher{objects: objects, plan: plan, retry: retry, requests: semaphore.NewWeighted(maxConcurrentFileCount), holders: map[string]*Publication{}}
+// NewPublisher returns the Publisher of the scheduler that has claimed record. It is safe for concurrent use.
+func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(request func() error) error) *Publisher {
+	return &Publisher{
+		objects: objects, plan: record.Plan, epoch: record.Epoch, retry: retry,
+		requests: semaphore.NewWeighted(maxConcurrentFileCount), holders: map[string]*Publication{},
+	}
+}
+
+// newCondition requires that the key has etag, or is absent if that is empty, and that no successor has taken the job over.
+// A scheduler that was paused would otherwise bring back the files that a user has deleted since the job's end.
+func (p *Publisher) newCondition(etag string) *metadatapb.Condition {
+	return &metadatapb.Condition{MustNotExist: etag == "", Etag: etag, JobId: p.plan.Id, JobEpoch: p.epoch}
 }
 
 // GetFailure returns why the job must fail although its tasks have succeeded, or "".
@@ -189,11 +199,11 @@ func (p *Publication) reserveQuota(ctx context.Context) error {
 	})
 }
 
-// Publish follows the commit, and may be repeated by a successor. Its error is ctx's.
+// Publish follows the commit, and may be repeated by a successor. Its error is ctx's, or ErrJobRevision if there is a successor.
 func (p *Publication) Publish(ctx context.Context) error {
 	err := p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
 		err := p.publishFile(ctx, file, target)
-		if err == nil || rpc.IsTransient(err) || ctx.Err() != nil {
+		if err == nil || rpc.IsTransient(err) || ctx.Err() != nil || errors.Is(err, metadata.ErrJobRevision) {
 			return err
 		}
 		// The file stays staged, so a successor meets the same error.
@@ -219,7 +229,6 @@ func (p *Publication) Publish(ctx context.Context) error {
 }
 
 // publishFile deletes the staged object last, so its absence means that the file has been published.
-// The write is conditional, so a superseded scheduler cannot replace what came after its successor's write.
 func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
 	staged := fileSource{getStagedLocation(p.plan, p.stage, file), file}
 	for file.StagedId != "" {
@@ -230,14 +239,14 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 		if source, err := findObject(ctx, p.objects, staged.fileLocation); source == nil {
 			return err
 		}
-		condition := &metadatapb.Condition{MustNotExist: true}
+		condition := p.newCondition("")
 		switch {
 		case p.isOwn(current) && holdsFile(current, file):
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
 		case current != nil && !p.plan.Overwrites:
 			return fmt.Errorf("%s: another client wrote the key while its task was being committed, and that object was kept", api.OutputConflict)
 		case current != nil:
-			condition = &metadatapb.Condition{Etag: current.FormatETag()}
+			condition = p.newCondition(current.FormatETag())
 		}
 		err = staged.linkTo(ctx, p.objects, target, p.attributes, condition)
 		if err == nil {

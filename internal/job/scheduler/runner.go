@@ -73,7 +73,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
-	r.publisher = job.NewPublisher(objects, claim.Plan, r.retryTransient)
+	r.publisher = job.NewPublisher(objects, claim, r.retryTransient)
 	r.machine.retryCount, r.machine.cpuMicroseconds = claim.Progress.GetRetryCount(), claim.Progress.GetCpuUs()
 	if claim.CancelRequested {
 		r.cancelTasks()

@@ -24,7 +24,10 @@ func (m *Machine) fenceBucket(reference *metadatapb.BucketRef) *metadatapb.Outco
 }
 
 // checkCondition evaluates condition against current, which is nil for an absent key.
-func checkCondition(condition *metadatapb.Condition, current *metadatapb.Object) *metadatapb.Outcome {
+func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metadatapb.Object) *metadatapb.Outcome {
+	if jobID := condition.GetJobId(); jobID != "" && condition.JobEpoch < m.getJobState(jobID, false).Epoch {
+		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
+	}
 	etag := condition.GetEtag()
 	if current == nil {
 		if etag != "" {
@@ -40,7 +43,7 @@ func checkCondition(condition *metadatapb.Condition, current *metadatapb.Object)
 func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.Object, condition *metadatapb.Condition) *metadatapb.Outcome {
 	key := makeKey(tableObject, reference.Id, object.Key)
 	current := getRow[metadatapb.Object](&m.rowReader, key)
-	if rejection := checkCondition(condition, current); rejection != nil {
+	if rejection := m.checkCondition(condition, current); rejection != nil {
 		return rejection
 	}
 	m.replaceObject(reference, key, current, object)
@@ -72,7 +75,7 @@ func (m *Machine) deleteObject(mutation *metadatapb.Mutation, request *metadatap
 	}
 	key := makeKey(tableObject, bucket.Id, request.Key)
 	current := getRow[metadatapb.Object](&m.rowReader, key)
-	rejection := checkCondition(request.Condition, current)
+	rejection := m.checkCondition(request.Condition, current)
 	if rejection != nil && current == nil && m.findInHistory(bucket.Id, request.Key, currentMarkerID) != nil {
 		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
 	}

@@ -147,7 +147,7 @@ func (m *Machine) pushVersion(bucket *metadatapb.BucketState, current, version *
 // deleteVersion deletes one version permanently, and promotes the next if it was current. It succeeds for an absent one.
 func (m *Machine) deleteVersion(bucket *metadatapb.BucketState, request *metadatapb.DeleteObject) *metadatapb.Outcome {
 	version := m.findVersion(bucket.Id, request.Key, request.VersionId)
-	if rejection := checkCondition(request.Condition, version); rejection != nil || version == nil {
+	if rejection := m.checkCondition(request.Condition, version); rejection != nil || version == nil {
 		return rejection
 	}
 	if request.Expiry != nil && !m.isStillExpired(bucket.Id, version, request.Expiry) {
