@@ -28,6 +28,20 @@ heartbeat replies alone would hide a stalled disk. Every replica that hears the 
 `AllSites` proposals without appending them. With east and west cut apart, the far site hears no leader and answers
 `NoMajority`, and the router moves on to the witness. The tests cut each direction and both: the term does not change.
 
+## A witness that leads
+
+A test's write once succeeded across a cut between the data sites, on a loaded machine, and the test was at first changed to cut the witness off too. The system was wrong:
+a witness that leads hears both sites, and advanced the site index. With one replica of each data site down, only it can be elected, and 3 of 3 writes succeeded.
+They were durable in both sites, and only writes without copies could do this (deletes, empty objects, inline outputs), but that state promises 503.
+
+| Option (by reasoning) | Objection |
+| --- | --- |
+| The witness never leads | It may have the only current log, and reads would stop. |
+| It refuses only while the data sites are apart | Followers do not hear each other, so nobody knows. |
+| It never advances the site index, and sends no notices (chosen) | Writes wait for its handover. That is immediate unless its target cannot win, so its backoff is capped at 4 s, not 2 minutes. |
+
+The test has its first form again.
+
 ## Resending without duplicates
 
 A forwarded proposal can be lost. Resending on a timer would apply some twice, and would resend megabytes to

@@ -158,6 +158,23 @@ func TestIsolatedSiteRefusesReadsAndWrites(t *testing.T) {
 	require.Equal(t, rpc.SiteUnreachable, rpc.GetCode(err), "%v", err)
 }
 
+// With one replica of each data site down, only the witness can be elected.
+func TestWitnessConfirmsNoWriteWhileDataSitesAreApart(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.write("east-1", "key", AllSites)
+	c.crash("east-2", "west-2")
+	c.Partition([2]string{"east", "west"})
+	witness := c.nodes["witness-1"]
+	c.waitUntil("the witness leads", func() bool { return witness.getStatus().Leader == witness.id })
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := c.nodes["east-1"].increment(ctx, "unconfirmed", AllSites)
+	require.Error(t, err)
+	require.EqualValues(t, 1, c.read("west-1", "key"))
+	c.Heal()
+	require.EqualValues(t, 2, c.write("west-1", "key", AllSites))
+}
+
 func TestWitnessWithLongestLogLeadsAndHandsBack(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
 	leader := c.waitForPreferredLeader(fiveVoters...)

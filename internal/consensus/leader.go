@@ -19,6 +19,8 @@ const (
 	// The wait between a replica's transfers doubles, so that a target that cannot win causes no churn.
 	minTransferBackoff = 2 * time.Second
 	maxTransferBackoff = 2 * time.Minute
+	// maxWitnessTransferBackoff replaces it for a leader that confirms no writes.
+	maxWitnessTransferBackoff = 4 * time.Second
 	// snapshotReminderInterval is the period at which a follower is told that it needs a snapshot.
 	snapshotReminderInterval = 5 * heartbeatInterval
 )
@@ -157,9 +159,15 @@ func (r *replica) findSilentSite() string {
 	return ""
 }
 
+// confirmsWrites is false for a witness. It may lead while the data sites are cut from each other, and then no write may succeed.
+// It hands over at once, and its successor confirms what it has appended.
+func (r *replica) confirmsWrites() bool {
+	return slices.Contains(r.loop.dataSites, r.getSite(r.self))
+}
+
 // advanceSiteIndex derives siteIndex from the voters' acknowledgements, each of which follows a sync.
 func (r *replica) advanceSiteIndex() {
-	if r.siteIndex >= r.log.commit {
+	if r.siteIndex >= r.log.commit || !r.confirmsWrites() {
 		return
 	}
 	var buffer [4]uint64
@@ -235,6 +243,9 @@ func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
 			r.transferBackoff = 0
 		}
 		r.transferBackoff = min(max(2*r.transferBackoff, minTransferBackoff), maxTransferBackoff)
+		if !r.confirmsWrites() {
+			r.transferBackoff = min(r.transferBackoff, maxWitnessTransferBackoff)
+		}
 		r.nextTransferTime = now + r.transferBackoff
 		r.group.logger.Info("transferring leadership", "target", id, "can_lead", isEligible)
 		r.node.TransferLeader(uint64(id))

@@ -87,7 +87,7 @@ func (r *replica) notifyPeers() {
 
 func (r *replica) mayNotify(p *peer) bool {
 	// An unapplied change may alter the majority, and the follower would not wait for that.
-	return r.log.appliedIndex >= r.log.lastChangeIndex &&
+	return r.log.appliedIndex >= r.log.lastChangeIndex && r.confirmsWrites() &&
 		p.isLive() && r.isVoter(p.id) && r.getSite(p.id) != r.getSite(r.self)
 }
 

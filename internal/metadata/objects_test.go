@@ -107,12 +107,8 @@ func TestWriteOfUnknownOutcomeIsNotCollected(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.putObject("key", 1)
 	// The leader's site and the witness can commit this write, but nobody may confirm it.
-	// The other site is cut from the witness too, which could otherwise become the leader and reach both.
-	client, otherSite := f.west, clustertest.East
-	if strings.HasPrefix(f.getLeaderName(0), clustertest.East) {
-		client, otherSite = f.east, clustertest.West
-	}
-	f.Network.Partition([2]string{clustertest.East, clustertest.West}, [2]string{otherSite, clustertest.Witness})
+	client := map[bool]*Client{true: f.east, false: f.west}[strings.HasPrefix(f.getLeaderName(0), clustertest.East)]
+	f.Network.Partition([2]string{clustertest.East, clustertest.West})
 	ticket, object := openObject(client, "key", 2)
 	// A busy machine may need several attempts to learn the cause. None may succeed.
 	for timeout := 4 * time.Second; ; timeout *= 2 {
