@@ -227,8 +227,11 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 	if err != nil {
 		return err
 	}
-	// A restored shard has lost the later fences.
-	return fenceShards(ctx, a.objects.Metadata, clusterMap)
+	// A restored shard has lost the later fences. The controller repeats them, and an error would make the client repeat the restore.
+	if err := fenceShards(ctx, a.objects.Metadata, clusterMap); err != nil {
+		appendFormatted(&r.plan.Warnings, "writes resume once the restored groups have been copied to their other replicas: %v", err)
+	}
+	return nil
 }
 
 // waitForNewEpochs returns once each group has a leader in a later generation than in previous.

@@ -18,32 +18,37 @@ const (
 	maxSampleCount   = 64
 )
 
-// listSuspectHolders returns nodes of which one has a copy of every blob that has none on a live node.
-func (a *Administrator) listSuspectHolders(v view) (suspects []rpc.NodeID) {
-	// A blob need not have a copy in a joining site.
-	for index, site := range slices.DeleteFunc(slices.Clone(v.GetDataSites()), func(site string) bool { return site == v.GetJoiningSite() }) {
-		var lost, removed []rpc.NodeID
+// listLostHolders returns each data site's dead or removed storage nodes, the shortest list first.
+// A blob that has no copy on a live node has one in every list. It need not have one in a joining site, which is left out.
+func (a *Administrator) listLostHolders(v view) (lists [][]rpc.NodeID) {
+	for _, site := range v.GetDataSites() {
+		var lost []rpc.NodeID
 		for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
-			switch id := rpc.NodeID(node.Id); {
-			case node.Site != site:
-			case node.State == clusterpb.NodeState_NODE_STATE_REMOVED:
-				removed = append(removed, id)
-			case !a.member.IsLive(id):
+			if id := rpc.NodeID(node.Id); node.Site == site && !a.member.IsLive(id) {
 				lost = append(lost, id)
 			}
 		}
-		if lost = append(lost, removed...); index == 0 || len(lost) < len(suspects) {
-			suspects = lost
+		if site != v.GetJoiningSite() {
+			lists = append(lists, lost)
 		}
 	}
-	return suspects
+	slices.SortFunc(lists, func(first, second []rpc.NodeID) int { return len(first) - len(second) })
+	return lists
 }
 
-// countBlobsWithoutLiveCopy returns a lower bound, which isExact if the sample was complete. It costs nothing while a data site has all its nodes.
+// countBlobsWithoutLiveCopy returns a lower bound, which isExact if a sample was complete. It costs nothing while a data site has all its nodes.
 func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v view) (count int64, isExact bool) {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	suspects := a.listSuspectHolders(v)
+	for _, suspects := range a.listLostHolders(v) {
+		if count, isExact = a.sampleCopies(ctx, v, suspects); count > 0 || isExact {
+			break
+		}
+	}
+	return count, isExact
+}
+
+func (a *Administrator) sampleCopies(ctx context.Context, v view, suspects []rpc.NodeID) (count int64, isExact bool) {
 	var found, sampleCount atomic.Int64
 	var isPartial atomic.Bool
 	var samples errgroup.Group
