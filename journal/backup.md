@@ -21,6 +21,18 @@ An election, a membership change or a slow host fails the attempt, and the next 
 
 The pause holds the leader's `appendQueue` rather than refusing proposals. A refused forwarded proposal is resent only after a probe, which would add 300 ms or more to each delayed write.
 
+## Evidence
+
+`mobula bench write --size 4096 --rate 500 --duration 5s --no-retries` on a local cluster of four shards, on four reserved cores, with 20 ms between the sites, three runs each:
+
+| | Longest stall, ms | p99, ms | Errors |
+| --- | --- | --- | --- |
+| No backup | 53, 37, 34 | 28, 29, 26 | 0 |
+| Three backups during the run | 88, 93, 95 | 67, 70, 69 | 0 |
+
+The test writes chains of keys during the backup, each key after its predecessor's confirmation, and requires a prefix of each after the restore.
+With the pause and the second round disabled, and the snapshots 100 ms apart, it failed at once: a chain had key 14 and lacked key 13.
+
 ## Transfer
 
 Chunks are read by start key from a Pebble snapshot, so a read can be repeated, through any gateway. The replicas' own snapshot transfer was not reused: it is a queue, and a lost reply aborts it.

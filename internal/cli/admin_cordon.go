@@ -43,7 +43,7 @@ func waitForLastTask(ctx context.Context, c *client.Client, name string, progres
 		case index < 0 || status.Nodes[index].TaskState == api.TasksFinishing:
 		case status.Nodes[index].TaskState != api.TasksAccepted:
 			return nil
-		case reportedCount > 0:
+		case status.Warning == "": // The gateway's map is fresh.
 			return fmt.Errorf("node %q was uncordoned during the wait", name)
 		}
 		if index >= 0 && status.Nodes[index].RunningTaskCount != reportedCount {

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// minBackupPause doubles with each attempt. A pause normally ends after two round trips between the sites.
+	// minBackupPause doubles with each attempt. A pause normally ends after three round trips between the sites.
 	minBackupPause = 500 * time.Millisecond
 	// backupRetryDelay lets the writes that an attempt has delayed finish.
 	backupRetryDelay   = time.Second

@@ -169,7 +169,7 @@ func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequ
 	if len(r.groups) == 0 {
 		appendFormatted(&plan.Problems, "no Raft group has lost metadata")
 	} else {
-		appendFormatted(&plan.Warnings, "later writes and deletes are undone; their bytes stay on the storage nodes. If the current metadata disks still exist, start the nodes on them instead")
+		appendFormatted(&plan.Warnings, "later writes and deletes are undone; their bytes stay on the storage nodes, for 'mobula admin salvage'. If the current metadata disks still exist, start the nodes on them instead")
 	}
 	if slices.Sort(silentHosts); len(silentHosts) > 0 {
 		findings := &plan.Problems

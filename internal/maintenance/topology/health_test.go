@@ -1,0 +1,37 @@
+package topology
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+func TestHealthCoversTheAbilityToRunJobs(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		taskStates      []string
+		lacksScheduler  bool
+		expectedProblem string
+	}{
+		"one node is cordoned":   {taskStates: []string{api.TasksAccepted, api.TasksCordoned}},
+		"tasks are disabled":     {taskStates: []string{"", ""}, lacksScheduler: true},
+		"all nodes are cordoned": {taskStates: []string{api.TasksFinishing, api.TasksCordoned}, expectedProblem: "no node accepts tasks"},
+		"one node lacks sandbox": {taskStates: []string{api.TasksAccepted, api.TasksNoSandbox}, expectedProblem: "no sandbox can be built"},
+		"no scheduler":           {taskStates: []string{api.TasksAccepted}, lacksScheduler: true, expectedProblem: "no scheduler is live"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			status := &api.ClusterStatus{}
+			for _, taskState := range scenario.taskStates {
+				status.Nodes = append(status.Nodes, api.NodeStatus{State: api.StateActive, Live: true, TaskState: taskState})
+			}
+			if !scenario.lacksScheduler {
+				status.Nodes[0].Roles = []string{"scheduler"}
+			}
+			evaluateHealth(status)
+			require.Equal(t, scenario.expectedProblem == "", status.Health == api.HealthHealthy, status.Problems)
+			require.Contains(t, strings.Join(status.Problems, "; "), scenario.expectedProblem)
+		})
+	}
+}
