@@ -30,3 +30,13 @@ func Notify(wake chan<- struct{}) {
 	default:
 	}
 }
+
+// IsClosed reports, without blocking, whether signal is closed. Nothing may send on signal.
+func IsClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -246,7 +247,7 @@ func (s *splitRun) completeRun(ctx context.Context, run, previous *pieceRun, slo
 		}
 		if previous != nil {
 			// An earlier chunk may need this slot to be counted.
-			if !slot.isRemote && !isClosed(previous.counted) {
+			if !slot.isRemote && !wait.IsClosed(previous.counted) {
 				slot.clear()
 			}
 			if err := waitForClose(ctx, previous.counted); err != nil {
@@ -263,15 +264,6 @@ func (s *splitRun) completeRun(ctx context.Context, run, previous *pieceRun, slo
 		close(run.done)
 	}
 	return err
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
 }
 
 // serveRequest sets run.output. It moves the piece to a slot of this node if it has none, or if the other holder does not serve it.

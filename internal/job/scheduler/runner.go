@@ -140,7 +140,7 @@ func (r *runner) runLoop() {
 		}
 		clear(events)
 		if isTick {
-			if isClosed(changes) {
+			if wait.IsClosed(changes) {
 				changes = r.refreshNodes()
 			}
 			if r.machine.tick(); r.machine.hasShortTasks() {
@@ -162,15 +162,6 @@ func (r *runner) runLoop() {
 				delete(r.waiters, waiter)
 			}
 		}
-	}
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -135,7 +136,7 @@ func (s *Scheduler) handleNotify(ctx context.Context, _ rpc.NodeID, record *jobp
 	case <-r.ctx.Done():
 	case <-ctx.Done():
 	}
-	if !isClosed(r.claimed) {
+	if !wait.IsClosed(r.claimed) {
 		return nil, rpc.Errorf(rpc.NotReady, "the claim of job %s has not committed", record.Plan.Id)
 	}
 	return &rpc.Empty{}, nil
@@ -159,9 +160,9 @@ func (s *Scheduler) handleStatus(ctx context.Context, _ rpc.NodeID, request *job
 	}
 	waitUntil(r.ended, time.Duration(request.WaitMs)*time.Millisecond)
 	waitUntil(r.listed, listingTimeout)
-	isListed := isClosed(r.listed) && isClosed(r.claimed)
+	isListed := wait.IsClosed(r.listed) && wait.IsClosed(r.claimed)
 	progress, err := queryLoop(r, r.getProgress)
-	if isClosed(r.ended) {
+	if wait.IsClosed(r.ended) {
 		return r.final, nil
 	}
 	if err != nil || !isListed {
