@@ -21,7 +21,7 @@ The price: while the leader's neighbour is down, or a membership change is unapp
 
 - **ReadIndex.** A client can now see an entry beyond the leader's commit index. The answer is raised to the last notice
   sent before the request arrived. Taking the notice at the time of the answer would be simpler, and would add up to a round trip under load.
-- **The restart rule.** The leader's neighbour acknowledges, loses its disk, and surveys three peers that lack the entry.
+- **The restart rule.** The leader's neighbour acknowledges, loses its disk, and probes three peers that lack the entry.
   One of them then commits on a notice that counts the lost acknowledgement. So a follower that learns of any restart
   changes its epoch for the leader, and drops notices that do not echo it.
 

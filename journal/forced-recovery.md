@@ -35,13 +35,13 @@ waits 4 s to tell an election from a lost quorum.
 ## Emptied replicas formed a new group
 
 `TestPromotionSupersedesADivergedMajority` failed once on a loaded machine, with the four emptied replicas leading an empty group
-in the new epoch and the promoted one following them. A survey that has only empty replies takes the group as new, and the promoted
+in the new epoch and the promoted one following them. A probe that has only empty replies takes the group as new, and the promoted
 replica's reply can be late or, after its restart, not count yet (reasoned from the final state). A group whose term shows a forced
 recovery is now never taken as new.
 
 A second reading of that fix found it too narrow. An emptied replica copies the promoted log from its start, and until it reaches the promotion
 it holds a prefix that names the old voters. Three such replicas are not empty, and could elect one of their own if the promoted one then died
-(reasoned; a unit test of the survey shows the decision). A survey now needs a log that ends in the current epoch, which covers both cases.
+(reasoned; a unit test of the probe shows the decision). A probe now needs a log that ends in the current epoch, which covers both cases.
 
 The same reading found two more faults. A second reset deleted the database that the first had kept, and a crash inside one reset is enough to cause
 a second; the directories now have distinct names. And if a promoted replica died unheard and the command was repeated, two lineages of one

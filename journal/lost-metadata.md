@@ -19,7 +19,7 @@ All reasoned; the last two were built, and complement each other.
 2. *The highest index or term seen.* A rolled-back group elects higher terms and passes any index by itself. `BUG_NO_NONCE` in the model is this.
 3. *A nonce for each term, checked by the leader, which halts the group.* Exact, but it comes after an election. Four old replicas would then have a higher term than
    the intact fifth and overwrite its log on its return, so a recoverable accident would become a restore.
-4. *Marks as further replies to the survey.* A mark is a committed entry, so Raft's own order applies: no log behind it may be elected. The group appends
+4. *Marks as further replies to the probe.* A mark is a committed entry, so Raft's own order applies: no log behind it may be elected. The group appends
    nothing, and continues by itself when an intact replica returns. It needs no nonce, but sees only the marks that arrive before the election. So option 3 handles later ones.
 
 ## Details that took thought
@@ -43,7 +43,7 @@ All reasoned; the last two were built, and complement each other.
 The first renewal loop only repeated the groups that had not answered. While one group had no quorum, the others were never reported again, so a promoted
 control replica waited for marks for ever. The existing test of a forced site removal found it.
 
-The simulation found a second one. A replica that had been removed from a running group logged a loss, because marks were newer than its last survey. It stopped nothing. A loss is now reported only
+The simulation found a second one. A replica that had been removed from a running group logged a loss, because marks were newer than its last probe. It stopped nothing. A loss is now reported only
 with replies from a majority, none of which has a leader.
 
 ## Evidence

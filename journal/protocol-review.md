@@ -123,7 +123,7 @@ A third model closed the gaps that the journal listed as open. Each has a test t
 
 | Fault | Before the fix | Test |
 | --- | --- | --- |
-| A surveyed peer restarts too ([restart rule](restart-rule.md)). | Its old reply completed the survey. | `TestSurveyDiscardsRepliesOfEndedIncarnations` |
+| A probed peer restarts too ([restart rule](restart-rule.md)). | Its old reply completed the probe. | `TestProbeDiscardsRepliesOfEndedIncarnations` |
 | A replica learns a peer's incarnations in reverse order. | It passed on only the old one. | `TestOlderIncarnationDoesNotHideARestart` |
 | Every metadata node starts empty. | 6 of 6 copies were deleted. | Since replaced by the tests of [marks](lost-metadata.md) |
 | A site is silent, a write is finalized unverified, and its node is lost. | The key was unreadable. | `TestUnverifiedWriteSurvivesTheLossOfItsNode`, `TestWriteWithOneCopyDoesNotReplaceItsPredecessor` |

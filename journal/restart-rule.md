@@ -4,9 +4,9 @@
 
 Raft assumes that a synced vote or entry is never lost. A disk that was replaced, restored or damaged
 breaks that, and a restored disk looks exactly like a current one. So every start is treated as a loss.
-This entry is reasoned and tested. `test/model/notice.pml` later checked the survey and the fence for a single restart.
+This entry is reasoned and tested. `test/model/notice.pml` later checked the probe and the fence for a single restart.
 
-## The survey
+## The recovery probe
 
 A started replica takes no part in Raft until it has the term and last entry of enough peers to
 intersect every majority that it can have been in: three of four, or both of two. It then follows no
@@ -19,15 +19,15 @@ four peers again, heard through the leader. Hence a replica that restarts during
 
 ## Holes in the first design
 
-- **Acknowledgements in flight.** X acknowledges an entry to the leader, loses its disk and surveys
+- **Acknowledgements in flight.** X acknowledges an entry to the leader, loses its disk and probes
   three peers that do not have the entry yet. One of them then receives it, and the leader commits
   with X's old acknowledgement. The same works with a vote. A wait would depend on clocks, and a forced
   new term would cost an election at each restart. Instead every envelope lists the incarnations that
   its sender knows (the crash vectors of diskless recovery), at 32 bytes. The leader or
   candidate learns of the restart with the third response at the latest, and discards X's.
 - **A best log that nobody has.** The best log may end in uncommitted entries of a node that then
-  dies. Passing survey results on to other surveys could make that a permanent deadlock. Replies carry only
-  a replica's own log, and a replica without a leader surveys again.
+  dies. Passing probe results on to other probes could make that a permanent deadlock. Replies carry only
+  a replica's own log, and a replica without a leader probes again.
 - **Two empty disks** would vouch for each other. An empty replica counts an empty peer only if
   all peers have replied. At first three empty replies passed for a first boot; see [lost metadata](lost-metadata.md).
 - **Ignoring pre-votes of old terms** kept the candidate with the best log from learning the current term.
@@ -56,10 +56,10 @@ The heartbeat test did not fail at first, and was made stricter.
 
 ## Two restarts
 
-Known incarnations are kept in memory only, so a surveyed peer that restarts forgets the first restart. Storing them would
-not help, since any disk may be lost. Its own survey normally tells it again. There were two exceptions:
+Known incarnations are kept in memory only, so a probed peer that restarts forgets the first restart. Storing them would
+not help, since any disk may be lost. Its own probe normally tells it again. There were two exceptions:
 
-- A answers X, restarts, and surveys B, C and the leader before X has reached any of them. X then finishes with A's old reply.
+- A answers X, restarts, and probes B, C and the leader before X has reached any of them. X then finishes with A's old reply.
   But B or C tells X of A's restart, so X now discards the replies of a fenced incarnation.
 - A replica listed only the incarnation that it had learned last. A restarted one can learn the new one first and the old one second, and so
   hid the restart. It now lists all that may be live, until one echoes the current epoch, which proves it the newest.

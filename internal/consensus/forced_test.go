@@ -69,19 +69,19 @@ func TestPromotionSupersedesADivergedMajority(t *testing.T) {
 func TestReplicasThatAPromotionEmptiedDoNotFormANewGroup(t *testing.T) {
 	const promoted, self = 1, 2
 	voters, term := []uint64{1, 2, 3, 4, 5}, uint64(1)<<(lineageBits+electionBits)
-	empty := &consensuspb.SurveyReply{
+	empty := &consensuspb.ProbeReply{
 		Term: term, LastTerm: initialEntry.term, LastIndex: initialEntry.index,
 		Membership: &consensuspb.Membership{Index: initialEntry.index, Voters: voters},
 	}
-	replies := survey{3: empty, 4: empty, 5: empty}
-	require.Equal(t, surveyInsufficient, replies.evaluate(self, empty, voters))
+	replies := recoveryProbe{3: empty, 4: empty, 5: empty}
+	require.Equal(t, probeInsufficient, replies.evaluate(self, empty, voters))
 	prefix := proto.CloneOf(empty)
 	prefix.LastTerm, prefix.LastIndex = 2, 5
-	require.Equal(t, surveyInsufficient, survey{3: prefix, 4: prefix, 5: prefix}.evaluate(self, prefix, voters), "the logs end before the promotion")
-	replies[promoted] = &consensuspb.SurveyReply{
+	require.Equal(t, probeInsufficient, recoveryProbe{3: prefix, 4: prefix, 5: prefix}.evaluate(self, prefix, voters), "the logs end before the promotion")
+	replies[promoted] = &consensuspb.ProbeReply{
 		Term: term + 1, LastTerm: term + 1, LastIndex: 9, Membership: &consensuspb.Membership{Index: 9, Voters: []uint64{promoted}},
 	}
-	require.Equal(t, surveyComplete, replies.evaluate(self, empty, voters))
+	require.Equal(t, probeComplete, replies.evaluate(self, empty, voters))
 }
 
 func TestFullDiskDelaysAWriteUntilThereIsSpace(t *testing.T) {

@@ -75,7 +75,7 @@ func (r *replica) startLeading() {
 	r.group.logger.Info("elected leader", "term", r.status.Term)
 	r.catchUpIndex, r.desiredSince, r.candidateTicks = r.log.getLastIndex(), r.loop.now, 0
 	for _, p := range r.peers {
-		p.surveyReadID, p.peerProgress = 0, peerProgress{}
+		p.probeReadID, p.peerProgress = 0, peerProgress{}
 	}
 	r.notices = notices{}
 	r.startLeasing()

@@ -188,7 +188,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.sealEnvelope()
 	}
 	box.packet.QueueDelayMs = uint32(l.host.gate.GetQueueDelay().Milliseconds())
-	// Raft, proposals, reads and surveys all recover from a lost packet.
+	// Raft, proposals, reads and probes all recover from a lost packet.
 	packetCount.Add(1)
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)
 	clear(box.packet.Envelopes)

@@ -5,7 +5,7 @@ package consensus
 // mark only with one from a history that has the previous one. Marks are used twice.
 //
 //   - A started replica that no running peer vouches for waits for marks, and takes the highest as a further reply
-//     to its survey. Every leader has every committed entry, so this blocks no election of an intact group. A
+//     to its probe. Every leader has every committed entry, so this blocks no election of an intact group. A
 //     rolled-back group elects nobody and appends nothing, so it continues by itself if an intact replica returns.
 //   - A mark that arrives after the election is compared with the history, after a linearizable read. If the entry is
 //     missing, the group halts. A node deletes copies only after such a comparison.
@@ -45,7 +45,7 @@ func (g *Group) GetConfirmedEntry() (term, index uint64) {
 // markCollection is what a replica has heard from other nodes between its start and its first leader.
 type markCollection struct {
 	hasSeenLeader, hasLoggedLoss bool
-	// markEntry is the highest mark, which markHolder has reported to this replica or to a surveyed one.
+	// markEntry is the highest mark, which markHolder has reported to this replica or to a probed one.
 	markEntry  entryID
 	markHolder string
 	// Until peerLeaderDeadline a peer is known to have a leader, which compares the marks itself.
@@ -67,12 +67,12 @@ func (r *replica) receiveMarkReport(report *consensuspb.MarkReport, mark entryID
 	}
 }
 
-// isAwaitingMarks reports whether the survey cannot end, because all that replied may have restarted on old disks.
+// isAwaitingMarks reports whether the probe cannot end, because all that replied may have restarted on old disks.
 func (r *replica) isAwaitingMarks() bool {
 	if !r.group.host.config.RequireMarks || !r.isIsolated || r.collectionEnd != 0 && r.loop.now >= r.collectionEnd {
 		return false
 	}
-	for _, reply := range r.survey {
+	for _, reply := range r.recoveryProbe {
 		if reply.Participating {
 			return false
 		}
@@ -94,13 +94,13 @@ func (r *replica) describeBlocker() (description string, isBehindMark bool) {
 	if r.hasSeenLeader || r.loop.now < r.peerLeaderDeadline {
 		return "", false
 	}
-	_, best, _ := r.survey.summarize(r.buildSurveyReply())
+	_, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
 	// A replica that is behind and hears only a minority has no evidence about the group.
-	switch hasHeardMajority := !r.isIsolated || 2*(len(r.survey)+1) > len(r.membership.Voters); {
-	case hasHeardMajority && best.isBehind(r.markEntry) && r.surveyEntry.isBehind(r.markEntry):
+	switch hasHeardMajority := !r.isIsolated || 2*(len(r.recoveryProbe)+1) > len(r.membership.Voters); {
+	case hasHeardMajority && best.isBehind(r.markEntry) && r.probeEntry.isBehind(r.markEntry):
 		return fmt.Sprintf("metadata was lost or rolled back: %s, which no reachable replica has; start the other replicas, or run 'mobula admin restore'",
 			describeLoss(r.markHolder, r.markEntry)), true
-	case r.isIsolated && best == initialEntry && r.evaluateReplies() == surveyInsufficient:
+	case r.isIsolated && best == initialEntry && r.evaluateReplies() == probeInsufficient:
 		return "it is empty, and waits for every other member", false
 	case r.isAwaitingMarks():
 		return "it waits for a storage node to confirm that its disk is current", false

@@ -171,7 +171,7 @@ func TestReplicaOutsideARunningGroupReportsNoLoss(t *testing.T) {
 	c := startMarkedCluster(t)
 	c.start("west-3")
 	outsider := c.nodes["west-3"]
-	c.waitUntil("its survey has ended", func() (hasEnded bool) {
+	c.waitUntil("its probe has ended", func() (hasEnded bool) {
 		outsider.inspect(func(r *replica) { hasEnded = !r.isIsolated })
 		return hasEnded
 	})

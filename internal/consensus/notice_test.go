@@ -22,7 +22,7 @@ const (
 
 // follow makes the replica follow westPeer in term 2, with an unsynced entry at index 2.
 func (s scriptedPeers) follow() {
-	s.answerSurvey(2, initialEntry)
+	s.answerProbe(2, initialEntry)
 	s.deliverMessage(westPeer, raftpb.MsgApp, &consensuspb.Message{Term: 2, LogTerm: 1, Index: 1, Entries: []*consensuspb.Entry{{Term: 2}}})
 }
 

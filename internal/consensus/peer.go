@@ -31,8 +31,8 @@ type peer struct {
 	epoch, echoedEpoch uint32
 	// voteTerm is the last term in which the peer's vote for this replica was counted.
 	voteTerm uint64
-	// surveyReadID is the read request whose answer confirms this leader to surveyIncarnation, or 0.
-	surveyReadID, surveyIncarnation uint64
+	// probeReadID is the read request whose answer confirms this leader to probeIncarnation, or 0.
+	probeReadID, probeIncarnation uint64
 
 	// The times are in the loop's time. eligibleSince is the start of an unbroken period of canLead without a recent lag.
 	liveDeadline, silenceDeadline, eligibleSince time.Duration
@@ -186,11 +186,11 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 			r.status.SilentSite = r.findSilentSite()
 		}
 	}
-	if envelope.SurveyReply != nil {
-		r.receiveSurveyReply(p, envelope.SurveyReply)
+	if envelope.ProbeReply != nil {
+		r.receiveProbeReply(p, envelope.ProbeReply)
 	}
-	if envelope.Survey {
-		r.answerSurvey(p, envelope.Incarnation)
+	if envelope.Probe {
+		r.answerProbe(p, envelope.Incarnation)
 	}
 	if r.isIsolated {
 		return
@@ -244,7 +244,7 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 		// The rejection of an old term is how a candidate learns the current one.
 		return !r.isOutdated(id)
 	case raftpb.MsgVote:
-		return !r.isOutdated(id) && message.Term > r.surveyTerm
+		return !r.isOutdated(id) && message.Term > r.probeTerm
 	case raftpb.MsgVoteResp:
 		if !isCurrentEpoch || message.Term == r.abandonedTerm {
 			return false

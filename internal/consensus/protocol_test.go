@@ -12,7 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-func TestSurveyThreshold(t *testing.T) {
+func TestProbeThreshold(t *testing.T) {
 	const empty, filled = 1, 9
 	five := []uint64{1, 2, 3, 4, 5}
 	for _, test := range []struct {
@@ -21,24 +21,24 @@ func TestSurveyThreshold(t *testing.T) {
 		own             uint64
 		// replies holds the last index of nodes 2, 3 and so on.
 		replies  []uint64
-		expected surveyProgress
+		expected probeProgress
 	}{
-		{"single voter", five[:1], nil, filled, nil, surveyComplete},
-		{"one of two peers", five[:3], nil, filled, []uint64{filled}, surveyInsufficient},
-		{"both peers", five[:3], nil, filled, []uint64{filled, filled}, surveyComplete},
-		{"two of three peers", five[:4], nil, filled, []uint64{filled, filled}, surveySufficient},
-		{"two of four peers", five, nil, filled, []uint64{filled, filled}, surveyInsufficient},
-		{"three of four peers", five, nil, empty, []uint64{filled, filled, filled}, surveySufficient},
-		{"first boot, or four lost disks", five, five, empty, []uint64{empty, empty, empty}, surveyInsufficient},
-		{"first boot", five, five, empty, []uint64{empty, empty, empty, empty}, surveyComplete},
-		{"two lost disks and a silent peer", five, five, empty, []uint64{empty, filled, filled}, surveyInsufficient},
-		{"two lost disks and all peers", five, five, empty, []uint64{empty, filled, filled, filled}, surveyComplete},
-		{"lost disk of the only initial voter", five[:1], five[:3], empty, nil, surveyInsufficient},
+		{"single voter", five[:1], nil, filled, nil, probeComplete},
+		{"one of two peers", five[:3], nil, filled, []uint64{filled}, probeInsufficient},
+		{"both peers", five[:3], nil, filled, []uint64{filled, filled}, probeComplete},
+		{"two of three peers", five[:4], nil, filled, []uint64{filled, filled}, probeSufficient},
+		{"two of four peers", five, nil, filled, []uint64{filled, filled}, probeInsufficient},
+		{"three of four peers", five, nil, empty, []uint64{filled, filled, filled}, probeSufficient},
+		{"first boot, or four lost disks", five, five, empty, []uint64{empty, empty, empty}, probeInsufficient},
+		{"first boot", five, five, empty, []uint64{empty, empty, empty, empty}, probeComplete},
+		{"two lost disks and a silent peer", five, five, empty, []uint64{empty, filled, filled}, probeInsufficient},
+		{"two lost disks and all peers", five, five, empty, []uint64{empty, filled, filled, filled}, probeComplete},
+		{"lost disk of the only initial voter", five[:1], five[:3], empty, nil, probeInsufficient},
 	} {
-		buildReply := func(index uint64) *consensuspb.SurveyReply {
-			return &consensuspb.SurveyReply{LastTerm: 1, LastIndex: index, Membership: &consensuspb.Membership{Index: 1, Voters: test.voters}}
+		buildReply := func(index uint64) *consensuspb.ProbeReply {
+			return &consensuspb.ProbeReply{LastTerm: 1, LastIndex: index, Membership: &consensuspb.Membership{Index: 1, Voters: test.voters}}
 		}
-		replies := survey{}
+		replies := recoveryProbe{}
 		for i, index := range test.replies {
 			replies[rpc.NodeID(i+2)] = buildReply(index)
 		}
@@ -77,15 +77,15 @@ func (s scriptedPeers) deliverMessage(peerIndex int, messageType raftpb.MessageT
 	s.deliver(peerIndex, &consensuspb.Envelope{Messages: []*consensuspb.Message{message}, KnownIncarnations: knownIncarnations})
 }
 
-func (s scriptedPeers) answerSurvey(term uint64, last entryID) {
+func (s scriptedPeers) answerProbe(term uint64, last entryID) {
 	for i := range s.ids {
-		s.deliver(i, &consensuspb.Envelope{SurveyReply: &consensuspb.SurveyReply{Incarnation: s.group.incarnation, Term: term, LastTerm: last.term, LastIndex: last.index}})
+		s.deliver(i, &consensuspb.Envelope{ProbeReply: &consensuspb.ProbeReply{Incarnation: s.group.incarnation, Term: term, LastTerm: last.term, LastIndex: last.index}})
 	}
 }
 
 // campaign makes the replica a candidate in term 2.
 func (s scriptedPeers) campaign() {
-	s.answerSurvey(1, initialEntry)
+	s.answerProbe(1, initialEntry)
 	_ = s.node.Campaign()
 	for i := range 3 {
 		s.deliverMessage(i, raftpb.MsgPreVoteResp, &consensuspb.Message{Term: 2})
@@ -108,15 +108,15 @@ func (s scriptedPeers) getNextIncarnation(peerIndex int) uint64 {
 	return uint64(s.ids[peerIndex])<<32 | 1
 }
 
-func TestVotesOnlyAboveSurveyResult(t *testing.T) {
+func TestVotesOnlyAboveProbeResult(t *testing.T) {
 	runScript(t, func(s scriptedPeers) {
 		requestVote := func(term uint64, last entryID) bool {
 			s.deliverMessage(0, raftpb.MsgVote, &consensuspb.Message{Term: term, LogTerm: last.term, Index: last.index})
 			return s.log.vote != 0
 		}
 		best := entryID{term: 4, index: 20}
-		assert.False(t, requestVote(9, best), "before the survey")
-		s.answerSurvey(5, best)
+		assert.False(t, requestVote(9, best), "before the recovery probe")
+		s.answerProbe(5, best)
 		assert.False(t, requestVote(5, best), "in the highest term")
 		assert.False(t, requestVote(6, entryID{term: 4, index: 19}), "for an older log")
 		assert.False(t, s.canCampaign())
@@ -155,7 +155,7 @@ func TestVoteOfPreviousIncarnationIsFenced(t *testing.T) {
 
 func TestHeartbeatCommitsOnlyAcknowledgedEntries(t *testing.T) {
 	runScript(t, func(s scriptedPeers) {
-		s.answerSurvey(2, initialEntry)
+		s.answerProbe(2, initialEntry)
 		s.deliverMessage(0, raftpb.MsgApp, &consensuspb.Message{Term: 2, LogTerm: 1, Index: 1, Entries: []*consensuspb.Entry{{Term: 2}}})
 		s.releaseResponses([]*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(s.ids[0])), Term: new(uint64(2)), Index: new(uint64(2))}})
 		// The leader of term 3 believes that this replica holds its entries up to 50.
@@ -230,21 +230,21 @@ func TestLostProposalIsResentOnce(t *testing.T) {
 }
 
 // The first peer replies and restarts. Its next incarnation may not know of this replica's restart.
-func TestSurveyDiscardsRepliesOfEndedIncarnations(t *testing.T) {
+func TestProbeDiscardsRepliesOfEndedIncarnations(t *testing.T) {
 	runScript(t, func(s scriptedPeers) {
 		deliverReply := func(peerIndex int, echoedEpoch uint32, knownIncarnations ...uint64) {
-			reply := &consensuspb.SurveyReply{Incarnation: s.group.incarnation, Term: 2, LastTerm: 2, LastIndex: 2}
-			s.deliver(peerIndex, &consensuspb.Envelope{SurveyReply: reply, EchoedEpoch: echoedEpoch, KnownIncarnations: knownIncarnations})
+			reply := &consensuspb.ProbeReply{Incarnation: s.group.incarnation, Term: 2, LastTerm: 2, LastIndex: 2}
+			s.deliver(peerIndex, &consensuspb.Envelope{ProbeReply: reply, EchoedEpoch: echoedEpoch, KnownIncarnations: knownIncarnations})
 		}
 		previousEpoch := s.getPeer(s.ids[0]).epoch
 		deliverReply(0, previousEpoch)
 		deliverReply(1, 0, s.getNextIncarnation(0))
 		deliverReply(2, 0)
-		assert.Equal(t, surveyInsufficient, s.evaluateSurvey(), "the second peer knew that the first had restarted")
+		assert.Equal(t, probeInsufficient, s.evaluateProbe(), "the second peer knew that the first had restarted")
 		deliverReply(0, previousEpoch)
-		assert.Equal(t, surveyInsufficient, s.evaluateSurvey(), "a delayed copy of the reply")
+		assert.Equal(t, probeInsufficient, s.evaluateProbe(), "a delayed copy of the reply")
 		deliverReply(0, 0)
-		assert.Equal(t, surveySufficient, s.evaluateSurvey(), "a reply to a later request")
+		assert.Equal(t, probeSufficient, s.evaluateProbe(), "a reply to a later request")
 	})
 }
 

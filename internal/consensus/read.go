@@ -115,7 +115,7 @@ func (r *replica) receiveReadIndex(state raft.ReadState) {
 			batch.index = max(state.Index, min(batch.noticeIndex, r.log.getLastIndex()))
 		}
 	}
-	r.confirmSurveys(id)
+	r.confirmProbes(id)
 }
 
 // retryReads follows a change of leader. An answer that was raised to a notice may name an entry that never commits.

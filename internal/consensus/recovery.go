@@ -3,20 +3,20 @@ package consensus
 // Raft assumes that a disk never forgets. Ours may come back empty, old or damaged, and an old
 // disk looks like a current one. So every start is treated as a loss of votes and entries.
 //
-// A started replica is isolated: it takes no part in Raft while it surveys its peers. The survey
+// A started replica is isolated: it takes no part in Raft while it probes its peers. This recovery probe
 // ends when the replies cover every majority that the replica can have been part of, or when a
 // leader has confirmed its term with a majority that excludes the replica. From then on the
 // replica follows no leader below the highest term reported, votes only above that term, and only
 // for a log at least as current as the best one reported. It campaigns once its own log is.
 //
 // A vote or acknowledgement of the previous incarnation may still be in flight, or counted toward
-// a majority that is not yet complete and that the survey therefore cannot see. Any such majority
-// includes a surveyed peer. Every envelope lists the incarnations that its sender knows, so the
+// a majority that is not yet complete and that the probe therefore cannot see. Any such majority
+// includes a probed peer. Every envelope lists the incarnations that its sender knows, so the
 // leader or candidate learns of the restart no later than it receives that peer's response, and
 // fences the previous incarnation first.
 //
-// A surveyed peer may restart too, and forget the first restart. Its own survey then either tells it
-// again, or tells its peers of the second restart before they answer the first survey. So a reply
+// A probed peer may restart too, and forget the first restart. Its own probe then either tells it
+// again, or tells its peers of the second restart before they answer the first probe. So a reply
 // counts only while no other incarnation of its sender can be the live one. test/model/restarts.pml models this.
 
 import (
@@ -38,29 +38,29 @@ const (
 	maxSeenIncarnations = 1024
 	// maxPossibleIncarnations bounds the incarnations of one peer that an envelope lists.
 	maxPossibleIncarnations = 16
-	// eagerCampaignPeriod is how long after its survey the preferred leader campaigns without an election timeout.
+	// eagerCampaignPeriod is how long after its probe the preferred leader campaigns without an election timeout.
 	eagerCampaignPeriod = time.Second
 )
 
-// survey holds the latest reply of each peer to one incarnation.
-type survey map[rpc.NodeID]*consensuspb.SurveyReply
+// recoveryProbe holds the latest reply of each peer to one incarnation.
+type recoveryProbe map[rpc.NodeID]*consensuspb.ProbeReply
 
-// surveyProgress says how far the replies of a survey suffice.
-type surveyProgress uint8
+// probeProgress says how far the replies of a probe suffice.
+type probeProgress uint8
 
 const (
-	surveyInsufficient surveyProgress = iota
-	// surveySufficient waits a little for the other peers, whose replies help if several disks were lost.
-	surveySufficient
-	surveyComplete
+	probeInsufficient probeProgress = iota
+	// probeSufficient waits a little for the other peers, whose replies help if several disks were lost.
+	probeSufficient
+	probeComplete
 )
 
-func getLastEntry(reply *consensuspb.SurveyReply) entryID {
+func getLastEntry(reply *consensuspb.ProbeReply) entryID {
 	return entryID{term: reply.LastTerm, index: reply.LastIndex}
 }
 
 // summarize returns the highest term, the most current log and the latest membership among own and the replies.
-func (s survey) summarize(own *consensuspb.SurveyReply) (term uint64, best entryID, membership *consensuspb.Membership) {
+func (s recoveryProbe) summarize(own *consensuspb.ProbeReply) (term uint64, best entryID, membership *consensuspb.Membership) {
 	term, best, membership = own.Term, getLastEntry(own), own.Membership
 	for _, reply := range s {
 		term = max(term, reply.Term)
@@ -74,31 +74,31 @@ func (s survey) summarize(own *consensuspb.SurveyReply) (term uint64, best entry
 	return term, best, membership
 }
 
-// evaluate returns the outcome of the survey of replica self, whose own state is own.
-func (s survey) evaluate(self rpc.NodeID, own *consensuspb.SurveyReply, desiredVoters []uint64) surveyProgress {
+// evaluate returns the outcome of the probe of replica self, whose own state is own.
+func (s recoveryProbe) evaluate(self rpc.NodeID, own *consensuspb.ProbeReply, desiredVoters []uint64) probeProgress {
 	for _, reply := range s {
 		if reply.LeaderConfirmed {
-			return surveyComplete
+			return probeComplete
 		}
 	}
 	term, best, membership := s.summarize(own)
 	// A forced recovery empties every replica but one. Until another has copied that log
 	// up to the promotion, it holds a prefix with an old membership, which must elect no leader.
 	if best.term>>electionBits < term>>electionBits {
-		return surveyInsufficient
+		return probeInsufficient
 	}
 	if best == initialEntry {
 		// Any member that has not replied may hold the group. The initial voters may since have been replaced.
-		if min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true)) != surveyComplete {
-			return surveyInsufficient
+		if min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true)) != probeComplete {
+			return probeInsufficient
 		}
-		return surveyComplete
+		return probeComplete
 	}
 	// Two replicas that both lost their disks cannot vouch for each other.
 	return s.evaluateVoters(self, membership.Voters, getLastEntry(own) != initialEntry)
 }
 
-func (s survey) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs bool) surveyProgress {
+func (s recoveryProbe) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs bool) probeProgress {
 	peerCount, replyCount, countedReplyCount := 0, 0, 0
 	for _, voter := range voters {
 		if rpc.NodeID(voter) == self {
@@ -116,81 +116,81 @@ func (s survey) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs 
 	otherMemberCount := (peerCount + 1) / 2
 	switch {
 	case replyCount == peerCount:
-		return surveyComplete
+		return probeComplete
 	case peerCount-countedReplyCount < otherMemberCount:
-		return surveySufficient
+		return probeSufficient
 	default:
-		return surveyInsufficient
+		return probeInsufficient
 	}
 }
 
 type recovery struct {
 	isIsolated bool
-	// survey is nil unless one is in progress.
-	survey survey
-	// wasSufficient is set if the survey was sufficient at the previous tick.
+	// recoveryProbe is nil unless one is in progress.
+	recoveryProbe recoveryProbe
+	// wasSufficient is set if the probe was sufficient at the previous tick.
 	wasSufficient bool
-	// surveyTerm and surveyEntry are the result of the survey.
-	surveyTerm            uint64
-	surveyEntry           entryID
+	// probeTerm and probeEntry are the result of the probe.
+	probeTerm             uint64
+	probeEntry            entryID
 	eagerCampaignDeadline time.Duration
 	// abandonedTerm is a term whose election counted a vote of a fenced incarnation.
 	abandonedTerm uint64
 	isCandidate   bool
 }
 
-func (r *replica) isBehindSurvey() bool {
+func (r *replica) isBehindProbe() bool {
 	return r.isIsolated || r.isOutdated(r.log.getLastID())
 }
 
 // isOutdated reports whether a log that ends at last may lack a committed entry. A leader's
 // log replaces the marks as evidence: it has their entries, or the group is about to halt.
 func (r *replica) isOutdated(last entryID) bool {
-	return last.isBehind(r.surveyEntry) || !r.hasSeenLeader && last.isBehind(r.markEntry)
+	return last.isBehind(r.probeEntry) || !r.hasSeenLeader && last.isBehind(r.markEntry)
 }
 
-func (r *replica) startSurvey() {
-	r.isIsolated, r.survey = true, survey{}
-	r.sendSurveyRequests()
-	r.checkSurvey()
+func (r *replica) startProbe() {
+	r.isIsolated, r.recoveryProbe = true, recoveryProbe{}
+	r.sendProbeRequests()
+	r.checkProbe()
 }
 
 func (r *replica) tickRecovery() {
-	if !r.isIsolated && (r.status.Leader != 0 || !r.isBehindSurvey()) {
-		r.survey = nil
+	if !r.isIsolated && (r.status.Leader != 0 || !r.isBehindProbe()) {
+		r.recoveryProbe = nil
 		r.campaignEagerly()
 		return
 	}
-	// The best log of a survey may end in uncommitted entries that no reachable replica holds any
-	// more. While there is no leader, further surveys replace the result, so that one can be elected.
-	if r.survey == nil {
+	// The best log of a probe may end in uncommitted entries that no reachable replica holds any
+	// more. While there is no leader, further probes replace the result, so that one can be elected.
+	if r.recoveryProbe == nil {
 		if r.loop.now <= r.leaderDeadline {
 			return
 		}
-		r.survey, r.wasSufficient = survey{}, false
+		r.recoveryProbe, r.wasSufficient = recoveryProbe{}, false
 	}
-	if r.wasSufficient && r.evaluateSurvey() != surveyInsufficient {
-		r.finishSurvey()
+	if r.wasSufficient && r.evaluateProbe() != probeInsufficient {
+		r.finishProbe()
 		return
 	}
-	r.wasSufficient = r.evaluateSurvey() != surveyInsufficient
-	r.sendSurveyRequests()
-	r.checkSurvey()
+	r.wasSufficient = r.evaluateProbe() != probeInsufficient
+	r.sendProbeRequests()
+	r.checkProbe()
 }
 
-func (r *replica) sendSurveyRequests() {
-	_, _, membership := r.survey.summarize(r.buildSurveyReply())
+func (r *replica) sendProbeRequests() {
+	_, _, membership := r.recoveryProbe.summarize(r.buildProbeReply())
 	known := rpc.ConvertIDs[uint64](slices.Collect(maps.Keys(r.peers)))
 	for _, id := range slices.Concat(membership.Voters, r.group.getDesiredVoters(), known) {
 		if rpc.NodeID(id) != r.self {
-			r.getPeer(rpc.NodeID(id)).getEnvelope().Survey = true
+			r.getPeer(rpc.NodeID(id)).getEnvelope().Probe = true
 		}
 	}
 }
 
-func (r *replica) buildSurveyReply() *consensuspb.SurveyReply {
+func (r *replica) buildProbeReply() *consensuspb.ProbeReply {
 	last := r.log.getLastID()
-	reply := &consensuspb.SurveyReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership, Participating: !r.isIsolated}
+	reply := &consensuspb.ProbeReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership, Participating: !r.isIsolated}
 	reply.HasLeader = r.status.Leader != 0
 	if !r.hasSeenLeader {
 		reply.Mark, reply.MarkHolder = &consensuspb.Mark{Term: r.markEntry.term, Index: r.markEntry.index}, r.markHolder
@@ -198,73 +198,73 @@ func (r *replica) buildSurveyReply() *consensuspb.SurveyReply {
 	return reply
 }
 
-func (r *replica) answerSurvey(p *peer, incarnation uint64) {
+func (r *replica) answerProbe(p *peer, incarnation uint64) {
 	// The reply must cover the messages that were stepped earlier in this iteration.
 	r.handleReady()
-	r.sendSurveyReply(p, incarnation, false)
-	if r.isIsolated && r.survey[p.id] == nil {
-		p.getEnvelope().Survey = true
+	r.sendProbeReply(p, incarnation, false)
+	if r.isIsolated && r.recoveryProbe[p.id] == nil {
+		p.getEnvelope().Probe = true
 	}
-	if r.isLeader() && (p.surveyReadID == 0 || p.surveyIncarnation != incarnation) {
-		p.surveyReadID, p.surveyIncarnation, r.isReadRetryDue = r.lastReadID+1, incarnation, true
+	if r.isLeader() && (p.probeReadID == 0 || p.probeIncarnation != incarnation) {
+		p.probeReadID, p.probeIncarnation, r.isReadRetryDue = r.lastReadID+1, incarnation, true
 	}
 }
 
-func (r *replica) sendSurveyReply(p *peer, incarnation uint64, leaderConfirmed bool) {
-	reply := r.buildSurveyReply()
+func (r *replica) sendProbeReply(p *peer, incarnation uint64, leaderConfirmed bool) {
+	reply := r.buildProbeReply()
 	reply.Incarnation, reply.LeaderConfirmed = incarnation, leaderConfirmed
-	p.getEnvelope().SurveyReply = reply
+	p.getEnvelope().ProbeReply = reply
 }
 
-// confirmSurveys follows the answer to a read request. An isolated replica answers no
+// confirmProbes follows the answer to a read request. An isolated replica answers no
 // heartbeat, so the majority that confirmed the request excludes it.
-func (r *replica) confirmSurveys(readID uint64) {
+func (r *replica) confirmProbes(readID uint64) {
 	for _, p := range r.peers {
-		if p.surveyReadID != 0 && p.surveyReadID <= readID {
-			p.surveyReadID = 0
+		if p.probeReadID != 0 && p.probeReadID <= readID {
+			p.probeReadID = 0
 			if r.isLeader() {
-				r.sendSurveyReply(p, p.surveyIncarnation, true)
+				r.sendProbeReply(p, p.probeIncarnation, true)
 			}
 		}
 	}
 }
 
-func (r *replica) receiveSurveyReply(p *peer, reply *consensuspb.SurveyReply) {
-	if r.survey != nil && reply.Incarnation == r.group.incarnation && len(p.possibleIncarnations) == 1 {
+func (r *replica) receiveProbeReply(p *peer, reply *consensuspb.ProbeReply) {
+	if r.recoveryProbe != nil && reply.Incarnation == r.group.incarnation && len(p.possibleIncarnations) == 1 {
 		reply.LeaderConfirmed = reply.LeaderConfirmed && r.isIsolated
-		r.survey[p.id] = reply
+		r.recoveryProbe[p.id] = reply
 		if reply.HasLeader {
 			r.peerLeaderDeadline = r.loop.now + startupTimeout
 		}
 		r.recordMark(reply.MarkHolder, entryID{term: reply.Mark.GetTerm(), index: reply.Mark.GetIndex()})
-		r.checkSurvey()
+		r.checkProbe()
 	}
 }
 
-func (r *replica) evaluateSurvey() surveyProgress {
+func (r *replica) evaluateProbe() probeProgress {
 	if r.isAwaitingMarks() {
-		return surveyInsufficient
+		return probeInsufficient
 	}
 	return r.evaluateReplies()
 }
 
-func (r *replica) evaluateReplies() surveyProgress {
-	return r.survey.evaluate(r.self, r.buildSurveyReply(), r.group.getDesiredVoters())
+func (r *replica) evaluateReplies() probeProgress {
+	return r.recoveryProbe.evaluate(r.self, r.buildProbeReply(), r.group.getDesiredVoters())
 }
 
-func (r *replica) checkSurvey() {
-	if r.evaluateSurvey() == surveyComplete {
-		r.finishSurvey()
+func (r *replica) checkProbe() {
+	if r.evaluateProbe() == probeComplete {
+		r.finishProbe()
 	}
 }
 
-func (r *replica) finishSurvey() {
-	term, best, _ := r.survey.summarize(r.buildSurveyReply())
-	r.survey, r.surveyEntry = nil, best
+func (r *replica) finishProbe() {
+	term, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
+	r.recoveryProbe, r.probeEntry = nil, best
 	if !r.isIsolated {
 		return
 	}
-	r.isIsolated, r.surveyTerm = false, term
+	r.isIsolated, r.probeTerm = false, term
 	r.leaderDeadline = max(r.leaderDeadline, r.loop.now+leaderTimeout)
 	r.eagerCampaignDeadline = r.loop.now + eagerCampaignPeriod
 	// Any message raises the library's term; this one has no other effect.
@@ -309,7 +309,7 @@ func (r *replica) updateKnownIncarnations() {
 	}
 }
 
-// fencePeer discards the votes, acknowledgements and survey replies that p has sent so far, received or not.
+// fencePeer discards the votes, acknowledgements and probe replies that p has sent so far, received or not.
 func (r *replica) fencePeer(p *peer, incarnation uint64) {
 	if len(r.seenIncarnations) >= maxSeenIncarnations {
 		clear(r.seenIncarnations)
@@ -321,7 +321,7 @@ func (r *replica) fencePeer(p *peer, incarnation uint64) {
 		p.possibleIncarnations = append(possible[max(len(possible)+1-maxPossibleIncarnations, 0):], incarnation)
 		r.updateKnownIncarnations()
 	}
-	delete(r.survey, p.id)
+	delete(r.recoveryProbe, p.id)
 	r.observeLeader()
 	r.discardNotices()
 	// A grant stays in force: incarnations have no order, so the one that holds it may be the live one.

@@ -85,7 +85,7 @@ func startReplica(g *Group, state appliedState) {
 		r.stop(loop.diskFailure)
 		return
 	}
-	r.startSurvey()
+	r.startProbe()
 	r.publishStatus()
 	r.activate()
 }
@@ -144,7 +144,7 @@ func (r *replica) isVoter(id rpc.NodeID) bool {
 
 func (r *replica) isWritable() bool { return !r.isIsolated && !r.loop.isDiskStalled() }
 
-func (r *replica) isRecovering() bool { return r.isBehindSurvey() || r.needsSnapshot() }
+func (r *replica) isRecovering() bool { return r.isBehindProbe() || r.needsSnapshot() }
 
 // canCampaign is the condition for safety; canLead adds those for good service.
 func (r *replica) canCampaign() bool { return !r.isRecovering() && r.isWritable() && !r.isStopping }

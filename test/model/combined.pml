@@ -22,16 +22,16 @@
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
 
 /* Sets of replicas. */
-byte has_entry, in_second_term, knows_restart, surveyed;
+byte has_entry, in_second_term, knows_restart, probed;
 /* Responses that are safe to count, and those sent before their sender knew of the restart. */
 byte acknowledgements, early_acknowledgements, votes, early_votes;
 /* Grants in force at the leader, those in flight, those among them that name the entry, and the leases in use. */
 byte granted, grants_in_flight, grants_with_entry, leases;
 
 byte restarted = NOBODY;
-bool is_written, survey_found_entry, has_notice, notice_echoes_restart, leader_committed, confirmed, entry_lost;
+bool is_written, probe_found_entry, has_notice, notice_echoes_restart, leader_committed, confirmed, entry_lost;
 
-#define IS_ACTIVE(node) (node != restarted || COUNT(surveyed) >= 3)
+#define IS_ACTIVE(node) (node != restarted || COUNT(probed) >= 3)
 #define IS_IN_FIRST_TERM(node) (IS_ACTIVE(node) && !HAS(in_second_term, node))
 #define IS_LEADING (restarted != LEADER && IS_IN_FIRST_TERM(LEADER))
 
@@ -52,7 +52,7 @@ inline act(node) {
 		has_entry = has_entry | BIT(node);
 		acknowledgements = acknowledgements | BIT(node);
 		early_acknowledgements = early_acknowledgements | BIT(node) & ~knows_restart
-	:: is_written && IS_IN_FIRST_TERM(node) && !HAS(has_entry, node) && !(node == restarted && survey_found_entry) ->
+	:: is_written && IS_IN_FIRST_TERM(node) && !HAS(has_entry, node) && !(node == restarted && probe_found_entry) ->
 		in_second_term = in_second_term | BIT(node); leases = leases & ~BIT(node); drop_grant(node);
 		votes = votes | BIT(node);
 		early_votes = early_votes | BIT(node) & ~knows_restart
@@ -64,12 +64,12 @@ inline act(node) {
 		drop_grant(node);
 #endif
 		leases = leases & ~BIT(node)
-	:: restarted != NOBODY && node != restarted && !IS_ACTIVE(restarted) && !HAS(surveyed, node) ->
-		surveyed = surveyed | BIT(node); knows_restart = knows_restart | BIT(node);
-		survey_found_entry = survey_found_entry || HAS(has_entry, node);
+	:: restarted != NOBODY && node != restarted && !IS_ACTIVE(restarted) && !HAS(probed, node) ->
+		probed = probed | BIT(node); knows_restart = knows_restart | BIT(node);
+		probe_found_entry = probe_found_entry || HAS(has_entry, node);
 		in_second_term = in_second_term | (HAS(in_second_term, node) -> BIT(restarted) : 0);
 		/* Which peers replied no longer matters. */
-		surveyed = (COUNT(surveyed) >= 3 -> 7 : surveyed)
+		probed = (COUNT(probed) >= 3 -> 7 : probed)
 	:: restarted != NOBODY && (node == LEADER || node == FOLLOWER) && !HAS(knows_restart, node) -> knows_restart = knows_restart | BIT(node)
 	fi
 }

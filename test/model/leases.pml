@@ -26,7 +26,7 @@
 #define INCLUDES(set, subset) (((set) & (subset)) == (subset))
 
 /* A log is a set of writes: 1 is that of term 1, and 2 that of term 2. */
-byte log[3], surveyed_log[3], committed;
+byte log[3], probed_log[3], committed;
 bool in_second_term[3];
 byte lease[3], promise[3];
 bool has_restarted, has_drifted;
@@ -92,12 +92,12 @@ inline receive_first_write(node) {
 }
 
 inline campaign(node) {
-	candidate == 0 && !in_second_term[node] && INCLUDES(log[node], surveyed_log[node]) ->
+	candidate == 0 && !in_second_term[node] && INCLUDES(log[node], probed_log[node]) ->
 	candidate = node; enter_second_term(node)
 }
 
 inline vote(node) {
-	candidate != 0 && !in_second_term[node] && !has_vote && !is_elected && INCLUDES(log[candidate], log[node] | surveyed_log[node]) ->
+	candidate != 0 && !in_second_term[node] && !has_vote && !is_elected && INCLUDES(log[candidate], log[node] | probed_log[node]) ->
 	enter_second_term(node); has_vote = true;
 #ifndef BUG_VOTE_OMITS_PROMISES
 	vote_promise = promise[node]
@@ -113,7 +113,7 @@ inline follow_second_leader(node) {
 	fi
 }
 
-/* The survey and the fencing of acknowledgements are one step here; notice.pml models them. */
+/* The probe and the fencing of acknowledgements are one step here; notice.pml models them. */
 inline restart(node) {
 	!has_restarted && (candidate == 0 || node != candidate) ->
 	has_restarted = true;
@@ -121,7 +121,7 @@ inline restart(node) {
 	:: log[node] = 0
 	:: skip
 	fi;
-	surveyed_log[node] = (is_elected -> log[candidate] : log[EAST] | log[WEST] | log[WITNESS]);
+	probed_log[node] = (is_elected -> log[candidate] : log[EAST] | log[WEST] | log[WITNESS]);
 	in_second_term[node] = candidate != 0;
 	acknowledged[node] = false;
 	is_leading = is_leading && node != EAST;

@@ -3,7 +3,7 @@
  *
  * Five voters: 0 and 1 in the leader's site, 2 and 3 in the other, and the witness 4. The leader of term 1
  * has sent one entry, which any replica may sync at any later time. A replica without it may instead vote
- * in term 2 for a candidate without it. Any one replica may restart with an empty disk, and then surveys
+ * in term 2 for a candidate without it. Any one replica may restart with an empty disk, and then probes
  * its peers one by one. Messages are delayed or lost at will, so pauses and the loss of a site are
  * runs in which some replicas take no step.
  *
@@ -17,10 +17,10 @@
 #define LEADER_SITE 3
 #define FOLLOWER_SITE 12
 
-#ifdef BUG_SURVEY_OF_TWO
-#define SURVEY_SIZE 2
+#ifdef BUG_PROBE_OF_TWO
+#define PROBE_SIZE 2
 #else
-#define SURVEY_SIZE 3
+#define PROBE_SIZE 3
 #endif
 
 #define BIT(node) (1 << (node))
@@ -31,14 +31,14 @@ byte has_entry = 1, in_second_term, knows_restart;
 /* Responses that are safe to count, and those sent before their sender knew of the restart. */
 byte acknowledgements, early_acknowledgements, votes, early_votes;
 
-byte restarted = NOBODY, surveyed;
-bool survey_found_entry;
+byte restarted = NOBODY, probed;
+bool probe_found_entry;
 
 bool has_notice, notice_echoes_restart, leader_committed, confirmed, entry_lost;
 /* For the invariant only. */
 byte ever_synced;
 
-#define IS_ACTIVE(node) (node != restarted || COUNT(surveyed) >= SURVEY_SIZE)
+#define IS_ACTIVE(node) (node != restarted || COUNT(probed) >= PROBE_SIZE)
 #define IS_IN_FIRST_TERM(node) (IS_ACTIVE(node) && !(in_second_term & BIT(node)))
 #define IS_LEADING (restarted != LEADER && IS_IN_FIRST_TERM(LEADER))
 #define KNOWS_RESTART(node) ((knows_restart & BIT(node)) != 0)
@@ -66,7 +66,7 @@ inline act(node) {
 		has_entry = has_entry | BIT(node); ever_synced = ever_synced | BIT(node);
 		acknowledgements = acknowledgements | BIT(node);
 		early_acknowledgements = early_acknowledgements | BIT(node) & ~knows_restart
-	:: IS_IN_FIRST_TERM(node) && !(has_entry & BIT(node)) && !(node == restarted && survey_found_entry) ->
+	:: IS_IN_FIRST_TERM(node) && !(has_entry & BIT(node)) && !(node == restarted && probe_found_entry) ->
 		in_second_term = in_second_term | BIT(node);
 		votes = votes | BIT(node);
 		early_votes = early_votes | BIT(node) & ~knows_restart
@@ -74,12 +74,12 @@ inline act(node) {
 		restarted = node; knows_restart = BIT(node);
 		has_entry = has_entry & ~BIT(node); in_second_term = in_second_term & ~BIT(node);
 		acknowledgements = acknowledgements & ~BIT(node); votes = votes & ~BIT(node)
-	:: restarted != NOBODY && node != restarted && !IS_ACTIVE(restarted) && !(surveyed & BIT(node)) ->
-		surveyed = surveyed | BIT(node); knows_restart = knows_restart | BIT(node);
-#ifndef BUG_SURVEY_IGNORES_LOGS
-		survey_found_entry = survey_found_entry || (has_entry & BIT(node));
+	:: restarted != NOBODY && node != restarted && !IS_ACTIVE(restarted) && !(probed & BIT(node)) ->
+		probed = probed | BIT(node); knows_restart = knows_restart | BIT(node);
+#ifndef BUG_PROBE_IGNORES_LOGS
+		probe_found_entry = probe_found_entry || (has_entry & BIT(node));
 #endif
-#ifndef BUG_SURVEY_IGNORES_TERMS
+#ifndef BUG_PROBE_IGNORES_TERMS
 		in_second_term = in_second_term | ((in_second_term & BIT(node)) -> BIT(restarted) : 0)
 #endif
 	:: restarted != NOBODY && !KNOWS_RESTART(node) -> knows_restart = knows_restart | BIT(node)

@@ -3,7 +3,7 @@
  *
  * Five voters. The leader of term 1 has sent one entry, which any replica may sync at any later time. A replica
  * without it may instead vote in term 2 for a candidate without it. WIPED may restart with an empty disk. INTACT
- * may restart with its disk, and so forget the other restart. They do so in either order, and each then surveys
+ * may restart with its disk, and so forget the other restart. They do so in either order, and each then probes
  * its peers one by one. Responses stay in flight for any time.
  *
  * Invariant: no later leader lacks a committed entry. Each BUG_ macro removes one safeguard, and must violate it.
@@ -21,12 +21,12 @@
 byte has_entry = 1, in_second_term, restarted, isolated, knows_wipe, knows_intact_restart;
 /* Responses that are safe to count, and those whose sender did not know of the wipe. */
 byte acknowledgements, early_acknowledgements, votes, early_votes;
-byte surveyed_by_wiped, surveyed_by_intact;
-bool survey_found_entry, committed, entry_lost;
+byte probed_by_wiped, probed_by_intact;
+bool probe_found_entry, committed, entry_lost;
 
 inline learn_intact_restart(node) {
 #ifndef BUG_REPLY_OF_ENDED_INCARNATION_COUNTS
-	surveyed_by_wiped = surveyed_by_wiped & ~(node == WIPED && !HAS(knows_intact_restart, WIPED) -> BIT(INTACT) : 0);
+	probed_by_wiped = probed_by_wiped & ~(node == WIPED && !HAS(knows_intact_restart, WIPED) -> BIT(INTACT) : 0);
 #endif
 	knows_intact_restart = knows_intact_restart | BIT(node)
 }
@@ -37,7 +37,7 @@ inline act(node) {
 		has_entry = has_entry | BIT(node);
 		acknowledgements = acknowledgements | BIT(node);
 		early_acknowledgements = early_acknowledgements | BIT(node) & ~knows_wipe
-	:: !HAS(isolated | has_entry, node) && !(node == WIPED && survey_found_entry) ->
+	:: !HAS(isolated | has_entry, node) && !(node == WIPED && probe_found_entry) ->
 		in_second_term = in_second_term | BIT(node);
 		votes = votes | BIT(node);
 		early_votes = early_votes | BIT(node) & ~knows_wipe
@@ -46,12 +46,12 @@ inline act(node) {
 		:: HAS(knows_intact_restart, node) -> learn_intact_restart(WIPED)
 		:: else
 		fi;
-		surveyed_by_wiped = surveyed_by_wiped | BIT(node); knows_wipe = knows_wipe | BIT(node);
-		survey_found_entry = survey_found_entry || HAS(has_entry, node);
+		probed_by_wiped = probed_by_wiped | BIT(node); knows_wipe = knows_wipe | BIT(node);
+		probe_found_entry = probe_found_entry || HAS(has_entry, node);
 		in_second_term = in_second_term | (HAS(in_second_term, node) -> BIT(WIPED) : 0)
 	:: HAS(isolated, INTACT) && node != INTACT ->
-		surveyed_by_intact = surveyed_by_intact | BIT(node);
-#ifndef BUG_SURVEY_OMITS_INCARNATIONS
+		probed_by_intact = probed_by_intact | BIT(node);
+#ifndef BUG_PROBE_OMITS_INCARNATIONS
 		knows_wipe = knows_wipe | (HAS(knows_wipe, node) -> BIT(INTACT) : 0);
 #endif
 		learn_intact_restart(node)
@@ -75,8 +75,8 @@ active proctype cluster() {
 		:: !HAS(restarted, INTACT) ->
 			restarted = restarted | BIT(INTACT); isolated = isolated | BIT(INTACT); knows_intact_restart = BIT(INTACT);
 			knows_wipe = knows_wipe & ~BIT(INTACT)
-		:: IS_MAJORITY(surveyed_by_wiped) -> isolated = isolated & ~BIT(WIPED); surveyed_by_wiped = 0
-		:: IS_MAJORITY(surveyed_by_intact) -> isolated = isolated & ~BIT(INTACT); surveyed_by_intact = 0
+		:: IS_MAJORITY(probed_by_wiped) -> isolated = isolated & ~BIT(WIPED); probed_by_wiped = 0
+		:: IS_MAJORITY(probed_by_intact) -> isolated = isolated & ~BIT(INTACT); probed_by_intact = 0
 		:: IS_MAJORITY(acknowledgements) || IS_MAJORITY(early_acknowledgements) && !HAS(knows_wipe, LEADER) -> committed = true
 		:: IS_MAJORITY(votes) || IS_MAJORITY(early_votes) -> entry_lost = true
 		fi;

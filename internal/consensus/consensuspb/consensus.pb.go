@@ -103,10 +103,10 @@ type Envelope struct {
 	ReplicatedIndex uint64 `protobuf:"varint,11,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// From a leader: a data site that does not acknowledge.
 	SilentSite string `protobuf:"bytes,12,opt,name=silent_site,json=silentSite,proto3" json:"silent_site,omitempty"`
-	// The sender has restarted and requests a SurveyReply.
-	Survey      bool         `protobuf:"varint,13,opt,name=survey,proto3" json:"survey,omitempty"`
-	SurveyReply *SurveyReply `protobuf:"bytes,14,opt,name=survey_reply,json=surveyReply,proto3" json:"survey_reply,omitempty"`
-	StateHash   *StateHash   `protobuf:"bytes,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// The sender has restarted and requests a ProbeReply.
+	Probe      bool        `protobuf:"varint,13,opt,name=probe,proto3" json:"probe,omitempty"`
+	ProbeReply *ProbeReply `protobuf:"bytes,14,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
+	StateHash  *StateHash  `protobuf:"bytes,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// Asks the leader to halt the group. See history.go.
 	HaltReason string `protobuf:"bytes,30,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The high bits of the sender's term. See forced.go.
@@ -245,16 +245,16 @@ func (x *Envelope) GetSilentSite() string {
 	return ""
 }
 
-func (x *Envelope) GetSurvey() bool {
+func (x *Envelope) GetProbe() bool {
 	if x != nil {
-		return x.Survey
+		return x.Probe
 	}
 	return false
 }
 
-func (x *Envelope) GetSurveyReply() *SurveyReply {
+func (x *Envelope) GetProbeReply() *ProbeReply {
 	if x != nil {
-		return x.SurveyReply
+		return x.ProbeReply
 	}
 	return nil
 }
@@ -837,7 +837,7 @@ func (x *Proposal) GetAllSites() bool {
 	return false
 }
 
-type SurveyReply struct {
+type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The incarnation that asked.
 	Incarnation uint64      `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -847,7 +847,7 @@ type SurveyReply struct {
 	Membership  *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The sender leads, and a majority without the asker confirmed that after the request.
 	LeaderConfirmed bool `protobuf:"varint,6,opt,name=leader_confirmed,json=leaderConfirmed,proto3" json:"leader_confirmed,omitempty"`
-	// The sender has finished its own survey.
+	// The sender has finished its own probe.
 	Participating bool `protobuf:"varint,10,opt,name=participating,proto3" json:"participating,omitempty"`
 	// The highest mark that the sender has collected, and the node that holds it.
 	Mark          *Mark  `protobuf:"bytes,11,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -857,20 +857,20 @@ type SurveyReply struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SurveyReply) Reset() {
-	*x = SurveyReply{}
+func (x *ProbeReply) Reset() {
+	*x = ProbeReply{}
 	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyReply) String() string {
+func (x *ProbeReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyReply) ProtoMessage() {}
+func (*ProbeReply) ProtoMessage() {}
 
-func (x *SurveyReply) ProtoReflect() protoreflect.Message {
+func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -882,75 +882,75 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
-func (*SurveyReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
+func (*ProbeReply) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *SurveyReply) GetIncarnation() uint64 {
+func (x *ProbeReply) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *SurveyReply) GetTerm() uint64 {
+func (x *ProbeReply) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *SurveyReply) GetLastTerm() uint64 {
+func (x *ProbeReply) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *SurveyReply) GetLastIndex() uint64 {
+func (x *ProbeReply) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
 	}
 	return 0
 }
 
-func (x *SurveyReply) GetMembership() *Membership {
+func (x *ProbeReply) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
 	}
 	return nil
 }
 
-func (x *SurveyReply) GetLeaderConfirmed() bool {
+func (x *ProbeReply) GetLeaderConfirmed() bool {
 	if x != nil {
 		return x.LeaderConfirmed
 	}
 	return false
 }
 
-func (x *SurveyReply) GetParticipating() bool {
+func (x *ProbeReply) GetParticipating() bool {
 	if x != nil {
 		return x.Participating
 	}
 	return false
 }
 
-func (x *SurveyReply) GetMark() *Mark {
+func (x *ProbeReply) GetMark() *Mark {
 	if x != nil {
 		return x.Mark
 	}
 	return nil
 }
 
-func (x *SurveyReply) GetMarkHolder() string {
+func (x *ProbeReply) GetMarkHolder() string {
 	if x != nil {
 		return x.MarkHolder
 	}
 	return ""
 }
 
-func (x *SurveyReply) GetHasLeader() bool {
+func (x *ProbeReply) GetHasLeader() bool {
 	if x != nil {
 		return x.HasLeader
 	}
@@ -1965,7 +1965,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"h\n" +
 	"\x06Packet\x128\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12$\n" +
-	"\x0equeue_delay_ms\x182 \x01(\rR\fqueueDelayMs\"\xed\a\n" +
+	"\x0equeue_delay_ms\x182 \x01(\rR\fqueueDelayMs\"\xe8\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1982,9 +1982,10 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	" \x01(\x04R\tsiteIndex\x12)\n" +
 	"\x10replicated_index\x18\v \x01(\x04R\x0freplicatedIndex\x12\x1f\n" +
 	"\vsilent_site\x18\f \x01(\tR\n" +
-	"silentSite\x12\x16\n" +
-	"\x06survey\x18\r \x01(\bR\x06survey\x12@\n" +
-	"\fsurvey_reply\x18\x0e \x01(\v2\x1d.mobula.consensus.SurveyReplyR\vsurveyReply\x12:\n" +
+	"silentSite\x12\x14\n" +
+	"\x05probe\x18\r \x01(\bR\x05probe\x12=\n" +
+	"\vprobe_reply\x18\x0e \x01(\v2\x1c.mobula.consensus.ProbeReplyR\n" +
+	"probeReply\x12:\n" +
 	"\n" +
 	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\x12\x1f\n" +
 	"\vhalt_reason\x18\x1e \x01(\tR\n" +
@@ -2040,8 +2041,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
-	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xfa\x02\n" +
-	"\vSurveyReply\x12 \n" +
+	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xf9\x02\n" +
+	"\n" +
+	"ProbeReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2161,7 +2163,7 @@ var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Message)(nil),         // 6: mobula.consensus.Message
 	(*Entry)(nil),           // 7: mobula.consensus.Entry
 	(*Proposal)(nil),        // 8: mobula.consensus.Proposal
-	(*SurveyReply)(nil),     // 9: mobula.consensus.SurveyReply
+	(*ProbeReply)(nil),      // 9: mobula.consensus.ProbeReply
 	(*Mark)(nil),            // 10: mobula.consensus.Mark
 	(*MarkReport)(nil),      // 11: mobula.consensus.MarkReport
 	(*MarkList)(nil),        // 12: mobula.consensus.MarkList
@@ -2182,15 +2184,15 @@ var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: mobula.consensus.Packet.envelopes:type_name -> mobula.consensus.Envelope
 	6,  // 1: mobula.consensus.Envelope.messages:type_name -> mobula.consensus.Message
 	8,  // 2: mobula.consensus.Envelope.proposals:type_name -> mobula.consensus.Proposal
-	9,  // 3: mobula.consensus.Envelope.survey_reply:type_name -> mobula.consensus.SurveyReply
+	9,  // 3: mobula.consensus.Envelope.probe_reply:type_name -> mobula.consensus.ProbeReply
 	13, // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
 	2,  // 5: mobula.consensus.Envelope.notice:type_name -> mobula.consensus.Notice
 	3,  // 6: mobula.consensus.Envelope.lease_offer:type_name -> mobula.consensus.LeaseOffer
 	4,  // 7: mobula.consensus.Envelope.lease_reply:type_name -> mobula.consensus.LeaseReply
 	5,  // 8: mobula.consensus.Envelope.promises:type_name -> mobula.consensus.Promise
 	7,  // 9: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
-	14, // 10: mobula.consensus.SurveyReply.membership:type_name -> mobula.consensus.Membership
-	10, // 11: mobula.consensus.SurveyReply.mark:type_name -> mobula.consensus.Mark
+	14, // 10: mobula.consensus.ProbeReply.membership:type_name -> mobula.consensus.Membership
+	10, // 11: mobula.consensus.ProbeReply.mark:type_name -> mobula.consensus.Mark
 	10, // 12: mobula.consensus.MarkReport.marks:type_name -> mobula.consensus.Mark
 	10, // 13: mobula.consensus.MarkList.marks:type_name -> mobula.consensus.Mark
 	14, // 14: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership

@@ -209,8 +209,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.SurveyReply != nil {
-		size, err := m.SurveyReply.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ProbeReply != nil {
+		size, err := m.ProbeReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -219,9 +219,9 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
-	if m.Survey {
+	if m.Probe {
 		i--
-		if m.Survey {
+		if m.Probe {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -750,7 +750,7 @@ func (m *Proposal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SurveyReply) MarshalVT() (dAtA []byte, err error) {
+func (m *ProbeReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -763,12 +763,12 @@ func (m *SurveyReply) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SurveyReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ProbeReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SurveyReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1811,11 +1811,11 @@ func (m *Envelope) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Survey {
+	if m.Probe {
 		n += 2
 	}
-	if m.SurveyReply != nil {
-		l = m.SurveyReply.SizeVT()
+	if m.ProbeReply != nil {
+		l = m.ProbeReply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.StateHash != nil {
@@ -2029,7 +2029,7 @@ func (m *Proposal) SizeVT() (n int) {
 	return n
 }
 
-func (m *SurveyReply) SizeVT() (n int) {
+func (m *ProbeReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2847,7 +2847,7 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Survey", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2864,10 +2864,10 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.Survey = bool(v != 0)
+			m.Probe = bool(v != 0)
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SurveyReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeReply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2894,10 +2894,10 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.SurveyReply == nil {
-				m.SurveyReply = &SurveyReply{}
+			if m.ProbeReply == nil {
+				m.ProbeReply = &ProbeReply{}
 			}
-			if err := m.SurveyReply.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.ProbeReply.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4246,11 +4246,11 @@ func (m *Proposal) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *SurveyReply) UnmarshalVT(dAtA []byte) error {
+func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *SurveyReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *ProbeReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -4277,10 +4277,10 @@ func (m *SurveyReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SurveyReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: ProbeReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SurveyReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ProbeReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7171,7 +7171,7 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Survey", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7188,10 +7188,10 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.Survey = bool(v != 0)
+			m.Probe = bool(v != 0)
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SurveyReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeReply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7218,10 +7218,10 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.SurveyReply == nil {
-				m.SurveyReply = &SurveyReply{}
+			if m.ProbeReply == nil {
+				m.ProbeReply = &ProbeReply{}
 			}
-			if err := m.SurveyReply.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.ProbeReply.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8565,11 +8565,11 @@ func (m *Proposal) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *SurveyReply) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	return m.unmarshalVTUnsafeDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *SurveyReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
+func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -8596,10 +8596,10 @@ func (m *SurveyReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SurveyReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: ProbeReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SurveyReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ProbeReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

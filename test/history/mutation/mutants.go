@@ -20,7 +20,7 @@ var Mutants = []Mutant{
 		// A restarted replica votes at once, whatever its disk has lost.
 		Name: "no-restart-fence",
 		Edits: []Edit{
-			{"internal/consensus/recovery.go", "return r.survey.evaluate(r.self, r.buildSurveyReply(), r.group.getDesiredVoters())", "return surveyComplete"},
+			{"internal/consensus/recovery.go", "return r.recoveryProbe.evaluate(r.self, r.buildProbeReply(), r.group.getDesiredVoters())", "return probeComplete"},
 		},
 		Checks: lostWriteChecks, Faults: []string{"empty-witness-cut"},
 	},
