@@ -167,3 +167,24 @@ func TestSalvageRecoversTheWritesAfterTheBackup(t *testing.T) {
 	named["unnamed"] = unnamed
 	require.True(t, maps.EqualFunc(named, salvaged, bytes.Equal), "salvaged %q", slices.Sorted(maps.Keys(salvaged)))
 }
+
+func TestBackupRestoresTwiceAlthoughReplicasHaveMoved(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 2})
+	drainNode := func(name string) {
+		f.runAdmin("node", "drain", name, "--yes")
+		f.waitForNoReplicaData(name)
+		f.waitForHealth()
+	}
+	directory := t.TempDir()
+	drainNode("east-metadata-1")
+	f.runAdmin("backup", directory)
+	drainNode("west-metadata-1")
+	for _, restartsAll := range []bool{true, false} {
+		f.destroyMetadata(restartsAll)
+		f.runAdmin("restore", directory)
+		status := f.waitForHealth()
+		require.Equal(t, api.NodeDraining, findNode(status, "east-metadata-1").State)
+		require.Equal(t, api.StateActive, findNode(status, "west-metadata-1").State)
+		f.requireObjects(f.West)
+	}
+}
