@@ -98,3 +98,9 @@ gained nothing from either. A fixed threshold had assumed that all queueing is t
 Hosts now exchange their delay instead of a verdict. Beside a simulated peer with a random delay of 25 ms on average, a job keeps its whole rate. If that delay begins only
 with the job, it keeps 45%, because the two cannot be told apart until the rate has reached its minimum. The local rig did not change beyond its spread: a write p99 of
 147, 112 and 95 ms, against 111, 112 and 145 before.
+
+On the noisy machines, just after a restart, the 200,000-input job then took 3.0, 5.1 and 1.8 s where the fixed limit had given 14 to 15 s, with a write p99 of 133 to 204 ms.
+
+**What failed.** A minimum rate of 10,000 instead of 1,000 was meant to bound the cost of a wrong verdict. The simulated host reached it in ordinary congestion, learned the job's own
+delay as background, and the users' p99 rose from 55 to 321 ms at a share of 70%; and in an overload the bound in flight still held the job at 2,900. It was not kept. So a background
+delay beyond four times the threshold still holds a job at about 1,000 results a second for each shard, 13 s or more for 200,000 inputs.
