@@ -72,6 +72,9 @@ type Member struct {
 	historyVersion uint64
 	seeds          []rpc.NodeID
 
+	// onceUnassigned is a set of consensus.GroupID, for HostReport.once_unassigned_groups.
+	onceUnassigned sync.Map
+
 	heartbeats heartbeatSender
 	refreshes  refreshQueue
 

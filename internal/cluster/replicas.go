@@ -29,23 +29,28 @@ const (
 //
 // An unassigned replica keeps running, also after a restart, until its group has removed it, because that change may need its vote.
 func (m *Member) ReconcileReplica(ctx context.Context, host *consensus.Host, id consensus.GroupID, running *consensus.Group, start func() error, release func()) error {
+	isMapFresh := m.isRegistered() // This precedes the read of the map.
 	isAssigned := slices.Contains(m.GetTopology().GetReplicas(id), m.id)
 	if running == nil {
 		if isAssigned || host.HasGroup(id) {
 			return start()
+		}
+		if isMapFresh {
+			m.onceUnassigned.Store(id, nil)
 		}
 		return nil
 	}
 	switch status := running.GetStatus(); {
 	case errors.Is(status.Failure, consensus.ErrResetRequired):
 		release()
+		m.onceUnassigned.Delete(id)
 		if err := host.ResetGroup(id); err != nil {
 			return err
 		}
 		return start()
 	case status.Failure != nil:
 		// The disk cannot record a deletion. The node's next start decides.
-	case !isAssigned && m.isRegistered() && m.isExcludedByLeader(ctx, id):
+	case !isAssigned && isMapFresh && m.isExcludedByLeader(ctx, id):
 		m.logger.Info("deleting an unassigned replica", "group", id)
 		release()
 		return host.RemoveGroup(id)
@@ -119,6 +124,9 @@ func (m *Member) serveHost(host *consensus.Host) {
 		inspections, err := host.InspectGroups(ctx, rpc.ConvertIDs[consensus.GroupID](request.SuspendedGroups))
 		topology := m.GetTopology()
 		report := &clusterpb.HostReport{TopologyVersion: topology.topologyVersion, DataSites: topology.GetDataSites()}
+		for id := range m.onceUnassigned.Range {
+			report.OnceUnassignedGroups = append(report.OnceUnassignedGroups, uint32(id.(consensus.GroupID)))
+		}
 		for _, inspection := range inspections {
 			replica := buildReplicaReport(&inspection)
 			report.Replicas = append(report.Replicas, replica)

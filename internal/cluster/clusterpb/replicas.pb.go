@@ -74,10 +74,12 @@ type HostReport struct {
 	TopologyVersion uint64   `protobuf:"varint,1,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	DataSites       []string `protobuf:"bytes,2,rep,name=data_sites,json=dataSites,proto3" json:"data_sites,omitempty"`
 	// Why the node's disk takes no writes, if it does not.
-	DiskProblem   string           `protobuf:"bytes,3,opt,name=disk_problem,json=diskProblem,proto3" json:"disk_problem,omitempty"`
-	Replicas      []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskProblem string           `protobuf:"bytes,3,opt,name=disk_problem,json=diskProblem,proto3" json:"disk_problem,omitempty"`
+	Replicas    []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The groups that this run of the node has seen without a replica or an assignment here. A replica that it has started since is new, not emptied.
+	OnceUnassignedGroups []uint32 `protobuf:"varint,5,rep,packed,name=once_unassigned_groups,json=onceUnassignedGroups,proto3" json:"once_unassigned_groups,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -134,6 +136,13 @@ func (x *HostReport) GetDiskProblem() string {
 func (x *HostReport) GetReplicas() []*ReplicaReport {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *HostReport) GetOnceUnassignedGroups() []uint32 {
+	if x != nil {
+		return x.OnceUnassignedGroups
 	}
 	return nil
 }
@@ -386,14 +395,15 @@ const file_internal_cluster_clusterpb_replicas_proto_rawDesc = "" +
 	"\n" +
 	")internal/cluster/clusterpb/replicas.proto\x12\x0emobula.cluster\";\n" +
 	"\x0eInspectRequest\x12)\n" +
-	"\x10suspended_groups\x18\x01 \x03(\rR\x0fsuspendedGroups\"\xb4\x01\n" +
+	"\x10suspended_groups\x18\x01 \x03(\rR\x0fsuspendedGroups\"\xea\x01\n" +
 	"\n" +
 	"HostReport\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x1d\n" +
 	"\n" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fdisk_problem\x18\x03 \x01(\tR\vdiskProblem\x129\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1d.mobula.cluster.ReplicaReportR\breplicas\"\xd7\x04\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1d.mobula.cluster.ReplicaReportR\breplicas\x124\n" +
+	"\x16once_unassigned_groups\x18\x05 \x03(\rR\x14onceUnassignedGroups\"\xd7\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\aR\x06leader\x12\x12\n" +

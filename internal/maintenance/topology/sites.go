@@ -78,6 +78,8 @@ func (v view) describePromotions(plan *api.ChangePlan, request *api.ChangeReques
 		for _, id := range slices.Concat(rpc.ConvertIDs[rpc.NodeID](chosen.Voters), v.GetReplicas(group)) {
 			switch replica := v.reports[id].FindReplica(uint32(group)); {
 			case v.GetNode(id).GetSite() != survivingSite:
+			case slices.Contains(v.reports[id].GetOnceUnassignedGroups(), uint32(group)) && replica.GetDiscardCount() == 0 && !slices.Contains(chosen.Voters, uint32(id)):
+				// The replica is being added, and has all that it has ever acknowledged.
 			case replica.GetLastIndex() <= emptyLogIndex:
 				missing = append(missing, v.getName(id))
 			case replica.Recovering:

@@ -21,12 +21,16 @@ func TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites(t *testing.T)
 		// secondReplica is nil if its node does not answer.
 		secondReplica   *clusterpb.ReplicaReport
 		isVoterUnknown  bool
+		wasUnassigned   bool
 		expectedWarning string
 	}{
 		"running and behind": {secondReplica: &clusterpb.ReplicaReport{LastTerm: 2, LastIndex: 50}},
 		"silent":             {expectedWarning: "do not answer or are empty"},
 		"empty":              {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex, Recovering: true}, expectedWarning: "do not answer or are empty"},
-		"rolled back":        {secondReplica: &clusterpb.ReplicaReport{LastTerm: 2, LastIndex: 50, Recovering: true}, expectedWarning: "have restarted"},
+		"being added":        {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex, Recovering: true}, isVoterUnknown: true, wasUnassigned: true},
+		"assigned again, after it was emptied as a voter":    {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex}, wasUnassigned: true, expectedWarning: "do not answer or are empty"},
+		"emptied, and added after the end of the chosen log": {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex}, isVoterUnknown: true, expectedWarning: "do not answer or are empty"},
+		"rolled back": {secondReplica: &clusterpb.ReplicaReport{LastTerm: 2, LastIndex: 50, Recovering: true}, expectedWarning: "have restarted"},
 		"silent, and added after the end of the chosen log": {isVoterUnknown: true, expectedWarning: "do not answer or are empty"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,6 +46,9 @@ func TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites(t *testing.T)
 				addReplica(rpc.ComputeNodeID(first), &clusterpb.ReplicaReport{Group: uint32(group), LastTerm: 2, LastIndex: 100, Voters: rpc.ConvertIDs[uint32](voters)})
 				if state := test.secondReplica; state != nil {
 					addReplica(secondID, &clusterpb.ReplicaReport{Group: uint32(group), LastTerm: state.LastTerm, LastIndex: state.LastIndex, Recovering: state.Recovering})
+				}
+				if test.wasUnassigned {
+					reports[secondID].OnceUnassignedGroups = append(reports[secondID].OnceUnassignedGroups, uint32(group))
 				}
 			}
 			plan, refused := newPlan(), newPlan()
