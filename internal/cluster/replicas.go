@@ -42,8 +42,8 @@ func (m *Member) ReconcileReplica(ctx context.Context, host *consensus.Host, id 
 	}
 	switch status := running.GetStatus(); {
 	case errors.Is(status.Failure, consensus.ErrResetRequired):
+		// onceUnassigned stays, because the replica has acknowledged nothing of the epoch that supersedes it.
 		release()
-		m.onceUnassigned.Delete(id)
 		if err := host.ResetGroup(id); err != nil {
 			return err
 		}
@@ -53,6 +53,7 @@ func (m *Member) ReconcileReplica(ctx context.Context, host *consensus.Host, id 
 	case !isAssigned && isMapFresh && m.isExcludedByLeader(ctx, id):
 		m.logger.Info("deleting an unassigned replica", "group", id)
 		release()
+		m.onceUnassigned.Store(id, nil)
 		return host.RemoveGroup(id)
 	case status.Leader == 0:
 		// A replica that was removed while it was unreachable is not told.
