@@ -92,11 +92,13 @@ type pipeFeeder struct {
 	// pipe is -1 unless data is left.
 	pipe int
 	data []byte
+	// keepsPipeSize makes a reader that stops early break the pipe whenever it would break the program's. isBroken says that it has.
+	keepsPipeSize, isBroken bool
 }
 
 func (f *pipeFeeder) start(pipe int, data []byte) error {
 	const defaultPipeBytes = 64 << 10
-	if size := len(data) + int(pageBytes); size > defaultPipeBytes {
+	if size := len(data) + int(pageBytes); size > defaultPipeBytes && !f.keepsPipeSize {
 		_, _ = unix.FcntlInt(uintptr(pipe), unix.F_SETPIPE_SZ, min(size, streamBufferBytes))
 	}
 	f.pipe, f.data = pipe, data
@@ -122,5 +124,5 @@ func (f *pipeFeeder) feed() (err error) {
 
 func (f *pipeFeeder) close() {
 	closeAll(f.pipe)
-	f.pipe, f.data = -1, nil
+	f.pipe, f.data, f.isBroken = -1, nil, f.isBroken || len(f.data) > 0
 }

@@ -153,8 +153,8 @@ func (e *execution) enforceLimits() (err error) {
 	if e.limitFailure == nil {
 		e.limitFailure = failure
 	}
-	// A stage that failed in a subshell does not end the main shell.
-	if e.limitFailure != nil || e.runsBash() && e.planner.current.command.Judge(readStageReport(), 0) != nil {
+	// A stage that failed in a subshell does not end the main shell, and a stage may wait forever for a persistent one that was killed.
+	if e.limitFailure != nil || e.needsRerun || e.runsBash() && e.planner.current.command.Judge(readStageReport(), 0) != nil {
 		signalAll(unix.SIGKILL)
 	}
 	e.writeLog()

@@ -72,9 +72,10 @@ func viewCString(start *byte) string {
 // persistentStage is the history of one stage of a command, and its persistent process if it has one.
 type persistentStage struct {
 	// pid is 0 without a process.
-	pid, socket int
-	path        string
-	layout      stackLayout
+	pid, socket  int
+	path         string
+	layout       stackLayout
+	allowsGetpid bool
 	shortcutPolicy
 }
 
@@ -89,32 +90,49 @@ func (p *persistentPool) prepareStage(s *persistentStage, call program) {
 	if !supportsPersistence || s.pid != 0 || !s.isDue() {
 		return
 	}
-	if !canPersist(call) || p.createProcess(s, call) != nil || p.getMemoryBytes() > maxPersistentBytes {
+	if !canPersist(call) || slices.ContainsFunc(call.arguments, namesProcFile) || p.createProcess(s, call) != nil || p.getMemoryBytes() > maxPersistentBytes {
 		p.killProcess(s)
 		s.backOff()
 	}
 }
 
-// canPersist reports whether only the node's own files take part in linking the program,
-// and whether its arguments do not name the files in which a process sees its own history.
+// persistentPrograms take no random seed from an address. A new process has new addresses and a persistent one
+// repeats them, which no filter can see: Lua, for one, would draw the same numbers in every task of a second.
+var persistentPrograms = strings.Fields(`b2sum base32 base64 basename cat cksum comm cut date dirname echo expand expr fmt fold head join
+	md5sum nl numfmt od paste printenv printf readlink seq sha1sum sha224sum sha256sum sha384sum sha512sum shuf sort stat sum tac tail tee tr
+	unexpand uniq wc cmp column diff rev xxd grep sed gawk mawk perl jq gzip bzip2 bunzip2 bzcat xz zstd bgzip tabix samtools bcftools`)
+
+// getProgramName returns the name of the node's file that path leads to, or "".
+func getProgramName(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil && isNodePath(resolved) {
+		return filepath.Base(resolved)
+	}
+	return ""
+}
+
+// canPersist reports whether the program is one of persistentPrograms, and only the node's own files take part in linking it.
 func canPersist(call program) bool {
-	path, err := filepath.EvalSymlinks(call.path)
-	return err == nil && isNodePath(path) &&
-		!slices.ContainsFunc(call.arguments, func(argument string) bool { return strings.Contains(argument, "/proc/") }) &&
+	return slices.Contains(persistentPrograms, getProgramName(call.path)) &&
 		!slices.ContainsFunc(call.environment, func(entry *byte) bool {
 			return entry != nil && (strings.HasPrefix(viewCString(entry), "LD_") || strings.HasPrefix(viewCString(entry), "GLIBC_"))
 		})
 }
 
-// ignoresPID reports whether a program's result cannot depend on its process ID, although it reads it. Programs seed random
+// namesProcFile reports whether an argument names the files in which a process sees its own history.
+func namesProcFile(argument string) bool { return strings.Contains(argument, "/proc/") }
+
+// mayExposePID reports whether an argument of gawk lets its result depend on the process ID. Programs seed random
 // numbers with that ID, which a persistent process repeats. gawk reads it at every start, and shows it in PROCINFO alone.
-func ignoresPID(call program) bool {
-	path, _ := filepath.EvalSymlinks(call.path)
-	return filepath.Base(path) == "gawk" && !slices.ContainsFunc(call.arguments, func(argument string) bool {
-		// Every other option, and @, can load code that is not among the arguments.
-		isOtherOption := strings.HasPrefix(argument, "-") && !strings.HasPrefix(argument, "-F") && !strings.HasPrefix(argument, "-v")
-		return isOtherOption || slices.ContainsFunc([]string{"PROCINFO", "SYMTAB", "include", "load"}, func(word string) bool { return strings.Contains(argument, word) })
-	})
+func mayExposePID(argument string) bool {
+	// Every other option, and @, can load code that is not among the arguments.
+	isOtherOption := strings.HasPrefix(argument, "-") && !strings.HasPrefix(argument, "-F") && !strings.HasPrefix(argument, "-v")
+	return isOtherOption || slices.ContainsFunc([]string{"PROCINFO", "SYMTAB", "include", "load"}, func(word string) bool { return strings.Contains(argument, word) })
+}
+
+// acceptsCall reports whether the stage's process may run call. Arguments can change from task to task.
+func (s *persistentStage) acceptsCall(call program) bool {
+	return s.pid != 0 && s.path == call.path && !slices.ContainsFunc(call.arguments, namesProcFile) &&
+		(!s.allowsGetpid || !slices.ContainsFunc(call.arguments, mayExposePID))
 }
 
 func (p *persistentPool) createProcess(s *persistentStage, call program) error {
@@ -133,7 +151,8 @@ func (p *persistentPool) createProcess(s *persistentStage, call program) error {
 	}
 	s.pid, s.socket, s.path = child.pid, pair[0], call.path
 	p.stages = append(p.stages, s)
-	if s.layout, err = installStub(child.pid, ignoresPID(call)); err != nil {
+	s.allowsGetpid = getProgramName(call.path) == "gawk" && !slices.ContainsFunc(call.arguments, mayExposePID)
+	if s.layout, err = installStub(child.pid, s.allowsGetpid); err != nil {
 		return err
 	}
 	if status, isAlive := s.receiveStatus(0); !isAlive || status != 0 || child.request.errno != 0 {
@@ -144,7 +163,7 @@ func (p *persistentPool) createProcess(s *persistentStage, call program) error {
 
 // startStage reports whether the stage's process has taken the call.
 func (p *persistentPool) startStage(s *persistentStage, call program, descriptors [3]int) bool {
-	if s.pid == 0 || s.path != call.path {
+	if !s.acceptsCall(call) {
 		return false
 	}
 	message := s.layout.encode(p.message, call)

@@ -206,3 +206,38 @@ func TestTaskCannotTrace(t *testing.T) {
 	s.requirePrograms("perl")
 	s.requireOutput(fmt.Sprintf(`perl -e 'syscall(%d, 0, 0, 0, 0, 0); print $!'`, unix.SYS_PTRACE), "Function not implemented")
 }
+
+// The filter kills a persistent tee as it opens the FIFO, for which paste then waits.
+func TestRerunDoesNotWaitForOtherStages(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newPersistentSandbox(Spec{Limits: Limits{Timeout: 30 * time.Second}})
+	for range 40 {
+		s.requireTaskOutput(newTask("mkfifo channel; tee channel | paste - channel", []byte("a\n")), "a\ta\n")
+	}
+}
+
+func TestPersistentProcessChecksEachTasksArguments(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newPersistentSandbox(Spec{})
+	s.requirePrograms("gawk")
+	const command = `gawk "BEGIN {print $(cat)}"`
+	s.warmUp(command, "gawk")
+	seen := map[string]bool{}
+	for range 4 {
+		stdout, failure := s.runTask(newTask(command, []byte(`PROCINFO["pid"]`)))
+		require.Nil(t, failure)
+		require.False(t, seen[stdout], "process ID %s was printed twice", stdout)
+		seen[stdout] = true
+	}
+}
+
+// Programs that are not known to be safe may seed their random numbers with an address.
+func TestUnknownProgramIsNeverPersistent(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newPersistentSandbox(Spec{})
+	s.warmUp("factor 6 | wc -l", "wc")
+	for range 4 {
+		s.requireOutput("factor 6 | wc -l", "1\n")
+	}
+	require.NotContains(t, s.listPersistentPrograms(), "factor")
+}

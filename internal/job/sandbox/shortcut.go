@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -66,7 +68,7 @@ func (e *execution) interpretCommand() error {
 	return host.err
 }
 
-func (h *interpreterHost) RunPipeline(pipeline []shell.Stage) (statuses []int, ok bool) {
+func (h *interpreterHost) RunPipeline(pipeline []shell.Stage, isStrict bool) (statuses []int, ok bool) {
 	// The planner caches what it finds, and an earlier statement may have created or replaced any other program.
 	for _, stage := range pipeline {
 		locations := stage.Arguments[:1]
@@ -81,8 +83,12 @@ func (h *interpreterHost) RunPipeline(pipeline []shell.Stage) (statuses []int, o
 	if stages == nil {
 		return nil, false
 	}
+	h.feeder = pipeFeeder{pipe: -1, keepsPipeSize: isStrict}
 	if h.err = h.runStages(stages); h.err == nil {
 		h.err = h.readStdout()
+	}
+	if h.feeder.isBroken {
+		h.processes[0].status = shell.SignalStatusBase + int(unix.SIGPIPE)
 	}
 	for _, child := range h.processes {
 		statuses = append(statuses, child.status)

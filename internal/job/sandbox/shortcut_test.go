@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
 )
 
 var interpretedCommandCount = flag.Int("sandbox.commands", 60, "number of commands in the interpreter's differential test")
@@ -144,5 +147,38 @@ func TestProgramThatTheTaskCreatesIsNeverReused(t *testing.T) {
 			}
 			s.requireTaskOutput(newTask(command, []byte(findProgram(systemPathValue, program))), expected)
 		}
+	}
+}
+
+func TestShortcutsTakeTheBranchesOfBash(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	// The text is several times a pipe's capacity, so a reader that stops at its first line always causes a SIGPIPE.
+	input := compressBytes(bytes.Repeat(generateReads(1, 10), 1500))
+	for _, command := range []string{
+		`set -e; x=$(! true); echo reached`,
+		`set -e; (! wc -c); echo reached`,
+		`set -o pipefail; if zcat | grep -q A; then echo found; else echo absent; fi`,
+		`set -eo pipefail; zcat | head -1; echo reached`,
+		`set -eo pipefail; zcat | wc -c; echo reached`,
+	} {
+		s := f.newSandbox(Spec{})
+		// The first run is always by bash.
+		expected := s.getOutcome(newTask(command, input))
+		for range 4 {
+			require.Equal(t, expected, s.getOutcome(newTask(command, input)), command)
+		}
+		s.Close()
+	}
+}
+
+func TestBackslashDoesNotContinueAComment(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for range 3 {
+		s.requireOutput("echo a # comment \\\necho b #\\\necho '#' \\\nc", "a\nb\n# c\n")
+		s.requireOutput("basename a # comment \\\nbasename b", "a\nb\n")
+		s.requireOutput("if true; then echo a # comment \\\nfi", "a\n")
+		s.requireFailure("echo a # comment \\\ncat missing | wc -l", api.NonZeroExit, "cat (stage 1 of 2)")
 	}
 }

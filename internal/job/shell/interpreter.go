@@ -21,7 +21,8 @@ const (
 // Host runs the programs of an interpreted command.
 type Host interface {
 	// RunPipeline runs stages to their end on the task's stdin, and appends what they print to the output.
-	RunPipeline(stages []Stage) (statuses []int, ok bool)
+	// With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
+	RunPipeline(stages []Stage, isStrict bool) (statuses []int, ok bool)
 	// GetOutput returns the buffer of the task's stdout.
 	GetOutput() *[]byte
 	HasEnvironmentVariable(name string) bool
@@ -74,7 +75,10 @@ func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) int {
 	if statement.Negated {
 		plain := *statement
 		plain.Negated = false
-		return 1 - min(i.runStatement(&plain, true), 1)
+		status := 1 - min(i.runStatement(&plain, true), 1)
+		// set -e ignores this status, but not that of a subshell or an assignment that takes it.
+		i.require(status == 0 || !i.isStrict)
+		return status
 	}
 	switch command := statement.Cmd.(type) {
 	case *syntax.CallExpr:
@@ -144,7 +148,7 @@ func (i *interpreter) runPipeline(statement *syntax.Stmt) int {
 	if i.needsBash {
 		return 0
 	}
-	statuses, ok := i.host.RunPipeline(stages)
+	statuses, ok := i.host.RunPipeline(stages, i.isStrict)
 	if !i.require(ok) {
 		return 0
 	}

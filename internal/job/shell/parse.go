@@ -28,12 +28,40 @@ var (
 	// After a pipe, time is a program and not the keyword.
 	pipedTimePattern    = regexp.MustCompile(`([^|]\|&?\s*tim)e\b`)
 	hereDocumentPattern = regexp.MustCompile("^unclosed here-document [`\"'](.*)[`\"']$")
+	// continuedCommentPattern matches what may be a comment that ends in a backslash.
+	continuedCommentPattern = regexp.MustCompile(`(?m)((?:^|[ \t;&|()])#.*)\\\n`)
 	// constructPattern matches the start of what a repair can mask.
 	constructPattern = regexp.MustCompile(`\$\{|\$?\(\(|\$?\[\[?|\b(let|declare|export|local|readonly|typeset|nameref)\b|! +!`)
 )
 
 func parseFile(text string) (*syntax.File, error) {
-	return syntax.NewParser(syntax.Variant(syntax.LangBash)).Parse(strings.NewReader(text), "")
+	return syntax.NewParser(syntax.Variant(syntax.LangBash)).Parse(strings.NewReader(maskCommentBackslashes(text)), "")
+}
+
+// maskCommentBackslashes masks each backslash that ends a comment. The parser takes it for a line continuation, and bash does not.
+func maskCommentBackslashes(text string) string {
+	if !continuedCommentPattern.MatchString(text) {
+		return text
+	}
+	// The pattern also matches a quoted #, so only a parse tells the comments. Either reading of the backslashes may be a syntax error.
+	for _, probe := range []string{continuedCommentPattern.ReplaceAllString(text, "${1} \n"), text} {
+		file, err := syntax.NewParser(syntax.Variant(syntax.LangBash), syntax.KeepComments(true)).Parse(strings.NewReader(probe), "")
+		if err != nil {
+			continue
+		}
+		masked := []byte(text)
+		syntax.Walk(file, func(node syntax.Node) bool {
+			if comment, ok := node.(*syntax.Comment); ok {
+				last := int(comment.Hash.Offset()) + len(strings.TrimSuffix(comment.Text, "\n"))
+				if last < len(text) && strings.HasPrefix(text[last:], "\\\n") {
+					masked[last] = ' '
+				}
+			}
+			return true
+		})
+		return string(masked)
+	}
+	return text
 }
 
 // parseCommand returns the parser's error at the first construct that no repair helps with.
