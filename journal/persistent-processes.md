@@ -81,6 +81,27 @@ With 32 workers and cgroups, on a host short of cores, 1,340, 965 and 1,151 beca
 - The first limit for a short run, 20 ms, kept a command of ten programs in bash on a loaded machine. It is 100 ms.
 - The cost reports lost these processes' CPU time, since nobody reaps them. Runners now report it.
 
+## Review
+
+A model that wrote none of this read the code, and compared about 65 commands on a local cluster with plain bash, each over 23 inputs: empty, binary, NUL bytes,
+a long line, 1 MiB and one byte either side, and intact, multi-member, padded, truncated and corrupt gzip. It reproduced seven faults, and each now has a test.
+
+| Fault | Fix |
+| --- | --- |
+| **A persistent Lua 5.4 printed the same random number in five tasks of six.** It seeds with the time and an address, and a snapshot repeats addresses. No filter can see that | Only listed programs persist. A random heap offset was rejected unbuilt: the retained 132 KiB give 13 bits at most |
+| **A comment that ends in a backslash swallowed the next line**, in the interpreter and in direct pipelines. The parser takes it for a continuation | That backslash is masked before parsing |
+| `set -e; x=$(! true); echo` went on | A negation that fails after `set` goes to bash |
+| `set -o pipefail; if zcat \| grep -q A` took the other branch on 1 MiB: the runner's stage enlarged its pipe and always reported 0 | After `set` the pipe keeps its size, and a broken one is status 141 |
+| `mkfifo p; tee p \| paste - p` ran until its timeout: the filter killed `tee`, and `paste` waited for the FIFO | The watchdog's next check kills a void attempt |
+| gawk's process ID repeated if a later task's arguments named `PROCINFO` | Each task's arguments are checked |
+| On a streamed input, `grep -T`, awk's `system("head -1; head -1")` and `head - -` differed from a file | Those calls get the file |
+
+The decoder held. Of 111,180 mutated streams it accepted 54,354, once their checksums were rewritten to match its own output, and gzip 1.12 printed the same for all, silently.
+`--init`, assets and `--env` showed no difference, and no task saw another's data.
+
+Not fixed: on a text with a late NUL byte, how many lines grep prints before "binary file matches" depends on the sizes of its reads, which a pipe does not guarantee.
+Two streamed runs equalled the file's. A compressing `gzip` stores the time of a file and not of a pipe.
+
 ## What is left
 
 grep spends about 60 µs reading `/proc/self/maps` for its stack overflow handler. Sending the runner several tasks at once would save at most the node's 40 µs, and was not built.

@@ -13,6 +13,10 @@ var (
 	sequentialReaders = strings.Fields(`cat head cut tr sed awk gawk mawk sort uniq grep egrep fgrep zgrep
 		gzip gunzip zcat pigz unpigz bzip2 bzcat xz xzcat zstd zstdcat md5sum sha1sum sha256sum sha512sum cksum`)
 	singleCountPattern = regexp.MustCompile(`^-[lwcm]$`)
+	// fileDependentPattern matches the calls of those programs that do tell a file from a pipe: awk that may start
+	// other readers of stdin, grep -T, which pads by the file's size, and any that names stdin twice.
+	fileDependentPattern = regexp.MustCompile(`(?s)^\w?awk\s.*(system|\|&?\s*getline|@include)|^\w?awk\s(.*\s)?(-[fiE]|--[fie])|` +
+		`^\w?grep\s(.*\s)?(-\w*T|--ini)|\s-\s(.*\s)?-(\s|$)`)
 	// nonReaders leave stdin alone.
 	nonReaders = strings.Fields(`echo printf true false : test [ set exit pwd
 		date sleep basename dirname hostname uname nproc id printenv seq expr ls stat mkdir touch`)
@@ -39,7 +43,8 @@ func ReadsStdinOnce(command string) bool {
 		case *syntax.CallExpr:
 			if len(node.Args) > 0 && !slices.Contains(nonReaders, node.Args[0].Lit()) {
 				readerCount++
-				isUnderstood = isUnderstood && isSequentialReader(node.Args)
+				isUnderstood = isUnderstood && isSequentialReader(node.Args) &&
+					!fileDependentPattern.MatchString(command[node.Args[0].Pos().Offset():node.End().Offset()])
 			}
 		case *syntax.WhileClause, *syntax.ForClause, *syntax.FuncDecl, *syntax.CoprocClause:
 			isUnderstood = false
