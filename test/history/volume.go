@@ -24,7 +24,8 @@ import (
 
 const (
 	// echoCommand prints "NONCE<tab>INPUT CONTENT" for an input of one line. The nonce is also the partition key.
-	echoCommand      = `cat | awk '{ getline nonce < "/proc/sys/kernel/random/uuid"; print nonce "\t" ENVIRON["MOBULA_INPUT"], $0 }'`
+	// Its path has two pieces, because a program with "/proc/" in an argument gets no persistent process.
+	echoCommand      = `cat | awk '{ getline nonce < ("/proc" "/sys/kernel/random/uuid"); print nonce "\t" ENVIRON["MOBULA_INPUT"], $0 }'`
 	echoFileCommand  = echoCommand + ` | tee "$MOBULA_OUTPUT_DIR/${MOBULA_INPUT##*/}"`
 	volumePrefix     = "volume/"
 	bulkConcurrency  = 128
