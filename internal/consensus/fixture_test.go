@@ -139,6 +139,8 @@ type testCluster struct {
 	initialVoters []rpc.NodeID
 	replicas      atomic.Pointer[[]rpc.NodeID]
 	dataSites     []string
+	// preferredLeader, if not zero, is the result of GroupConfig.GetPreferredLeader.
+	preferredLeader atomic.Uint32
 	// smallLimits makes checkpoints and snapshots frequent.
 	smallLimits bool
 	// adjustConfig, if set, runs at each start of a node.
@@ -180,6 +182,8 @@ func (c *testCluster) setReplicas(names ...string) { c.replicas.Store(new(comput
 
 func (c *testCluster) getReplicas() []rpc.NodeID { return *c.replicas.Load() }
 
+func (c *testCluster) getPreferredLeader() rpc.NodeID { return rpc.NodeID(c.preferredLeader.Load()) }
+
 func newTestLogger(name string) *slog.Logger {
 	if os.Getenv("MOBULA_TEST_LOG") == "" {
 		return slog.New(slog.DiscardHandler)
@@ -216,7 +220,7 @@ func (c *testCluster) start(names ...string) {
 }
 
 func (c *testCluster) startGroup(node *testNode) {
-	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, StateMachine: counterMachine{&node.failApply, &node.applyDelay}})
+	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, GetPreferredLeader: c.getPreferredLeader, StateMachine: counterMachine{&node.failApply, &node.applyDelay}})
 	require.NoError(c.t, err)
 	node.group.Store(group)
 }

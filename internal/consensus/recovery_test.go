@@ -313,12 +313,15 @@ func TestDamagedUncommittedEntryIsNotAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	segment[bytes.Index(segment, []byte("=damaged"))] ^= 1
 
-	c.waitForLeader(others...)
+	// A transfer would reset the progress that is checked below, and a witness confirms no write in
+	// any case. So the other data site's replica must lead throughout.
+	c.preferredLeader.Store(uint32(c.nodes[others[0]].id))
+	leader := c.waitForPreferredLeader(others...)
 	c.Heal()
 	c.start(damaged.name)
-	c.write(others[0], "key", AllSites)
-	leader := c.waitForLeader(others...)
+	c.write(leader.name, "key", AllSites)
 	leader.inspect(func(r *replica) {
+		assert.True(t, r.isLeader(), "%s has lost the leadership", leader.name)
 		assert.LessOrEqual(t, r.node.Status().Progress[uint64(damaged.id)].Match, r.log.getLastIndex(), "acknowledged index")
 	})
 	c.crash(damaged.name)
