@@ -272,12 +272,14 @@ func requestSuccessor(ctx context.Context, member *cluster.Member, report *conse
 }
 
 // runSaves is not awaited by deletions. An old mark detects less, and at worst makes the node keep its copies again.
+// The last save starts after k.ctx has ended, so a clean stop loses no mark that arrived during a pause.
 func (k *markKeeper) runSaves(file *markFile) {
-	for hasFailed := false; k.ctx.Err() == nil; {
+	for hasFailed, isLastSave := false, false; !isLastSave; {
 		select {
 		case <-k.changed:
 		case <-k.ctx.Done():
 		}
+		isLastSave = k.ctx.Err() != nil
 		k.mutex.Lock()
 		state := &maintenancepb.MarkState{Marks: slices.Clone(k.marks)}
 		for writer := range maps.Keys(k.keptSequences) {

@@ -56,6 +56,14 @@ func TestNodeRecoversFromABadDisk(t *testing.T) {
 			f := newFixture(t, nodetest.Options{StorageNodesPerSite: 1}, maintenance.Config{})
 			directory, backup := f.GetConfig(damagedNode).DataDirectory, filepath.Join(t.TempDir(), "backup")
 			f.putObjects("key", 60)
+			// A node that stops before it has its first marks cannot rule out a restore, and keeps its orphans.
+			f.waitUntil(func(c *assert.CollectT) {
+				marks := maintenance.ReadSavedMarks(directory)
+				require.NotEmpty(c, marks)
+				for _, mark := range marks {
+					assert.NotZero(c, mark.Nonce, "mark of group %d", mark.Group)
+				}
+			})
 			f.StopNode(damagedNode)
 			require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
 			f.StartNode(damagedNode)
