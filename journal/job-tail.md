@@ -20,6 +20,7 @@ tasks alone need 125 and 700 ms.
 - B: a window can exceed a node's share of a short job, so the nodes in the scheduler's site took all of it.
 - C at first did little for the longer job. The older rule gave each idle node one second attempt, so it was no longer idle. C now runs first.
 - The shards need no closing when every task has a durable result, since the bitmap refuses any other. The end fell from 80 to 53 ms.
+  Trusting the acknowledged counts was wrong after a rollback, and the end has a round trip again: see [lost-metadata.md](lost-metadata.md#the-end-of-a-job).
 - Sending tasks before the job is claimed would save a round trip of the first 56 ms. It was not built: a scheduler that loses the claim would have run programs.
 
 ## Pacing the requests

@@ -46,6 +46,26 @@ control replica waited for marks for ever. The existing test of a forced site re
 The simulation found a second one. A replica that had been removed from a running group logged a loss, because marks were newer than its last probe. It stopped nothing. A loss is now reported only
 with replies from a majority, none of which has a leader.
 
+## The end of a job
+
+A job's first scheduler ended it on the results that the shards had acknowledged, unless its client had seen a new epoch. Once, in a whole CI run
+under load, `TestResultsThatARestoreHasLostAreProducedAgain` found an ended job with 40 of 60 results. It did not recur in 60 runs, 12 of them with a longer first outage.
+
+The first guess was that the client learns of the epoch late. But a rollback need not have an epoch: if every mark precedes the backup, the shards
+continue as if nothing were lost. With marks frozen in a temporary build, 6 of 6 runs gave the same error: the job succeeded with 33 to 36 results,
+and the client had seen no recovery. That the CI run had such marks is an inference. Reading the code showed a second gap: the client resends the final record through
+an outage, so it could follow a restore that began after the last check.
+
+| Option | Result |
+| --- | --- |
+| Compare epochs, also in the final proposal | Misses a rollback without an epoch |
+| Close the shards, as later schedulers did | Detects the loss, but a closed job cannot run the missing tasks, so it fails |
+| Count the results with a linearizable read | Detects any earlier loss, but leaves the resent final record |
+| Increment the record's revision, count, then replace that revision (chosen) | With frozen marks 6 of 6 runs produce all 60 outputs. Costs one write and one read; not timed |
+
+The count also runs between stages. The resent final record has no test. A shard that is rolled back alone after the count
+is the same as one rolled back after the end: reading the results then fails with both counts.
+
 ## Evidence
 
 `test/model/marks.pml` passes with 3 entries (0.45 million states) and 4 (5.7 million), and fails with each of seven seeded bugs. It has three replicas, one storage node, one rollback and one promotion,

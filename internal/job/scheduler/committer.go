@@ -77,9 +77,7 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 		batch.commits[index].status = commitDone
 	}
 	for index, rejection := range rejections {
-		if batch.commits[index].status = classifyRejection(rejection); errors.Is(rejection, metadata.ErrResultExists) {
-			r.hasFoundResult.Store(true)
-		}
+		batch.commits[index].status = classifyRejection(rejection)
 	}
 	return err
 }

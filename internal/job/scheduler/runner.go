@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -47,9 +46,6 @@ type runner struct {
 	// ended is closed when final has been committed.
 	ended chan struct{}
 	final *jobpb.Record
-
-	// hasFoundResult is set once a shard already had a result that this scheduler sent.
-	hasFoundResult atomic.Bool
 
 	recordMutex wait.Mutex
 	record      *jobpb.Record

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -46,13 +45,14 @@ func (r *runner) run() error {
 		}
 		r.stop(err)
 	})
-	err := r.runStages(recoveryCount)
+	err := r.runStages()
 	r.stop(err)
 	group.Wait()
 	return err
 }
 
 // checkRecoveries fails if a shard has been restored since recoveryCount was read. It may lack results that the machine has counted.
+// The client may learn of that late, so this only saves work: countResults decides.
 func (r *runner) checkRecoveries(recoveryCount uint64) error {
 	if r.objects.Metadata.GetRecoveryCount() != recoveryCount {
 		return errors.New("a shard has been restored, so the job's results must be scanned again")
@@ -137,7 +137,7 @@ func (r *runner) fencePredecessors() error {
 	return err
 }
 
-func (r *runner) runStages(recoveryCount uint64) error {
+func (r *runner) runStages() error {
 	if err := r.fencePredecessors(); err != nil {
 		return err
 	}
@@ -163,11 +163,13 @@ func (r *runner) runStages(recoveryCount uint64) error {
 		if err := r.waitForUnfinished(0); err != nil {
 			return err
 		}
-		if err := r.checkRecoveries(recoveryCount); err != nil {
-			return err
-		}
 		if counts[stage], err = queryLoop(r, func() stageCounts { return r.machine.counts }); err != nil {
 			return err
+		}
+		if int(stage) < len(plan.Stages)-1 { // endJob verifies the last stage.
+			if err := r.retryTransient(func() error { _, err := r.countResults(counts); return err }); err != nil {
+				return err
+			}
 		}
 		switch failedCount := counts[stage].failed; {
 		case failedCount == 0 || upstreamFailure != nil:
@@ -272,84 +274,4 @@ func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upst
 			}
 		}
 	})
-}
-
-// countResults returns the shards' counts of the job's results, now that every task has one. If this is the job's only scheduler and the
-// shards have taken each of its results, the counts are acknowledged: no ordinal is left for a later result. Otherwise it closes the job.
-func (r *runner) countResults(acknowledged []stageCounts) (counts map[uint32]metadata.PhaseCounts, err error) {
-	if r.initial.Epoch > 1 || r.hasFoundResult.Load() || acknowledged == nil {
-		err = r.retryTransient(func() (err error) {
-			counts, err = r.objects.Metadata.CloseJob(r.ctx, r.initial.Plan.Id)
-			return err
-		})
-		return counts, err
-	}
-	counts = map[uint32]metadata.PhaseCounts{}
-	for stage, count := range acknowledged {
-		counts[uint32(stage)] = metadata.PhaseCounts{Succeeded: count.succeeded, Failed: count.failed}
-	}
-	return counts, nil
-}
-
-// endJob checks the counts of the results and commits the final state. A job that cannot continue has abortReason, and no acknowledged counts.
-func (r *runner) endJob(acknowledged []stageCounts, abortReason string) error {
-	if err := r.waitFor(r.claimed); err != nil {
-		return err
-	}
-	counts, err := r.countResults(acknowledged)
-	if err != nil {
-		return err
-	}
-	progress, err := queryLoop(r, r.getProgress)
-	if err != nil {
-		return err
-	}
-	final, err := r.updateRecord(func(record *jobpb.Record) {
-		record.Error = r.publisher.GetFailure()
-		if abortReason != "" {
-			// The inputs can no longer be counted.
-			progress.InputCount = max(progress.InputCount, record.Progress.GetInputCount(), counts[0].Succeeded+counts[0].Failed)
-		}
-		markEnded(record, progress, counts)
-		if abortReason != "" {
-			record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
-		}
-		record.EndedUnixMs = time.Now().UnixMilli()
-	})
-	if err == nil {
-		r.final = final
-		close(r.ended)
-		// This follows the end, which a message to every node would delay.
-		_, _ = queryLoop(r, func() bool { r.endSessions(); return true })
-	}
-	return err
-}
-
-// markEnded sets the final state from the final counts of its results.
-func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32]metadata.PhaseCounts) {
-	succeededCount := min(counts[0].Succeeded, progress.InputCount)
-	record.Progress = &jobpb.Progress{
-		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
-		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
-		ReusedCount: progress.ReusedCount, CpuUs: progress.CpuUs,
-	}
-	hasFailure := false
-	for stage := range uint32(len(record.Plan.Stages)) {
-		if rowCount, expected := counts[stage].Succeeded+counts[stage].Failed, job.CountTasks(record, stage); rowCount != expected {
-			record.Error = fmt.Sprintf("internal error: stage %d has %d result rows for %d tasks", stage, rowCount, expected)
-		}
-		hasFailure = hasFailure || counts[stage].Failed > 0
-		if stage > 0 {
-			record.Progress.EndedReducerCount += counts[stage].Succeeded + counts[stage].Failed
-			record.Progress.FailedReducerCount += counts[stage].Failed
-		}
-	}
-	switch {
-	case record.Error == "" && !hasFailure:
-		record.State, record.PinsExpired = jobpb.State_STATE_SUCCEEDED, true
-	case record.Error == "" && record.CancelRequested:
-		record.State = jobpb.State_STATE_CANCELLED
-	default:
-		record.State = jobpb.State_STATE_FAILED
-	}
 }

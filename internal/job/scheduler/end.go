@@ -1,0 +1,129 @@
+package scheduler
+
+// A restore of a shard may lose results that the machine has counted, so a job ends on the shards' counts, in three steps: it increments
+// the record's revision, counts the results, and replaces that revision with the final record. The count detects a restore before it.
+// A restore after it loses the increment too, so a final record that is resent across the outage is rejected. See journal/lost-metadata.md.
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+)
+
+// countResults returns the shards' counts of the job's results. It fails if a stage has fewer than acknowledged, and the next
+// claim then runs the missing tasks. If acknowledged is nil, tasks are unfinished, so it closes the job to make the counts final.
+func (r *runner) countResults(acknowledged []stageCounts) (map[uint32]metadata.PhaseCounts, error) {
+	if acknowledged == nil {
+		return r.objects.Metadata.CloseJob(r.ctx, r.initial.Plan.Id)
+	}
+	counts, err := r.objects.Metadata.CountResults(r.ctx, r.initial.Plan.Id)
+	if err != nil {
+		return nil, err
+	}
+	for stage, expected := range acknowledged {
+		stored := counts[uint32(stage)]
+		if storedCount, expectedCount := stored.Succeeded+stored.Failed, expected.succeeded+expected.failed; storedCount < expectedCount {
+			return nil, fmt.Errorf("the shards hold %d of the %d acknowledged results of stage %d, so they must be scanned again", storedCount, expectedCount, stage)
+		}
+	}
+	return counts, nil
+}
+
+// endJob commits the final state. A job that cannot continue has abortReason, and no acknowledged counts.
+func (r *runner) endJob(acknowledged []stageCounts, abortReason string) error {
+	if err := r.waitFor(r.claimed); err != nil {
+		return err
+	}
+	progress, err := queryLoop(r, r.getProgress)
+	if err != nil {
+		return err
+	}
+	r.recordMutex.Lock()
+	defer r.recordMutex.Unlock()
+	err = r.retryTransient(func() error {
+		for {
+			if err := r.writeFinalRecord(progress, acknowledged, abortReason); !errors.Is(err, metadata.ErrJobRevision) {
+				return err
+			}
+			current, err := job.GetRecord(r.ctx, r.objects.Metadata, r.initial.Plan.Id)
+			if err != nil {
+				return err
+			}
+			if current.Epoch != r.initial.Epoch {
+				return errSuperseded
+			}
+			if r.record = current; job.HasEnded(current) {
+				return r.objects.Metadata.ConfirmJob(r.ctx, r.initial.Plan.Id)
+			}
+		}
+	})
+	if err == nil {
+		r.final = r.record
+		close(r.ended)
+		// This follows the end, which a message to every node would delay.
+		_, _ = queryLoop(r, func() bool { r.endSessions(); return true })
+	}
+	return err
+}
+
+// writeFinalRecord makes one attempt at the three steps. It runs under recordMutex.
+func (r *runner) writeFinalRecord(progress *jobpb.Progress, acknowledged []stageCounts, abortReason string) error {
+	record := proto.CloneOf(r.record)
+	if err := job.PutRecord(r.ctx, r.objects.Metadata, record); err != nil {
+		return err
+	}
+	counts, err := r.countResults(acknowledged)
+	if err != nil {
+		return err
+	}
+	record.Error = r.publisher.GetFailure()
+	if abortReason != "" {
+		// The inputs can no longer be counted.
+		progress.InputCount = max(progress.InputCount, record.Progress.GetInputCount(), counts[0].Succeeded+counts[0].Failed)
+	}
+	markEnded(record, progress, counts)
+	if abortReason != "" {
+		record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
+	}
+	record.EndedUnixMs = time.Now().UnixMilli()
+	if err := job.PutRecord(r.ctx, r.objects.Metadata, record); err != nil {
+		return err
+	}
+	r.record = record
+	return nil
+}
+
+// markEnded sets the final state from the final counts of its results.
+func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32]metadata.PhaseCounts) {
+	succeededCount := min(counts[0].Succeeded, progress.InputCount)
+	record.Progress = &jobpb.Progress{
+		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
+		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
+		ReusedCount: progress.ReusedCount, CpuUs: progress.CpuUs,
+	}
+	hasFailure := false
+	for stage := range uint32(len(record.Plan.Stages)) {
+		if rowCount, expected := counts[stage].Succeeded+counts[stage].Failed, job.CountTasks(record, stage); rowCount != expected {
+			record.Error = fmt.Sprintf("internal error: stage %d has %d result rows for %d tasks", stage, rowCount, expected)
+		}
+		hasFailure = hasFailure || counts[stage].Failed > 0
+		if stage > 0 {
+			record.Progress.EndedReducerCount += counts[stage].Succeeded + counts[stage].Failed
+			record.Progress.FailedReducerCount += counts[stage].Failed
+		}
+	}
+	switch {
+	case record.Error == "" && !hasFailure:
+		record.State, record.PinsExpired = jobpb.State_STATE_SUCCEEDED, true
+	case record.Error == "" && record.CancelRequested:
+		record.State = jobpb.State_STATE_CANCELLED
+	default:
+		record.State = jobpb.State_STATE_FAILED
+	}
+}
