@@ -33,5 +33,6 @@ The clients are closed loops. With no delay on their links they would spend all 
 
 ## What it found
 
-- In its first 12-fault runs on the new marks: a replica that rejoined after `site remove` and `site add` took its own empty state
-  for a rolled-back group, and the site never finished joining. One seed in six showed it; the real-process soak had not.
+- In its first 12-fault runs, one seed in six never finished a `site add`. A replica had logged that metadata was lost, so we took it for a false
+  alarm of the marks. That line was spurious and stopped nothing. The real cause was that the restoration waited for copies of inline outputs, which have none.
+  Both are fixed.
