@@ -1,0 +1,89 @@
+# Checking the promises after the rewrite of the hot paths
+
+The commit path of jobs, the write path, admission, reads after writes, the reuse of processes, the marks, the fences and pipelines had all been rewritten. A model that wrote none
+of that code listed the promises, recorded clients under faults, and read the protocols that only their authors had read. It also wrote the fixes below, which nobody else has reviewed.
+The machine had 24 cores and a load average of 100 to 470, so `timing` was checked only in simulation.
+
+## Promises and their checks
+
+| Promise | Check | State before |
+| --- | --- | --- |
+| P1: a confirmed write is in both sites, survives, and is whole | `durability`, `integrity`, `two-sites` | No gateway of the soak was fast enough to batch copies. Now `--busy-writers`. |
+| P2: linearizable keys, complete listings, one effect for a resent write | `linearizability`, `listing`, `versions` | Covered |
+| P3, and the table of availability | `minority`, `two-sites`, `availability`, `replies`, `timing` | No fault made the witness lead during a cut. Now a test of `internal/consensus`. |
+| P4: one instant, one result for each input | `snapshot`, `exactly-once` | Jobs had about 20 inputs, no map output was inline, and no task was fit for a persistent process. Now `--large-jobs`. |
+| Replicas have the same state | The logs, after a comparison of state hashes | **It could not fail:** the first comparison came after 30 minutes. Now every 4 s, with a mutant. |
+| Named files come from one attempt | `exactly-once` | It had no mutant. Conflicts, rival jobs, cancel, retry, `--reduce-files`, sidecars and assets were checked by a script, below. |
+| A command prints what bash prints | Differential tests of `internal/job/shell` and `sandbox` | Repeated below through a cluster. |
+| Lost metadata stops the cluster and deletes nothing | `empty-groups`, `roll-back-groups` | Covered |
+
+## Found and fixed
+
+| How | Execution | Fix |
+| --- | --- | --- |
+| Reading, then a script | A scheduler is paused while it publishes. Its successor ends the job, the user deletes the files, and it resumes: up to 71 of 600 files came back, in 5 of 10 trials. | Its conditions carry its epoch; 0 of 10. See `named-files.md`. |
+| Review of a changed test | A witness that leads confirmed writes without copies across a cut between the data sites. | It confirms none. See `both-site-acknowledgement.md`. |
+| Simulation seed 211, soak seed 103 | A site is lost just after a replica was reassigned. The new replica is empty, so `site remove --force` warned of lost writes and refused without `--accept-data-loss`. No data was at risk. | A node reports the groups that it has seen unassigned since its start. |
+
+My first fix of the last forgot that report when a replica was reset. But after one forced recovery every new replica is reset once, and seeds 231, 234 and 235 of a run with only
+`resume-alone` and `force-remove-site` failed. With the second fix they and three others passed. The soak's faults and limits are unchanged.
+
+## Mutants
+
+On 75fa355, 17 of 19 were detected. Both survivors had become harmless to their workload, and each is now detected in its first run.
+
+- `no-invocation-id-in-version` relied on a retry that fails its condition against itself, which the fence of conditional writes now prevents. What remains is a second version, so it runs in a versioned bucket.
+- `no-output-ticket` needs a result that waits longer than the orphan collector. My first guess, a cut between the data sites, took four runs: the batch commits on a majority at once.
+  Results do wait for a successor scheduler, but the mutant also made nodes drop them. It now keeps them. A build that closes the ticket early and keeps the shard's check passes.
+
+The new `divergent-replicas` and `no-successor-publication` were detected in their first runs.
+
+## Runs
+
+Every run includes garbage collection, a restart of all nodes and a pass through each site alone. Only the runs from 0ab9dc0 on compare the replicas.
+
+| Commit | Run | Seeds | Faults | Operations | Job inputs | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 75fa355 | Soak, every fault | 101, 102 | 80 | 960,651 | 13,395 | Pass |
+| 75fa355 | Soak, `--large-jobs 20000`, kills and pauses | 401 | 12 | 40,085 | 72,939 | Pass |
+| 75fa355 | Simulation, `-busy-writers 80 -large-jobs 2000` | 301 | 5 | 136,558 | 34,053 | Pass |
+| 1f0ac99 | Soak, `--busy-writers 24 --large-jobs 10000`, built to batch from 8 writes/s and with key filters of 64 keys | 402 to 404 | 60 | 1,018,218 | 406,885 | Pass |
+| 0ab9dc0 | Simulation, every fault | 210, 211, 220 | 88 | 168,476 | 14,957 | 211 failed: the forced removal |
+| 0ab9dc0 | Soak, every fault, `--busy-writers 48 --large-jobs 8000` | 103 | | | | Stopped after the same failure |
+| c41f04c | Simulation, every fault | 211 | 36 | 68,121 | 5,842 | Pass |
+| 66c2d89 | That soak again | 103 | 40 | 1,634,770 | 787,896 | Pass |
+| 66c2d89 | Simulation, every fault | 240 to 242 | 108 | 212,277 | 18,367 | Pass |
+| 66c2d89 | Simulation, cuts, overlaps and site removals | 250 to 255 | 96 | 209,657 | 21,624 | Pass |
+
+In those runs the large jobs' awk named `/proc/`, which I noticed late: it rules out a persistent process. The following runs use one.
+
+| Commit | Run | Seeds | Faults | Operations | Job inputs | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| cf17e5b | Soak, `--versioning --large-jobs 40000`, kills and pauses | 405 | 18 | 60,317 | 756,332 | Pass |
+
+Outside the repository:
+
+- All 25 scripts that reproduce faults of the previous release passed on 75fa355.
+- 103 commands with about 40 real programs, each over 60 plain, gzip, multi-member and damaged inputs, through a cluster against plain bash. The 17 differences were a path in a message,
+  stages that the rules fail on purpose, and races with SIGPIPE that plain bash has too. In such a cluster, 60 tasks of one probe ran in 15 processes.
+- 120 rounds of conflicting files, two jobs with the same keys, cancel and retry, reuse, `--reduce-files`, and sidecars and assets that are overwritten, beside 48 kills and pauses, mostly of schedulers. None failed.
+  An earlier run of 33 rounds failed only in the 5 where my own command wrote to a read-only file.
+
+## Read without a finding
+
+| Protocol | What I looked for |
+| --- | --- |
+| Reading a staged record at its finalization | A published table that is older than the database, held writes, and a finalization that loses to an abort |
+| The open database batch; the Bloom filter | A reader or a flush that misses the open batch; a key stored between a filter's start and its scan; rows that depend on where batches end |
+| Standby replicas | Whether any promise depends on their timing. A read or a proposal makes them apply at once. |
+| Zeros ahead of the log's frames | Zeros over a frame, and zeros that pass for one |
+| Marks of gateways | A mark with a term that its entry does not have, which would halt a healthy group. Only the leader of a batch's term appends it. |
+| The upgrade test without provenance limits | It compares all that version 1 reported, so it is as strict. It now checks the newly reported timeout too. |
+| The test of a damaged uncommitted entry, with a fixed leader | It is stricter: a change of leader had made its last check vacuous, and now fails it. |
+| The test of bad disks, which waits for the first marks | Its assertions are unchanged. It no longer meets a node that stops before those marks, whose orphans are kept on purpose, and that case has no test. |
+| A job's end on the shards' counts | A final record of unknown outcome, and a cancellation between its steps |
+
+## Not covered
+
+Full and stalled disks, clock skew, backups and the sandbox's isolation have only their own tests. A new replica that reaches only standbys logs that metadata was lost, although its group
+merely lacks a quorum; it halts nothing.
