@@ -60,6 +60,11 @@ In those runs the large jobs' awk named `/proc/`, which I noticed late: it rules
 | Commit | Run | Seeds | Faults | Operations | Job inputs | Result |
 | --- | --- | --- | --- | --- | --- | --- |
 | cf17e5b | Soak, `--versioning --large-jobs 40000`, kills and pauses | 405 | 18 | 60,317 | 756,332 | Pass |
+| 436c77f | Soak, every fault, the second with `--versioning` | 501 to 502 | 80 | 834,639 | 15,268 | Pass |
+| 436c77f | Soak, `--busy-writers 48 --large-jobs 20000`, kills, pauses and cuts | 503 | 20 | 439,137 | 163,897 | Pass |
+| 436c77f | Simulation, every fault | 601 to 607 | 252 | 489,373 | 40,894 | Pass |
+
+436c77f has the last fixes. The four mutants nearest to them were detected there too. Seed 608 was stopped unfinished.
 
 Outside the repository:
 
