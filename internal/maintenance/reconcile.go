@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -106,6 +107,8 @@ func (w *storageWorker) isUnreferenced(ctx context.Context, missing *blobpb.Copy
 	return record == nil && err == nil
 }
 
+var scrubPassCount = counter.Get("scrub_passes")
+
 // scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs.
 // It starts at a random shard, so that a node that restarts often still covers all of them.
 func (w *storageWorker) scrubIfDue(ctx context.Context) error {
@@ -118,6 +121,7 @@ func (w *storageWorker) scrubIfDue(ctx context.Context) error {
 		rate = promptScrubRate
 	}
 	w.nextScrubTime = time.Now().Add(w.config.ScrubInterval)
+	defer scrubPassCount.Add(1)
 	var reads pacer
 	var readErr error
 	shardCount := w.objects.Metadata.GetShardCount()

@@ -44,6 +44,11 @@ func TestLargeInputIsReadFromDiskOnlyByItsTask(t *testing.T) {
 	const size = 256<<20 + 1
 	data := harness.GenerateBytes(3, size)
 	c := startClusterWithObjects(t, devcluster.Options{}, nil)
+	// The scrub that follows a node's start would read the input too.
+	require.Eventually(t, func() bool {
+		counters, err := c.East.GetCounters(t.Context())
+		return err == nil && counters.Counts["storage.scrub_passes"] == 2*devcluster.DefaultStorageNodes
+	}, harness.RecoveryTimeout, harness.PollInterval)
 	_, err := c.East.PutObject(t.Context(), bucket, "large", data, client.PutOptions{})
 	require.NoError(t, err)
 	paths := findStoredFiles(c, size)
