@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -191,15 +192,20 @@ func (f *fixture) hasIntermediates(id string) bool {
 	return len(f.listKeys(f.objects.Member.GetMap().GetBucketByID(cluster.IntermediateBucketID), id)) > 0
 }
 
-// isPinned reports whether the snapshot of record can still be scanned.
+// isPinned reports whether the snapshot of record can still be scanned at its indexes. Any replica that has reached
+// an index answers that scan, even one that has not applied the release yet. A scan at index 0 is linearizable.
 func (f *fixture) isPinned(record *jobpb.Record) bool {
 	ctx, cancel := context.WithTimeout(f.Context(), waitTimeout)
 	defer cancel()
-	err := job.ScanInputs(ctx, f.objects.Metadata, record.Plan, func([]*jobpb.Task) error { return nil })
-	if err != nil {
-		require.ErrorIs(f, err, metadata.ErrNoSuchSnapshot)
+	linearizable := proto.CloneOf(record.Plan)
+	clear(linearizable.SnapshotIndexes)
+	for _, plan := range []*jobpb.Plan{record.Plan, linearizable} {
+		if err := job.ScanInputs(ctx, f.objects.Metadata, plan, func([]*jobpb.Task) error { return nil }); err != nil {
+			require.ErrorIs(f, err, metadata.ErrNoSuchSnapshot)
+			return false
+		}
 	}
-	return err == nil
+	return true
 }
 
 func (f *fixture) getRecord(id string) *jobpb.Record {

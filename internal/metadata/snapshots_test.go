@@ -65,7 +65,8 @@ func TestSnapshotRetainsMatchingVersionsOnly(t *testing.T) {
 		require.NoError(t, f.west.ReleaseSnapshot(f.ctx, snapshot.ID))
 	}
 	f.waitForGarbageCount(8)
-	_, err = f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("named"))
+	// GetPinnedObjects may ask a replica that has not applied the release yet.
+	_, err = f.west.LocatePinnedObject(f.ctx, snapshot.ID, nameKeys("named")[0])
 	require.ErrorIs(t, err, ErrNoSuchSnapshot)
 
 	for _, glob := range []string{"[", "{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}{a,b}"} {
