@@ -11,7 +11,7 @@ const minReportedCost = 0.0005
 // startCostWindow reads the cluster's counters if Config.ReportsCosts is set. The function that it returns
 // reads them again, and adds each increase divided by unitCount to the figures, under prefix.
 func (t *Target) startCostWindow(ctx context.Context, report *Report, prefix string) (endWindow func(unitCount int64) error) {
-	if !t.config.ReportsCosts {
+	if !t.config.ReportsCosts || t.isFollower() {
 		return func(int64) error { return nil }
 	}
 	before, startErr := t.getClient(0).GetCounters(ctx)

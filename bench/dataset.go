@@ -94,6 +94,9 @@ func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bo
 	t.logStep("preparing %d inputs", dataset.Count)
 	return set, forEachIndex(ctx, dataset.Count, concurrency, func(ctx context.Context, number int) error {
 		if skipUpload || number%t.config.ClientCount != t.config.ClientIndex {
+			if t.isFollower() {
+				return nil
+			}
 			return set.writeInput(number, nil)
 		}
 		uploader := t.getClient(number / t.config.ClientCount)

@@ -60,12 +60,18 @@ func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error
 	if options.Reduce {
 		spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand})
 	}
-	t.waitForStart(ctx)
 	for run := 1; run <= options.RunCount; run++ {
 		getName := func(name string) string { return fmt.Sprintf("run_%d_%s", run, name) }
-		status, err := t.timeJobBesideWrites(ctx, spec, options.WriteRate, report, getName(""))
+		putName := "put"
+		if options.RunCount > 1 {
+			putName = getName(putName)
+		}
+		status, err := t.timeJobBesideWrites(ctx, spec, options.WriteRate, report, getName(""), putName)
 		if err != nil {
 			return nil, err
+		}
+		if t.isFollower() {
+			continue
 		}
 		t.logStep("job %s took %.3f s", status.ID, report.Figures[getName("job_seconds")])
 		report.Figures[getName("retry_count")] = float64(status.RetryCount)
@@ -112,14 +118,18 @@ func waitForSuccess(ctx context.Context, submitter *client.Client, id string, op
 		submitter.ScanJobResults(ctx, id, true, func(result *api.TaskResult) error { return fmt.Errorf("%s: %+v", result.Input, result.Error) }))
 }
 
-func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, writeRate float64, report *Report, prefix string) (*api.JobStatus, error) {
+// timeJobBesideWrites returns no status on a follower, which only writes until the job has ended.
+func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, writeRate float64, report *Report, prefix, putName string) (*api.JobStatus, error) {
+	if err := t.waitForStart(ctx, prefix+"start"); err != nil {
+		return nil, err
+	}
 	stop, writeErr := make(chan struct{}), make(chan error, 1)
 	if writeRate == 0 {
 		writeErr <- nil
 	} else {
 		mix := t.newWriteMix(WriteOptions{Load: Load{Rate: writeRate, Warmup: writeWarmup, Duration: 24 * time.Hour}})
 		go func() {
-			err := mix.runLoad(ctx, stop, report)
+			err := mix.runLoad(ctx, stop, report, putName)
 			if err == nil {
 				err = mix.verifyKeys(ctx)
 			}
@@ -127,9 +137,15 @@ func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, wri
 		}()
 		wait.Pause(ctx, writeWarmup)
 	}
+	if t.isFollower() {
+		_, err := t.receiveMessage(ctx, prefix+"end", 0)
+		close(stop)
+		return nil, errors.Join(err, <-writeErr)
+	}
 	endCostWindow := t.startCostWindow(ctx, report, prefix+"per_task.")
 	status, err := t.timeJob(ctx, spec, report.Figures, prefix)
 	close(stop)
+	err = errors.Join(err, t.sendMessage(ctx, prefix+"end", nil))
 	if err == nil {
 		err = endCostWindow(status.InputCount)
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,9 @@ func (t *Target) runLoad(ctx context.Context, load Load, stop <-chan struct{}, r
 		}
 		if !scheduled.Before(measured) || err != nil {
 			report.recordRequest(scheduled, err, name, siteNames[index%len(siteNames)])
+		}
+		if interval := t.config.Interval; interval > 0 {
+			report.recordRequest(scheduled, err, fmt.Sprintf("%s at %05.1f s", name, scheduled.Sub(start).Truncate(interval).Seconds()))
 		}
 		if client.GetErrorCode(err) == api.CodeSlowDown {
 			report.recordRequest(scheduled, nil, name+" SlowDown")

@@ -44,7 +44,9 @@ func (t *Target) RunLongTasks(ctx context.Context, options LongTaskOptions) (*Re
 	if err != nil {
 		return nil, err
 	}
-	t.waitForStart(ctx)
+	if err := t.waitForStart(ctx, "start"); err != nil {
+		return nil, err
+	}
 	t.logStep("submitting")
 	command := fmt.Sprintf("start=$(date +%%s%%3N); sleep %g; echo $start $(date +%%s%%3N) $(grep -c %s)", options.Duration.Seconds(), Motif)
 	report, start := t.newReport("long-tasks"), time.Now()

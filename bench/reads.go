@@ -74,7 +74,9 @@ func (t *Target) RunReads(ctx context.Context, options ReadOptions) (*Report, er
 	if err != nil {
 		return nil, err
 	}
-	t.waitForStart(ctx)
+	if err := t.waitForStart(ctx, "start"); err != nil {
+		return nil, err
+	}
 	t.logStep("reading")
 	report := t.newReport("read")
 	err = t.runLoad(ctx, options.Load, nil, report, options.Operation, func(ctx context.Context, index int) (requestErr, wrongAnswer error) {

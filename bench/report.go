@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -112,10 +113,15 @@ func (r *Report) computeSummaries() (*Report, error) {
 	return r, nil
 }
 
-// MergeReports combines the reports of client machines that ran at the same time. A figure takes its largest value.
-func MergeReports(reports []*Report) (*Report, error) {
-	merged := &Report{Workload: reports[0].Workload, Seed: reports[0].Seed, Figures: map[string]float64{}, Operations: map[string]*Operation{}}
-	for _, report := range reports {
+// MergeReports combines the JSON reports of client machines that ran at the same time. A figure takes its largest value.
+func MergeReports(encodedReports [][]byte) (*Report, error) {
+	merged := &Report{Figures: map[string]float64{}, Operations: map[string]*Operation{}}
+	for index, encoded := range encodedReports {
+		var report Report
+		if err := json.Unmarshal(encoded, &report); err != nil {
+			return nil, fmt.Errorf("report %d of %d: %w", index+1, len(encodedReports), err)
+		}
+		merged.Workload, merged.Seed = report.Workload, report.Seed
 		for name, value := range report.Figures {
 			merged.Figures[name] = max(merged.Figures[name], value)
 		}

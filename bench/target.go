@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/client"
-	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // Config names the cluster and the run.
@@ -28,6 +27,10 @@ type Config struct {
 	Seed uint64
 	// ClientIndex of ClientCount selects this machine's share of a data set, and its own keys for writes.
 	ClientIndex, ClientCount int
+	// Group, if set, names a run whose client machines wait for each other, through objects in the bucket.
+	Group string
+	// Interval, if set, adds a line to the report for each such period of a load.
+	Interval time.Duration
 	// StartTime, if set, delays the measured part, so that several machines begin together.
 	StartTime time.Time
 	// DisableRetries makes each failed attempt of a timed write an error, so that the report counts 503 replies.
@@ -91,8 +94,6 @@ func (t *Target) getSite(index int) string { return t.sites[index%len(t.sites)] 
 func (t *Target) logStep(format string, arguments ...any) {
 	fmt.Fprintf(t.config.Progress, time.Now().Format("15:04:05.000 ")+format+"\n", arguments...)
 }
-
-func (t *Target) waitForStart(ctx context.Context) { wait.Pause(ctx, time.Until(t.config.StartTime)) }
 
 // setupConcurrency is the number of requests in flight while data is loaded or verified.
 const setupConcurrency = 512

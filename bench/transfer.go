@@ -48,7 +48,9 @@ func (t *Target) RunTransfer(ctx context.Context, size int64) (*Report, error) {
 	file := &virtualFile{pool: newGenerator(t.config.Seed).bytes[:poolSize-3]}
 	key := fmt.Sprintf("transfer/%d", t.config.ClientIndex)
 	report := t.newReport("transfer")
-	t.waitForStart(ctx)
+	if err := t.waitForStart(ctx, "start"); err != nil {
+		return nil, err
+	}
 	t.logStep("uploading %d bytes", size)
 	start := time.Now()
 	if _, err := t.getClient(0).Upload(ctx, t.bucket, key, io.NewSectionReader(file, 0, size), size, client.UploadOptions{}); err != nil {

@@ -73,9 +73,11 @@ func (t *Target) newWriteMix(options WriteOptions) *writeMix {
 // RunWrites runs the write mix and then reads every key back.
 func (t *Target) RunWrites(ctx context.Context, options WriteOptions) (*Report, error) {
 	report, mix := t.newReport("write"), t.newWriteMix(options)
-	t.waitForStart(ctx)
+	if err := t.waitForStart(ctx, "start"); err != nil {
+		return nil, err
+	}
 	endCostWindow := t.startCostWindow(ctx, report, "per_write.")
-	if err := mix.runLoad(ctx, nil, report); err != nil {
+	if err := mix.runLoad(ctx, nil, report, "put"); err != nil {
 		return nil, err
 	}
 	// All client machines are taken to write at the same rate.
@@ -88,7 +90,7 @@ func (t *Target) RunWrites(ctx context.Context, options WriteOptions) (*Report, 
 	return report.computeSummaries()
 }
 
-func (m *writeMix) runLoad(ctx context.Context, stop <-chan struct{}, report *Report) error {
+func (m *writeMix) runLoad(ctx context.Context, stop <-chan struct{}, report *Report, name string) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	if m.options.DeleteAfter > 0 {
@@ -111,7 +113,7 @@ func (m *writeMix) runLoad(ctx context.Context, stop <-chan struct{}, report *Re
 		background.Go(func() { m.submitJobs(ctx, ended, report) })
 	}
 	m.target.logStep("writing")
-	return m.target.runLoad(ctx, m.options.Load, stop, report, "put", m.putObject)
+	return m.target.runLoad(ctx, m.options.Load, stop, report, name, m.putObject)
 }
 
 // submitJobs starts after the warmup, so that the hot directory has keys.

@@ -3,8 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"os"
 	"time"
 
@@ -27,8 +25,8 @@ func newBenchCommand() *cobra.Command {
 			Dataset: bench.Dataset{Count: 16, MinSize: 64 << 20, MaxSize: 1 << 30}, Command: "grep -c " + bench.Motif,
 		}))
 	command.Example = `  mobula bench job --xargs $(nproc)
-  mobula bench write --rate 7500 --site east=http://gateway-1:9000,http://gateway-2:9000 --json > east.json
-  mobula bench merge east.json west.json`
+  mobula bench job --write-rate 7500 --site east=http://gateway-1:9000,http://gateway-2:9000 \
+    --seed 7 --group first --client-count 2 --client-index 0`
 	return command
 }
 
@@ -174,15 +172,11 @@ func newBenchMergeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "merge REPORT.json...", Short: "Combine the JSON reports of several client machines", Args: cobra.MinimumNArgs(1)}
 	asJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		reports := make([]*bench.Report, len(paths))
+		reports := make([][]byte, len(paths))
 		for index, path := range paths {
-			text, err := os.ReadFile(path)
-			if err != nil {
+			var err error
+			if reports[index], err = os.ReadFile(path); err != nil {
 				return err
-			}
-			reports[index] = &bench.Report{}
-			if err := json.Unmarshal(text, reports[index]); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
 		merged, err := bench.MergeReports(reports)

@@ -29,6 +29,8 @@ func newWorkloadCommand(name, summary string, run workload) *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 0, "determines the bucket and the data set (default random)")
 	flags.IntVar(&config.ClientIndex, "client-index", 0, "this machine's index among the client machines")
 	flags.IntVar(&config.ClientCount, "client-count", 1, "number of client machines")
+	flags.StringVar(&config.Group, "group", "", "a new name for this run: its client machines start together and combine their reports, and the first submits the jobs")
+	flags.DurationVar(&config.Interval, "interval", 0, "also report each period of this length, from the start of the warmup")
 	flags.BoolVar(&config.DisableRetries, "no-retries", false, "count each failed attempt of the write mix as an error, such as 503 SlowDown")
 	flags.BoolVar(&config.ReportsCosts, "costs", false, "report the cluster's CPU time, calls, syncs and packets for each write or task; a job's include the writes beside it")
 	startTime := flags.Int64("start-at", 0, "Unix time at which the measured part begins")
@@ -46,6 +48,9 @@ func newWorkloadCommand(name, summary string, run workload) *cobra.Command {
 		debug.SetGCPercent(benchGCPercent)
 		runAndPrint := func(target *bench.Target) error {
 			report, err := run(command.Context(), target)
+			if err == nil && config.Group != "" {
+				report, err = target.MergeGroupReports(command.Context(), report)
+			}
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package commands
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/bench"
 	"github.com/mobula-store/mobula/internal/devcluster"
@@ -48,6 +50,38 @@ func TestBenchmarksVerifyTheirAnswers(t *testing.T) {
 			require.Empty(t, operation.Errors, "%s: %s", arguments, name)
 		}
 	}
+}
+
+func TestClientsOfABenchmarkGroupShareOneReport(t *testing.T) {
+	c := harness.StartCluster(t, devcluster.Options{})
+	const clientCount, rate = 2, 50
+	newClient := func(workload string, index int) *exec.Cmd {
+		arguments := fmt.Sprintf("bench %s --seed 1 --client-count %d --client-index %d --json --dir %s", workload, clientCount, index, c.Options.Directory)
+		return c.NewCommand(devcluster.East, harness.Binary, strings.Fields(arguments)...)
+	}
+	runGroup := func(workload string) *bench.Report {
+		var outputs [clientCount][]byte
+		var clients errgroup.Group
+		for index := range outputs {
+			clients.Go(func() (err error) {
+				outputs[index], err = newClient(workload, index).Output()
+				return err
+			})
+		}
+		require.NoError(t, clients.Wait(), workload)
+		require.Equal(t, string(outputs[0]), string(outputs[1]))
+		var report bench.Report
+		require.NoError(t, json.Unmarshal(outputs[0], &report))
+		return &report
+	}
+	require.Contains(t, runGroup("job --group jobs --inputs 200 --write-rate 20").Figures, "run_1_job_seconds")
+	writes := fmt.Sprintf("write --group writes --rate %d --duration 1s --interval 1s", rate)
+	report := runGroup(writes)
+	require.EqualValues(t, clientCount*rate, report.Operations["put"].Count)
+	require.EqualValues(t, clientCount*rate, report.Operations["put at 000.0 s"].Count, "the warmup")
+	output, err := newClient(writes, 0).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "each run needs a new group name")
 }
 
 func TestAWSCLIUploadsSequencingDataAndJobMatchesBash(t *testing.T) {
