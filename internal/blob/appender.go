@@ -22,13 +22,14 @@ type appendRequest struct {
 	key      key
 	data     []byte
 	checksum uint64
+	label    []byte
 	// source is set by compaction: the record is published only if the index still points to source.
 	source *entry
 	// done is guarded by appender.mutex, and is nil once it has been claimed.
 	done func(error)
 }
 
-func (r *appendRequest) getRecordSize() int { return recordHeaderSize + len(r.data) }
+func (r *appendRequest) getRecordSize() int { return recordHeaderSize + len(r.label) + len(r.data) }
 
 // appender runs the group commit: it writes whatever has queued with one write and one fdatasync.
 type appender struct {
@@ -206,7 +207,7 @@ func (a *appender) commitBatch(batch []appendRequest) error {
 	g := a.active
 	a.buffer = a.buffer[:0]
 	for i := range batch {
-		a.buffer = appendRecord(a.buffer, g.salt, batch[i].key, batch[i].data, batch[i].checksum)
+		a.buffer = appendRecord(a.buffer, g.salt, batch[i].key, batch[i].data, batch[i].checksum, batch[i].label)
 	}
 	if end := g.size + int64(len(a.buffer)); end > a.allocatedSize {
 		// On a nearly full disk this fails, and the write may still fit.
@@ -230,7 +231,7 @@ func (a *appender) publishBatch(batch []appendRequest) {
 	s.mutex.Lock()
 	for i := range batch {
 		request := &batch[i]
-		e := makeSmallEntry(request.key, g.number, g.size, len(request.data))
+		e := makeSmallEntry(request.key, g.number, g.size, len(request.data), len(request.label))
 		g.size += e.getRecordSize()
 		g.liveBytes += e.getRecordSize()
 		if request.source != nil && s.findCurrent(*request.source) == nil {

@@ -50,7 +50,7 @@ func makeScatteredID(sequence int) *blobpb.WriteID {
 
 func fillStore(b *testing.B, store *Store, count, size int) {
 	data := makeData(1, size)
-	runConcurrently(b, 1024, count, func(i int) error { return store.Put(makeScatteredID(i), data, checksum.Compute(data)) })
+	runConcurrently(b, 1024, count, func(i int) error { return store.Put(makeScatteredID(i), data, checksum.Compute(data), nil) })
 }
 
 func BenchmarkPut4K(b *testing.B) {
@@ -62,7 +62,7 @@ func BenchmarkPut4K(b *testing.B) {
 			b.ResetTimer()
 			runConcurrently(b, writerCount, b.N, func(i int) error {
 				result := make(chan error, 1)
-				client.StartPut(node.id, makeScatteredID(i), data, checksum.Compute(data), func(_ uint64, err error) { result <- err })
+				client.StartPut(node.id, makeScatteredID(i), data, checksum.Compute(data), nil, func(_ uint64, err error) { result <- err })
 				return <-result
 			})
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "puts/s")
@@ -116,7 +116,7 @@ func BenchmarkLargeTransfer(b *testing.B) {
 					require.NoError(b, writer.WriteChunk(chunk))
 				}
 				commitTime := time.Now()
-				require.NoError(b, writer.Commit(blob.Checksum))
+				require.NoError(b, writer.Commit(blob.Checksum, nil))
 				b.ReportMetric(time.Since(commitTime).Seconds()*1e3, "commit-ms")
 				reportRate("write-MB/s")
 				require.NoError(b, discardBlob(b, client, blob))
@@ -168,14 +168,14 @@ func BenchmarkCompose10000Parts(b *testing.B) {
 	store, data := openTestStore(b, Config{Directory: b.TempDir()}, manualTuning), makeData(1, partSize)
 	require.NoError(b, storeData(store, 0, data))
 	partChecksum := checksum.Compute(data)
-	runConcurrently(b, 16, partCount, func(i int) error { return store.compose(b.Context(), makeID(i+1), makeIDs(0), partChecksum) })
+	runConcurrently(b, 16, partCount, func(i int) error { return store.compose(b.Context(), makeID(i+1), makeIDs(0), partChecksum, nil) })
 	var sources []*blobpb.WriteID
 	var sum uint64
 	for i := range partCount {
 		sources, sum = append(sources, makeID(i+1)), checksum.CRC64NVME.Combine(sum, partChecksum, partSize)
 	}
 	for b.Loop() {
-		require.NoError(b, store.compose(b.Context(), makeID(partCount+1), sources, sum))
+		require.NoError(b, store.compose(b.Context(), makeID(partCount+1), sources, sum, nil))
 		b.StopTimer()
 		require.NoError(b, store.DeleteCopies(makeIDs(partCount+1)))
 		b.StartTimer()

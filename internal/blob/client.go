@@ -45,8 +45,8 @@ func (c *Client) SetDamageHandler(handler func(blob *blobpb.Blob, damaged *blobp
 
 // StartPut stores a small copy without blocking. data may be reused on return.
 // done runs exactly once and must not block. incarnation is zero if a probe has refused the copy.
-func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, checksum uint64, done func(incarnation uint64, err error)) {
-	c.StartPuts(node, []*blobpb.SmallCopy{{Id: id, Data: data, Checksum: checksum}}, func(_ int, incarnation uint64, err error) {
+func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, checksum uint64, label []byte, done func(incarnation uint64, err error)) {
+	c.StartPuts(node, []*blobpb.SmallCopy{{Id: id, Data: data, Checksum: checksum, Label: label}}, func(_ int, incarnation uint64, err error) {
 		done(incarnation, err)
 	})
 }
@@ -105,12 +105,12 @@ func (c *Client) ReadRanges(ctx context.Context, node rpc.NodeID, ranges []Range
 
 // Compose creates copy id as the concatenation of copies on the same node, in time proportional to their
 // count and not their size. The sources stay independent. checksum must match the combined checksum.
-func (c *Client) Compose(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, sources []*blobpb.WriteID, checksum uint64) error {
-	_, err := composeMethod.Call(ctx, c.transport, node, &blobpb.ComposeRequest{Id: id, Sources: sources, Checksum: checksum})
+func (c *Client) Compose(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, sources []*blobpb.WriteID, checksum uint64, label []byte) error {
+	_, err := composeMethod.Call(ctx, c.transport, node, &blobpb.ComposeRequest{Id: id, Sources: sources, Checksum: checksum, Label: label})
 	return err
 }
 
-// Replicate makes node fetch source from its copies, verify it and store it as copy id. It may take minutes.
+// Replicate makes node fetch source from its copies, verify it and store it as copy id, with the same label. It may take minutes.
 func (c *Client) Replicate(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, source *blobpb.Blob) error {
 	_, err := replicateMethod.Call(ctx, c.transport, node, &blobpb.ReplicateRequest{Id: id, Source: source})
 	return err

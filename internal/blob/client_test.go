@@ -30,7 +30,7 @@ func TestWriteAndReadRangesOnDisk(t *testing.T) {
 		for _, sizeHint := range []int64{-1, blob.Size} {
 			writer := client.NewWriter(t.Context(), node.id, blob.Id, sizeHint)
 			require.NoError(t, writeChunks(writer, data))
-			require.NoError(t, writer.Commit(blob.Checksum))
+			require.NoError(t, writer.Commit(blob.Checksum, nil))
 			writer.Abort()
 		}
 		for i := range 8 {
@@ -86,7 +86,7 @@ func TestComposeOnDisk(t *testing.T) {
 		for _, source := range sources {
 			contents[sequence] = append(contents[sequence], contents[source]...)
 		}
-		require.NoError(t, node.client.Compose(t.Context(), node.id, makeID(sequence), makeIDs(sources...), checksum.Compute(contents[sequence])))
+		require.NoError(t, node.client.Compose(t.Context(), node.id, makeID(sequence), makeIDs(sources...), checksum.Compute(contents[sequence]), nil))
 	}
 	compose(10, 0, 1, 2, 3, 4, 0)
 	partial, err := node.store.openLargeCopy(makeKey(makeID(10)))
@@ -103,8 +103,8 @@ func TestComposeOnDisk(t *testing.T) {
 	compose(14, 1, 2, 4)
 	compose(15, 4, 4)
 	compose(16)
-	requireCode(t, rpc.Corrupt, node.client.Compose(t.Context(), node.id, makeID(20), makeIDs(0, 1), 1))
-	requireCode(t, rpc.Absent, node.client.Compose(t.Context(), node.id, makeID(20), makeIDs(0, 99), 1))
+	requireCode(t, rpc.Corrupt, node.client.Compose(t.Context(), node.id, makeID(20), makeIDs(0, 1), 1, nil))
+	requireCode(t, rpc.Absent, node.client.Compose(t.Context(), node.id, makeID(20), makeIDs(0, 99), 1, nil))
 	require.NoError(t, node.client.DeleteCopies(t.Context(), node.id, makeIDs(0, 1, 2, 3, 4)))
 	compose(13, 0) // A repeated call succeeds without its sources.
 
@@ -121,7 +121,7 @@ func TestComposeOnDisk(t *testing.T) {
 			requireSameBytes(t, expected, actual)
 		}
 	}
-	require.Len(t, listFiles(vfs.Default, node.store.largeDirectory, ""), 2*5)
+	require.Len(t, listFiles(vfs.Default, node.store.largeDirectory, ""), 3*5)
 	require.NoError(t, node.store.DeleteCopies(makeIDs(10, 11, 12, 13, 14, 15, 16)))
 	require.NoError(t, node.store.Compact(t.Context()))
 	require.Empty(t, listDataFiles(node.store))
@@ -134,10 +134,10 @@ func TestBatchCalls(t *testing.T) {
 	small, large := makeData(1, 4000), makeData(2, 2*chunkSize)
 	results := make(chan error, 1)
 	buffer := slices.Clone(small)
-	c.client.StartPut(c.east.id, makeID(1), buffer, checksum.Compute(small), func(_ uint64, err error) { results <- err })
+	c.client.StartPut(c.east.id, makeID(1), buffer, checksum.Compute(small), nil, func(_ uint64, err error) { results <- err })
 	clear(buffer)
 	require.NoError(t, <-results)
-	c.client.StartPut(c.east.id, makeID(3), buffer, checksum.Compute(small), func(_ uint64, err error) { results <- err })
+	c.client.StartPut(c.east.id, makeID(3), buffer, checksum.Compute(small), nil, func(_ uint64, err error) { results <- err })
 	requireCode(t, rpc.Corrupt, <-results)
 	require.NoError(t, storeData(c.east.store, 2, large))
 
@@ -201,7 +201,7 @@ func TestUploadAcceptsChunksInAnyOrder(t *testing.T) {
 		for _, i := range order {
 			require.NoError(t, u.writeChunk(chunks[i], int64(i)*chunkSize))
 		}
-		return u.commit(makeID(1), int64(len(data)), checksum.Compute(data))
+		return u.commit(makeID(1), int64(len(data)), checksum.Compute(data), nil)
 	}
 	requireCode(t, rpc.Invalid, commitChunks(4, 0, 3, 1))
 	require.Empty(t, listDataFiles(store))
@@ -217,7 +217,7 @@ func TestUncommittedWritesAreRemoved(t *testing.T) {
 	for name, endWrite := range map[string]func(*testing.T, testCluster, *Writer){
 		"abort": func(_ *testing.T, _ testCluster, w *Writer) { w.Abort() },
 		"wrong checksum": func(t *testing.T, _ testCluster, w *Writer) {
-			requireCode(t, rpc.Corrupt, w.Commit(1))
+			requireCode(t, rpc.Corrupt, w.Commit(1, nil))
 		},
 		"short chunk before the last": func(t *testing.T, _ testCluster, w *Writer) {
 			require.NoError(t, w.WriteChunk(data[:1]))
@@ -227,14 +227,14 @@ func TestUncommittedWritesAreRemoved(t *testing.T) {
 		"site link cut": func(t *testing.T, c testCluster, w *Writer) {
 			c.network.Partition([2]string{"east", "west"})
 			_ = writeChunks(w, data)
-			requireCode(t, rpc.Unreachable, w.Commit(checksum.Compute(bytes.Repeat(data, 2))))
+			requireCode(t, rpc.Unreachable, w.Commit(checksum.Compute(bytes.Repeat(data, 2)), nil))
 		},
 		"node restart": func(t *testing.T, c testCluster, w *Writer) {
 			for len(w.acknowledgements) > 0 {
 				w.waitForOldestChunk()
 			}
 			addStorageNode(t, c.network, "west-1", "west", Config{FS: vfs.NewMem()}, tuning)
-			require.True(t, rpc.IsTransient(w.Commit(checksum.Compute(data))))
+			require.True(t, rpc.IsTransient(w.Commit(checksum.Compute(data), nil)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

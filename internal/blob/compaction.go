@@ -195,12 +195,12 @@ func (s *Store) relocateRecords(g *segment, entries []entry) error {
 	done := func(err error) { results <- err }
 	requests := make([]appendRequest, 0, len(entries))
 	for i, e := range entries {
-		data, sum, err := g.readRecord(e, nil)
+		data, header, err := g.readRecord(e, nil)
 		if err != nil {
 			readError = s.recordCorruption(e, err)
 			continue
 		}
-		requests = append(requests, appendRequest{e.getKey(), data, sum, &entries[i], done})
+		requests = append(requests, appendRequest{e.getKey(), data, header.checksum, header.label, &entries[i], done})
 	}
 	for _, request := range requests {
 		s.appender.enqueue(request)

@@ -25,17 +25,18 @@ type composition struct {
 	sources          []openCopy
 	size, packedSize int64
 	checksum         uint64
+	label            []byte
 }
 
 // compose creates copy id from hard links to its large sources and a copy of its small ones.
-func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blobpb.WriteID, sum uint64) error {
+func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blobpb.WriteID, sum uint64, label []byte) error {
 	if len(sources) > MaxComposeSources {
 		return rpc.Errorf(rpc.Invalid, "source count %d exceeds the limit of %d", len(sources), MaxComposeSources)
 	}
 	if s.hasCopy(ctx, id, sum) {
 		return nil // The sources may have been deleted since.
 	}
-	p := &composition{store: s}
+	p := &composition{store: s, label: label}
 	defer p.releaseSources()
 	for _, source := range sources {
 		if err := p.addSource(ctx, source); err != nil {
@@ -52,7 +53,7 @@ func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blob
 			return classifyWriteError(err)
 		}
 	}
-	return s.storeStream(id, &sourceReader{store: s, sources: p.sources}, p.size, sum)
+	return s.storeStream(id, &sourceReader{store: s, sources: p.sources}, p.size, sum, label)
 }
 
 func (p *composition) addSource(ctx context.Context, id *blobpb.WriteID) error {
@@ -66,7 +67,7 @@ func (p *composition) addSource(ctx context.Context, id *blobpb.WriteID) error {
 	if err != nil || o.size == 0 {
 		return err
 	}
-	o.data = nil
+	o.data, o.label = nil, nil
 	p.sources = append(p.sources, o)
 	p.size += o.size
 	p.checksum = checksum.CRC64NVME.Combine(p.checksum, o.checksum, o.size)
@@ -85,7 +86,7 @@ func (p *composition) releaseSources() {
 func (p *composition) linkSources(k key) error {
 	s := p.store
 	if first := p.sources[0].large; len(p.sources) == 1 && first.isPlain() {
-		return s.publishLargeCopy(k, p.size, false, func(path string) error {
+		return s.publishLargeCopy(k, p.size, false, p.label, func(path string) error {
 			return transferBlockFile(s.fs.Link, first.path, path)
 		})
 	}
@@ -120,7 +121,7 @@ func (p *composition) linkSources(k key) error {
 	if err := s.writeManifest(directory, list, p.checksum); err != nil {
 		return err
 	}
-	return s.publishLargeCopy(k, p.size, true, func(path string) error { return s.fs.Rename(directory, path+partsSuffix) })
+	return s.publishLargeCopy(k, p.size, true, p.label, func(path string) error { return s.fs.Rename(directory, path+partsSuffix) })
 }
 
 func (p *composition) writePackedPart(directory string, sources []openCopy) error {

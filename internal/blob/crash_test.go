@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -49,7 +50,7 @@ func (m *model) recordWrite(sequence int, data []byte, write func() error) error
 
 func (m *model) putCopy(store *Store, sequence, size int) error {
 	data := makeData(sequence, size)
-	return m.recordWrite(sequence, data, func() error { return storeData(store, sequence, data) })
+	return m.recordWrite(sequence, data, func() error { return storeLabeledData(store, sequence, data) })
 }
 
 func (m *model) composeCopy(store *Store, sequence int, sources ...int) error {
@@ -58,7 +59,7 @@ func (m *model) composeCopy(store *Store, sequence int, sources ...int) error {
 		data = append(data, m.contents[source]...)
 	}
 	return m.recordWrite(sequence, data, func() error {
-		return store.compose(context.Background(), makeID(sequence), makeIDs(sources...), checksum.Compute(data))
+		return store.compose(context.Background(), makeID(sequence), makeIDs(sources...), checksum.Compute(data), makeLabel(sequence))
 	})
 }
 
@@ -82,6 +83,9 @@ func (m *model) checkStore(store *Store) error {
 		}
 		if err == nil && !bytes.Equal(expected, actual) {
 			return fmt.Errorf("copy %d has wrong bytes", sequence)
+		}
+		if _, label, err := store.ReadHeader(makeID(sequence)); m.acknowledged[sequence] && !bytes.Equal(label, makeLabel(sequence)) {
+			return errors.Join(fmt.Errorf("copy %d has a wrong label of %d bytes", sequence, len(label)), err)
 		}
 	}
 	return nil

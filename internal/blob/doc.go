@@ -14,6 +14,7 @@
 //	segments/NUMBER-SALT.segment       records (record.go)
 //	segments/NUMBER-SALT.index         a cache of the segment's live records (segment_index.go)
 //	large/ID-SIZE-NUMBER.data, .crc    a block file (block_file.go)
+//	large/ID-SIZE-NUMBER.label         the label of either kind of large copy (label.go)
 //	large/ID-SIZE-NUMBER.parts/        a composed copy: a manifest (manifest.go) and hard links to block files
 //	ballast                            preallocated; removed when compaction finds the disk full (reclaim.go)
 //	incoming/                          uncommitted files; emptied by OpenStore

@@ -69,7 +69,7 @@ type fetch struct {
 
 type fetchReply struct {
 	sourceIndex int
-	data        []byte
+	data, label []byte
 	err         error
 }
 
@@ -102,6 +102,7 @@ func (r *reader) sendRequest(f *fetch, sourceIndex int) {
 	s := &r.sources[sourceIndex]
 	node := rpc.NodeID(s.copy.Node)
 	request := &blobpb.ReadRequest{Id: s.copy.Id, Offset: f.offset, Length: f.length, Size: r.blob.Size, Checksum: r.blob.Checksum}
+	request.WithLabel = r.label != nil && f.offset == r.start
 	if r.needsLease {
 		// Only the first request acquires the lease, so read-ahead that arrives after the release holds nothing.
 		if request.AcquireLease = s.lease == nil; request.AcquireLease {
@@ -124,7 +125,7 @@ func (r *reader) sendRequest(f *fetch, sourceIndex int) {
 		if handler := r.client.damageHandler.Load(); handler != nil && IsDamage(err) && !s.isReported.Swap(true) {
 			(*handler)(r.blob, s.copy)
 		}
-		f.replies <- fetchReply{sourceIndex, response.GetData(), err}
+		f.replies <- fetchReply{sourceIndex, response.GetData(), response.GetLabel(), err}
 	})
 }
 
@@ -144,6 +145,9 @@ func (r *reader) waitForFetch(f *fetch) ([]byte, error) {
 		select {
 		case reply := <-f.replies:
 			if reply.err == nil {
+				if r.label != nil && f.offset == r.start {
+					*r.label = reply.label
+				}
 				return reply.data, nil
 			}
 			f.pendingSources &^= 1 << reply.sourceIndex

@@ -70,7 +70,7 @@ func makeData(seed, size int) []byte {
 }
 
 func storeData(store *Store, sequence int, data []byte) error {
-	return store.storeStream(makeID(sequence), bytes.NewReader(data), int64(len(data)), checksum.Compute(data))
+	return store.storeStream(makeID(sequence), bytes.NewReader(data), int64(len(data)), checksum.Compute(data), nil)
 }
 
 func loadData(store *Store, sequence int) ([]byte, error) {

@@ -32,7 +32,7 @@ type entry struct {
 	shard            uint32
 	// number is the segment of a small copy, or the number in the file name of a large one.
 	number uint32
-	// location holds flags, and offset<<smallSizeBits|size for a small copy or size for a large one.
+	// location holds flags, and labelSize[11] offset[26] size[24] (in bits) for a small copy or size for a large one.
 	location uint64
 }
 
@@ -43,10 +43,13 @@ const (
 	flagMask     = largeFlag | composedFlag | corruptFlag
 
 	smallSizeBits = 24
+	// offsetBits covers a segment and the group commit that exceeds its size.
+	offsetBits = 26
+	labelShift = smallSizeBits + offsetBits
 )
 
-func makeSmallEntry(k key, number uint32, offset int64, size int) entry {
-	return entry{k.writer, k.sequence, k.shard, number, uint64(offset)<<smallSizeBits | uint64(size)}
+func makeSmallEntry(k key, number uint32, offset int64, size, labelSize int) entry {
+	return entry{k.writer, k.sequence, k.shard, number, uint64(labelSize)<<labelShift | uint64(offset)<<smallSizeBits | uint64(size)}
 }
 
 func makeLargeEntry(k key, number uint32, size int64) entry {
@@ -57,7 +60,7 @@ func (e entry) getKey() key      { return key{e.writer, e.sequence, e.shard} }
 func (e entry) isLarge() bool    { return e.location&largeFlag != 0 }
 func (e entry) isComposed() bool { return e.location&composedFlag != 0 }
 func (e entry) isCorrupt() bool  { return e.location&corruptFlag != 0 }
-func (e entry) getOffset() int64 { return int64(e.location &^ flagMask >> smallSizeBits) }
+func (e entry) getOffset() int64 { return int64(e.location >> smallSizeBits & (1<<offsetBits - 1)) }
 
 func (e entry) getSize() int64 {
 	if e.isLarge() {
@@ -66,7 +69,11 @@ func (e entry) getSize() int64 {
 	return int64(e.location & (1<<smallSizeBits - 1))
 }
 
-func (e entry) getRecordSize() int64 { return recordHeaderSize + e.getSize() }
+// getHeaderSize includes the label.
+func (e entry) getHeaderSize() int64 {
+	return recordHeaderSize + int64(e.location&^flagMask>>labelShift)
+}
+func (e entry) getRecordSize() int64 { return e.getHeaderSize() + e.getSize() }
 
 // hasSameLocation reports whether both entries name the same stored bytes.
 func (e entry) hasSameLocation(other entry) bool {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -136,6 +135,7 @@ func (s *Store) removeLargeFiles(path string) {
 	if renamed := s.makeIncomingPath(); s.fs.Rename(path+partsSuffix, renamed) == nil {
 		s.removePaths(renamed)
 	}
+	s.removePaths(path + labelSuffix)
 }
 
 // getExtentPath returns the block file of e. The caller holds layoutMutex.
@@ -191,7 +191,7 @@ func (c *largeCopy) verifyRange(ctx context.Context, offset, length int64) error
 
 // publishLargeCopy lets install create the synced files of a new copy at path, and then adds the copy to
 // the index. Each attempt has its own file names, so it never disturbs an earlier copy that has readers.
-func (s *Store) publishLargeCopy(k key, size int64, isComposed bool, install func(path string) error) error {
+func (s *Store) publishLargeCopy(k key, size int64, isComposed bool, label []byte, install func(path string) error) error {
 	if err := s.beginOperation(); err != nil {
 		return err
 	}
@@ -200,7 +200,7 @@ func (s *Store) publishLargeCopy(k key, size int64, isComposed bool, install fun
 	path := s.getLargePath(e)
 	err := install(path)
 	if err == nil {
-		err = durable.SyncDirectory(s.fs, s.largeDirectory)
+		err = s.writeLabelAndSyncDirectory(path, label)
 	}
 	if err != nil {
 		s.removeLargeFiles(path)

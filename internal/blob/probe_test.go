@@ -14,7 +14,7 @@ func TestRefusalLastsForItsIncarnation(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	table, stored, late := newRefusalTable(2), makeKey(makeID(1)), makeKey(makeID(2))
-	require.NoError(t, store.Put(makeID(1), nil, checksum.Compute(nil)))
+	require.NoError(t, store.Put(makeID(1), nil, checksum.Compute(nil), nil))
 	first := table.getAcknowledgement(stored)
 	require.NotZero(t, first)
 

@@ -22,6 +22,8 @@ type reader struct {
 	sources []source
 	// needsLease is false if the range is one chunk.
 	needsLease bool
+	// label, unless nil, receives the label of the copy that the first chunk comes from.
+	label *[]byte
 
 	// The range is from start to end. Chunks have been requested up to requestedEnd.
 	start, requestedEnd, end int64
@@ -37,10 +39,14 @@ type reader struct {
 // copies mid-stream on an error. It returns once the first chunk has arrived. The reader survives a deletion of
 // the copy, and implements io.WriterTo. The error is Absent or Corrupt only if every copy's node said so.
 func (c *Client) OpenReader(ctx context.Context, blob *blobpb.Blob, offset, length int64) (io.ReadCloser, error) {
+	return c.openReader(ctx, blob, offset, length, nil)
+}
+
+func (c *Client) openReader(ctx context.Context, blob *blobpb.Blob, offset, length int64, label *[]byte) (io.ReadCloser, error) {
 	if err := checkRange(offset, length, blob.GetSize()); err != nil {
 		return nil, err
 	}
-	r := &reader{client: c, ctx: ctx, blob: blob, needsLease: length > chunkSize, start: offset, requestedEnd: offset, end: offset + length}
+	r := &reader{client: c, ctx: ctx, blob: blob, label: label, needsLease: length > chunkSize, start: offset, requestedEnd: offset, end: offset + length}
 	if length == 0 {
 		return r, nil
 	}

@@ -141,7 +141,7 @@ func TestLeasesOutliveSlowClients(t *testing.T) {
 	require.NoError(t, c.west.store.DeleteCopies(makeIDs(1)))
 
 	time.Sleep(2 * tuning.leaseTimeout)
-	require.NoError(t, slowWriter.Commit(checksum.Compute(data)))
+	require.NoError(t, slowWriter.Commit(checksum.Compute(data), nil))
 	actual, err := io.ReadAll(slowReader)
 	require.NoError(t, err)
 	requireSameBytes(t, data, actual)

@@ -51,7 +51,7 @@ func TestDeletesFreeSpaceOnDiskThatOtherFilesFilled(t *testing.T) {
 			results := make(chan error, copyCount)
 			for sequence := range copyCount {
 				data := makeData(sequence, test.copySize)
-				store.StartPut(makeID(sequence), data, checksum.Compute(data), func(err error) { results <- err })
+				store.StartPut(makeID(sequence), data, checksum.Compute(data), nil, func(err error) { results <- err })
 			}
 			for range copyCount {
 				require.NoError(t, <-results)

@@ -9,14 +9,16 @@ import (
 
 // A segment is a sequence of records:
 //
-//	magic[4] headerCRC[4] shard[4] writer[8] sequence[8] size[4] checksum[8] data[size]
+//	magic[4] headerCRC[4] shard[4] writer[8] sequence[8] sizes[4] checksum[8] label[labelSize] data[size]
 //
-// headerCRC is the CRC-32C of the following 32 bytes, seeded with the segment's random salt.
+// sizes is labelSize<<21|size. Format version 1 has no labels.
+// headerCRC is the CRC-32C of the following 32 bytes and the label, seeded with the segment's random salt.
 // A scan that resumes after damage therefore rejects records that are part of a user's data.
 const (
 	recordMagic      = "\xb7MOB"
 	recordHeaderSize = 40
 	encodedKeySize   = 20
+	dataSizeBits     = 21
 )
 
 var littleEndian = binary.LittleEndian
@@ -25,6 +27,7 @@ type recordHeader struct {
 	key      key
 	size     int
 	checksum uint64
+	label    []byte
 }
 
 func appendKey(buffer []byte, k key) []byte {
@@ -37,22 +40,26 @@ func decodeKey(buffer []byte) key {
 	return key{shard: littleEndian.Uint32(buffer), writer: littleEndian.Uint64(buffer[4:]), sequence: littleEndian.Uint64(buffer[12:])}
 }
 
-func appendRecord(buffer []byte, salt uint32, k key, data []byte, sum uint64) []byte {
+func appendRecord(buffer []byte, salt uint32, k key, data []byte, sum uint64, label []byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, recordMagic+"\x00\x00\x00\x00"...)
 	buffer = appendKey(buffer, k)
-	buffer = littleEndian.AppendUint32(buffer, uint32(len(data)))
-	buffer = littleEndian.AppendUint64(buffer, sum)
+	buffer = littleEndian.AppendUint32(buffer, uint32(len(label)<<dataSizeBits|len(data)))
+	buffer = append(littleEndian.AppendUint64(buffer, sum), label...)
 	littleEndian.PutUint32(buffer[start+4:], checksum.UpdateBlock(salt, buffer[start+8:]))
 	return append(buffer, data...)
 }
 
 func decodeRecordHeader(buffer []byte, salt uint32) (header recordHeader, valid bool) {
-	if len(buffer) < recordHeaderSize || string(buffer[:4]) != recordMagic ||
-		littleEndian.Uint32(buffer[4:]) != checksum.UpdateBlock(salt, buffer[8:recordHeaderSize]) {
+	if len(buffer) < recordHeaderSize || string(buffer[:4]) != recordMagic {
 		return recordHeader{}, false
 	}
-	header = recordHeader{decodeKey(buffer[8:]), int(littleEndian.Uint32(buffer[28:])), littleEndian.Uint64(buffer[32:])}
+	sizes := int(littleEndian.Uint32(buffer[28:]))
+	end := recordHeaderSize + sizes>>dataSizeBits
+	if end > len(buffer) || littleEndian.Uint32(buffer[4:]) != checksum.UpdateBlock(salt, buffer[8:end]) {
+		return recordHeader{}, false
+	}
+	header = recordHeader{decodeKey(buffer[8:]), sizes & (1<<dataSizeBits - 1), littleEndian.Uint64(buffer[32:]), buffer[recordHeaderSize:end]}
 	return header, header.size <= MaxSmallSize
 }
 
@@ -70,8 +77,8 @@ func scanRecords(content []byte, number, salt uint32) []entry {
 			offset++
 			continue
 		}
-		e := makeSmallEntry(header.key, number, int64(offset), header.size)
-		offset += recordHeaderSize + header.size
+		e := makeSmallEntry(header.key, number, int64(offset), header.size, len(header.label))
+		offset += int(e.getRecordSize())
 		if offset > len(content) || checksum.Compute(content[offset-header.size:offset]) != header.checksum {
 			e.location |= corruptFlag
 		}

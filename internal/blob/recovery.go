@@ -215,11 +215,14 @@ func (s *Store) recoverLargeCopies() error {
 			e.location |= composedFlag
 			s.consolidationTimes[k] = time.Now()
 		case !isPlain:
-			s.removeBlockFile(path) // A commit or a deletion was interrupted.
+			s.removeLargeFiles(path) // A commit or a deletion was interrupted.
 			continue
 		}
 		s.space.addUsage(size)
 		if previous, replaced := s.index.insert(e); replaced {
+			if previous.isLarge() {
+				s.inheritLabel(s.getLargePath(previous), path)
+			}
 			releaseAll(s.discardEntry(nil, previous))
 		}
 	}

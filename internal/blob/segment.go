@@ -77,20 +77,20 @@ func (g *segment) release() {
 	}
 }
 
-// readRecord returns the verified data and the checksum of e.
-func (g *segment) readRecord(e entry, buffer []byte) ([]byte, uint64, error) {
+// readRecord returns the verified data and header of e.
+func (g *segment) readRecord(e entry, buffer []byte) ([]byte, recordHeader, error) {
 	record := slices.Grow(buffer[:0], int(e.getRecordSize()))[:e.getRecordSize()]
 	if !readCached(g.file, record, e.getOffset()) {
 		if err := readFull(g.file, record, e.getOffset()); err != nil {
-			return nil, 0, classifyReadError(g.path+segmentSuffix, err)
+			return nil, recordHeader{}, classifyReadError(g.path+segmentSuffix, err)
 		}
 	}
 	header, valid := decodeRecordHeader(record, g.salt)
-	data := record[recordHeaderSize:]
+	data := record[e.getHeaderSize():]
 	if !valid || header.key != e.getKey() || header.size != len(data) || header.checksum != checksum.Compute(data) {
-		return nil, 0, rpc.Errorf(rpc.Corrupt, "copy %v at offset %d of %s fails its checksum", e.getKey(), e.getOffset(), g.path+segmentSuffix)
+		return nil, recordHeader{}, rpc.Errorf(rpc.Corrupt, "copy %v at offset %d of %s fails its checksum", e.getKey(), e.getOffset(), g.path+segmentSuffix)
 	}
-	return data, header.checksum, nil
+	return data, header, nil
 }
 
 // discardRecord turns the record of e into garbage. The caller holds Store.mutex.

@@ -60,7 +60,7 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 	})
 	handleCommand(transport, composeMethod, func(ctx context.Context, request *blobpb.ComposeRequest) error {
 		return store.runUnlessStalled(ctx, func(ctx context.Context) error {
-			return store.compose(ctx, request.Id, request.Sources, request.Checksum)
+			return store.compose(ctx, request.Id, request.Sources, request.Checksum, request.Label)
 		})
 	})
 	handleCommand(transport, deleteMethod, func(_ context.Context, request *blobpb.DeleteRequest) error {
@@ -122,14 +122,14 @@ func (s *server) handleCommit(_ context.Context, request *blobpb.CommitRequest) 
 	s.commitCount.Add(1)
 	defer s.commitCount.Add(-1)
 	if request.Size == 0 {
-		return s.store.Put(request.Id, nil, request.Checksum)
+		return s.store.Put(request.Id, nil, request.Checksum, request.Label)
 	}
 	u, found := s.uploads.take(request.Lease)
 	if !found {
 		return errUploadEnded
 	}
 	defer u.release()
-	return u.commit(request.Id, request.Size, request.Checksum)
+	return u.commit(request.Id, request.Size, request.Checksum, request.Label)
 }
 
 func (s *server) handleRenew(_ context.Context, request *blobpb.LeaseRequest) error {
@@ -200,7 +200,11 @@ func (s *server) handleRead(_ context.Context, _ rpc.NodeID, request *blobpb.Rea
 		return nil, err
 	}
 	data, err := o.readRange(request.Offset, request.Length)
-	return &blobpb.ReadResponse{Data: data}, err
+	response := &blobpb.ReadResponse{Data: data}
+	if err == nil && request.WithLabel {
+		response.Label, err = o.readLabel()
+	}
+	return response, err
 }
 
 func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb.RangesRequest) (*blobpb.BatchResponse, error) {
@@ -269,10 +273,10 @@ func (s *server) handleReplicate(ctx context.Context, request *blobpb.ReplicateR
 	if s.store.hasCopy(ctx, request.Id, sum) {
 		return nil
 	}
-	source, err := s.client.OpenReader(ctx, request.Source, 0, size)
+	source, label, err := s.client.openWithLabel(ctx, request.Source)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	return s.store.storeStream(request.Id, source, size, sum)
+	return s.store.storeStream(request.Id, source, size, sum, label)
 }

@@ -27,6 +27,6 @@ func TestComposeAndReplicateFailOnAStalledDisk(t *testing.T) {
 	disk.isEnabled.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	requireCode(t, rpc.NotReady, c.client.Compose(ctx, c.east.id, makeID(2), makeIDs(1), source.Checksum))
+	requireCode(t, rpc.NotReady, c.client.Compose(ctx, c.east.id, makeID(2), makeIDs(1), source.Checksum, nil))
 	requireCode(t, rpc.NotReady, c.client.Replicate(ctx, c.east.id, makeID(3), source))
 }

@@ -37,7 +37,7 @@ type Config struct {
 
 // tuning holds the sizes and intervals that tests reduce.
 type tuning struct {
-	// segmentSize is the size at which the active segment is sealed.
+	// segmentSize is the size at which the active segment is sealed. See offsetBits.
 	segmentSize int64
 	// checkpointBytes is the progress between two manifests of a consolidation, a multiple of chunkSize.
 	checkpointBytes     int64
@@ -173,18 +173,18 @@ func (s *Store) makeIncomingPath() string {
 }
 
 // StartPut stores a small copy without blocking. data must not change until done, which runs once and must not block.
-func (s *Store) StartPut(id *blobpb.WriteID, data []byte, sum uint64, done func(error)) {
-	s.startPuts([]*blobpb.SmallCopy{{Id: id, Data: data, Checksum: sum}}, func(_ int, err error) { done(err) })
+func (s *Store) StartPut(id *blobpb.WriteID, data []byte, sum uint64, label []byte, done func(error)) {
+	s.startPuts([]*blobpb.SmallCopy{{Id: id, Data: data, Checksum: sum, Label: label}}, func(_ int, err error) { done(err) })
 }
 
 // startPuts queues copies for the same group commit. done runs once for each index of copies.
 func (s *Store) startPuts(copies []*blobpb.SmallCopy, done func(index int, err error)) {
 	requests, totalSize := make([]appendRequest, 0, len(copies)), 0
 	for index, c := range copies {
-		request := appendRequest{key: makeKey(c.Id), data: c.Data, checksum: c.Checksum, done: func(err error) { done(index, err) }}
+		request := appendRequest{key: makeKey(c.Id), data: c.Data, checksum: c.Checksum, label: c.Label, done: func(err error) { done(index, err) }}
 		if len(c.Data) > MaxSmallSize {
 			done(index, rpc.Errorf(rpc.Invalid, "size %d exceeds the limit of a small copy, %d", len(c.Data), MaxSmallSize))
-		} else if err := cmp.Or(compareChecksums(request.key, checksum.Compute(c.Data), c.Checksum), s.space.checkFreeBytes(int64(totalSize+request.getRecordSize()))); err != nil {
+		} else if err := cmp.Or(checkLabelSize(c.Label), compareChecksums(request.key, checksum.Compute(c.Data), c.Checksum), s.space.checkFreeBytes(int64(totalSize+request.getRecordSize()))); err != nil {
 			done(index, err)
 		} else {
 			requests, totalSize = append(requests, request), totalSize+request.getRecordSize()
@@ -194,9 +194,9 @@ func (s *Store) startPuts(copies []*blobpb.SmallCopy, done func(index int, err e
 }
 
 // Put stores a small copy and waits until it is durable.
-func (s *Store) Put(id *blobpb.WriteID, data []byte, sum uint64) error {
+func (s *Store) Put(id *blobpb.WriteID, data []byte, sum uint64, label []byte) error {
 	result := make(chan error, 1)
-	s.StartPut(id, data, sum, func(err error) { result <- err })
+	s.StartPut(id, data, sum, label, func(err error) { result <- err })
 	return <-result
 }
 

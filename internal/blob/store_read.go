@@ -15,7 +15,9 @@ type openCopy struct {
 	size     int64
 	checksum uint64
 	data     []byte
-	large    *largeCopy
+	// label is that of a small copy. See readLabel.
+	label []byte
+	large *largeCopy
 }
 
 func (s *Store) open(k key) (openCopy, error) { return s.openWithBuffer(k, nil) }
@@ -40,7 +42,7 @@ func (s *Store) openWithBuffer(k key, buffer []byte) (openCopy, error) {
 	g.references.Add(1)
 	s.mutex.RUnlock()
 	defer g.release()
-	data, sum, err := g.readRecord(e, buffer)
+	data, header, err := g.readRecord(e, buffer)
 	if err != nil {
 		s.mutex.RLock()
 		isCurrent := s.findCurrent(e) != nil
@@ -49,7 +51,7 @@ func (s *Store) openWithBuffer(k key, buffer []byte) (openCopy, error) {
 			return s.open(k) // reclaimInPlace may have deallocated the record.
 		}
 	}
-	return openCopy{key: k, size: e.getSize(), checksum: sum, data: data}, s.recordCorruption(e, err)
+	return openCopy{key: k, size: e.getSize(), checksum: header.checksum, data: data, label: header.label}, s.recordCorruption(e, err)
 }
 
 func (o openCopy) release() {
@@ -100,7 +102,7 @@ func (s *Store) readKnownRange(r *blobpb.Range) []byte {
 	s.mutex.RUnlock()
 	defer g.release()
 	data := make([]byte, r.Length)
-	if readFull(g.file, data, e.getOffset()+recordHeaderSize+r.Offset) != nil || checksum.ComputeBlock(data) != r.Checksum {
+	if readFull(g.file, data, e.getOffset()+e.getHeaderSize()+r.Offset) != nil || checksum.ComputeBlock(data) != r.Checksum {
 		return nil
 	}
 	return data
@@ -125,13 +127,6 @@ func (s *Store) ReadSmall(id *blobpb.WriteID, buffer []byte) ([]byte, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "copy %v has size %d and must be read with OpenFile", o.key, o.size)
 	}
 	return o.data, nil
-}
-
-// ReadChecksum returns the checksum with which a copy was stored.
-func (s *Store) ReadChecksum(id *blobpb.WriteID) (uint64, error) {
-	o, err := s.open(makeKey(id))
-	defer o.release()
-	return o.checksum, err
 }
 
 // findIntactEntry returns the entry of k unless it is recorded as corrupt.

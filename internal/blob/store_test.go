@@ -35,7 +35,7 @@ func TestIndexMatchesMap(t *testing.T) {
 		var found bool
 		// Phases of growth alternate with phases that empty most pages.
 		if random.IntN(100) < []int{90, 1}[step/40_000%2] {
-			expected[k] = makeSmallEntry(k, uint32(step), 0, 0)
+			expected[k] = makeSmallEntry(k, uint32(step), 0, 0, 0)
 			previous, found = actual.insert(expected[k])
 		} else {
 			delete(expected, k)
@@ -56,7 +56,7 @@ func TestListCopiesPagesThroughOneShard(t *testing.T) {
 	var expected []key
 	for i := range 600 {
 		id := &blobpb.WriteID{Shard: uint32(i % 3), Writer: uint64(i / 3 % 2), Sequence: uint64(i / 6)}
-		require.NoError(t, store.Put(id, nil, 0))
+		require.NoError(t, store.Put(id, nil, 0, nil))
 		if id.Shard == 1 {
 			expected = append(expected, makeKey(id))
 		}
@@ -84,7 +84,7 @@ func TestOpenRefusesUnknownVersionAndSecondProcess(t *testing.T) {
 	_, err := OpenStore(Config{FS: memory, Directory: memoryDirectory})
 	require.ErrorContains(t, err, "another process")
 	require.NoError(t, store.Close())
-	requireCode(t, rpc.NotReady, store.Put(makeID(1), nil, 0))
+	requireCode(t, rpc.NotReady, store.Put(makeID(1), nil, 0, nil))
 	requireCode(t, rpc.NotReady, store.CheckCopy(t.Context(), makeID(1), false))
 	require.NoError(t, memory.Rename(memoryDirectory+"/format-2", memoryDirectory+"/format-3"))
 	_, err = OpenStore(Config{FS: memory, Directory: memoryDirectory})
@@ -148,11 +148,11 @@ func TestDamageToOneFile(t *testing.T) {
 
 func TestScanIgnoresRecordsInsideData(t *testing.T) {
 	t.Parallel()
-	inner := appendRecord(nil, 1, key{sequence: 99}, []byte("x"), checksum.Compute([]byte("x")))
-	content := appendRecord(nil, 2, key{sequence: 1}, inner, checksum.Compute(inner))
-	content = appendRecord(content, 2, key{sequence: 2}, nil, 0)
+	inner := appendRecord(nil, 1, key{sequence: 99}, []byte("x"), checksum.Compute([]byte("x")), nil)
+	content := appendRecord(nil, 2, key{sequence: 1}, inner, checksum.Compute(inner), nil)
+	content = appendRecord(content, 2, key{sequence: 2}, nil, 0, nil)
 	content[10] ^= 1
-	require.Equal(t, []entry{makeSmallEntry(key{sequence: 2}, 7, int64(recordHeaderSize+len(inner)), 0)}, scanRecords(content, 7, 2))
+	require.Equal(t, []entry{makeSmallEntry(key{sequence: 2}, 7, int64(recordHeaderSize+len(inner)), 0, 0)}, scanRecords(content, 7, 2))
 }
 
 func TestCorruptRecordSurvivesCompactionAsCorrupt(t *testing.T) {
@@ -177,7 +177,7 @@ func TestFullStoreServesReadsAndDeletes(t *testing.T) {
 	require.NoError(t, m.putCopy(store, 1000, 2*chunkSize))
 	requireCode(t, rpc.NoSpace, m.putCopy(store, 1001, 2*chunkSize))
 	count := 0
-	for ; m.putCopy(store, count, 4000) == nil; count++ {
+	for ; m.putCopy(store, count, 4000-len(makeLabel(count))) == nil; count++ {
 	}
 	require.Equal(t, chunkSize/4040, count)
 	requireCode(t, rpc.NoSpace, m.putCopy(store, count, 4000))
@@ -246,7 +246,7 @@ func TestQueueIsBoundedAndBatched(t *testing.T) {
 	const queuedCount = 100
 	results := make(chan error, queuedCount+1)
 	for sequence := range queuedCount + 1 {
-		store.StartPut(makeID(sequence), nil, 0, func(err error) { results <- err })
+		store.StartPut(makeID(sequence), nil, 0, nil, func(err error) { results <- err })
 		waitUntil(t, "the first sync has started", func() bool { return disk.blockedCount.Load() == 1 })
 	}
 	require.Empty(t, results, "no write is acknowledged before its sync")
@@ -272,7 +272,7 @@ func TestFileOutlivesDeletion(t *testing.T) {
 	require.NoError(t, file.Verify(t.Context(), 0, blockSize))
 	requireCode(t, rpc.Corrupt, file.Verify(t.Context(), 2*blockSize-1, 1))
 	require.NoError(t, file.Close())
-	require.Len(t, listDataFiles(store), 2)
+	require.Len(t, listDataFiles(store), 3)
 	require.NoError(t, store.CheckCopy(t.Context(), makeID(1), true), "the second write is independent of the first")
 }
 
@@ -315,6 +315,6 @@ func TestReadsRaceCompactionAndConsolidation(t *testing.T) {
 		}
 	}
 	waitUntil(t, "background work is complete", func() bool {
-		return len(listFiles(store.fs, store.largeDirectory, "")) == 4 && len(listFiles(store.fs, store.segmentDirectory, segmentSuffix)) == 1
+		return len(listFiles(store.fs, store.largeDirectory, "")) == 2*3 && len(listFiles(store.fs, store.segmentDirectory, segmentSuffix)) == 1
 	})
 }

@@ -127,7 +127,7 @@ func (u *upload) writeFrom(source io.Reader, size int64) error {
 }
 
 // commit stores the upload as copy id. It ends the upload whatever the result, so a failed fsync is not retried.
-func (u *upload) commit(id *blobpb.WriteID, size int64, sum uint64) error {
+func (u *upload) commit(id *blobpb.WriteID, size int64, sum uint64, label []byte) error {
 	u.fileMutex.Lock()
 	defer u.fileMutex.Unlock()
 	if u.err != nil {
@@ -148,12 +148,12 @@ func (u *upload) commit(id *blobpb.WriteID, size int64, sum uint64) error {
 				return err
 			}
 		}
-		return s.Put(id, data, sum)
+		return s.Put(id, data, sum, label)
 	}
 	if err := errors.Join(u.writer.finish(size, sum), makeReadOnly(u.writer.data), u.writer.syncFiles()); err != nil {
 		return classifyWriteError(err)
 	}
-	return classifyWriteError(s.publishLargeCopy(k, size, false, func(path string) error {
+	return classifyWriteError(s.publishLargeCopy(k, size, false, label, func(path string) error {
 		return transferBlockFile(s.fs.Rename, u.path, path)
 	}))
 }
@@ -171,18 +171,18 @@ func (u *upload) release() {
 }
 
 // storeStream stores size bytes of source as copy id, if they match sum.
-func (s *Store) storeStream(id *blobpb.WriteID, source io.Reader, size int64, sum uint64) error {
+func (s *Store) storeStream(id *blobpb.WriteID, source io.Reader, size int64, sum uint64, label []byte) error {
 	if size <= MaxSmallSize {
 		data := make([]byte, size)
 		if _, err := io.ReadFull(source, data); err != nil {
 			return err
 		}
-		return s.Put(id, data, sum)
+		return s.Put(id, data, sum, label)
 	}
 	u := s.newUpload(size)
 	defer u.release()
 	if err := u.writeFrom(source, size); err != nil {
 		return err
 	}
-	return u.commit(id, size, sum)
+	return u.commit(id, size, sum, label)
 }

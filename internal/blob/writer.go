@@ -123,7 +123,7 @@ func (w *Writer) waitForOldestChunk() {
 }
 
 // Commit makes the copy durable and readable if the node's bytes match checksum.
-func (w *Writer) Commit(checksum uint64) error {
+func (w *Writer) Commit(checksum uint64, label []byte) error {
 	for w.ctx.Err() == nil && len(w.acknowledgements) > 0 {
 		w.waitForOldestChunk()
 	}
@@ -132,7 +132,7 @@ func (w *Writer) Commit(checksum uint64) error {
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, commitTimeout)
 	defer cancel()
-	request := &blobpb.CommitRequest{Lease: w.lease.request.Lease, Id: w.id, Size: w.size, Checksum: checksum}
+	request := &blobpb.CommitRequest{Lease: w.lease.request.Lease, Id: w.id, Size: w.size, Checksum: checksum, Label: label}
 	if _, err := commitMethod.Call(ctx, w.client.transport, w.lease.node, request); err != nil {
 		w.cancel(err)
 		return w.getError()

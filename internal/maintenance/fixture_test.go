@@ -136,7 +136,7 @@ func (f *fixture) storeUncommitted(writer *metadata.Client, key string, data []b
 	ticket := writer.OpenTicket(writer.ComputeShard(f.bucket.Id, key))
 	stored := &blobpb.Blob{Id: ticket.ID, Size: int64(len(data)), Checksum: checksum.Compute(data)}
 	for _, name := range []string{"east-storage-1", "west-storage-1"} {
-		require.NoError(f.t, f.GetNode(name).Store.Put(ticket.ID, data, stored.Checksum))
+		require.NoError(f.t, f.GetNode(name).Store.Put(ticket.ID, data, stored.Checksum, nil))
 		stored.Copies = append(stored.Copies, &blobpb.Copy{Node: uint32(rpc.ComputeNodeID(name)), Id: ticket.ID})
 	}
 	return ticket, &metadatapb.Object{Key: key, Blob: stored, Md5: make([]byte, 16)}

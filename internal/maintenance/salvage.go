@@ -50,7 +50,7 @@ func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *
 		}
 		for index, info := range stored {
 			if after, examinedCount = info.ID, examinedCount+1; statuses[index] != metadatapb.CopyStatus_COPY_STATUS_REFERENCED && w.marks.isKept(info.ID) {
-				switch checksum, err := w.store.ReadChecksum(info.ID); {
+				switch checksum, _, err := w.store.ReadHeader(info.ID); {
 				case blob.IsDamage(err):
 					page.DamagedCount++
 				case err != nil:

@@ -60,7 +60,7 @@ func (w *Writer) recordProposal(proposed *blobpb.Blob) {
 }
 
 func (w *Writer) newObject(stored *blobpb.Blob, attributes *metadatapb.Attributes) *metadatapb.Object {
-	return &metadatapb.Object{Key: w.key, Blob: stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes}
+	return &metadatapb.Object{Key: w.copies.key, Blob: stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes}
 }
 
 // CommitObject makes the bytes durable in both sites and makes them the key's current version.
@@ -85,9 +85,10 @@ func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *meta
 
 // CommitPart is CommitObject for a Writer from NewPartWriter.
 func (w *Writer) CommitPart(number uint32, checksum *metadatapb.ClientChecksum) (part *metadatapb.Part, err error) {
+	w.copies.partNumber = number
 	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) error {
 		part = &metadatapb.Part{Number: number, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Checksum: checksum}
-		return w.copies.service.Metadata.PutPart(ctx, w.copies.ticket, ref, w.key, w.uploadID, part)
+		return w.copies.service.Metadata.PutPart(ctx, w.copies.ticket, ref, w.copies.key, w.copies.uploadID, part)
 	})
 	if err != nil {
 		return nil, err

@@ -32,13 +32,14 @@ func (c *copySet) composeBlob(ctx context.Context, sources []*blobpb.Blob) (*blo
 	holders := slices.SortedFunc(maps.Keys(heldBytes), func(a, b rpc.NodeID) int { return cmp.Compare(heldBytes[b], heldBytes[a]) })
 
 	var composeErr error
+	label := c.getLabel()
 	for len(c.durable) == 0 {
 		preferred := c.selectPreferred(holders)
 		nodes, err := c.waitForNodes(ctx, size, preferred)
 		if err != nil {
 			return nil, cmp.Or(composeErr, err)
 		}
-		composeErr = c.createCopies(append(nodes, preferred...), func(node rpc.NodeID) error { return c.composeOnNode(ctx, node, sources, sum) })
+		composeErr = c.createCopies(append(nodes, preferred...), func(node rpc.NodeID) error { return c.composeOnNode(ctx, node, sources, sum, label) })
 		if len(c.durable) == 0 && (!rpc.IsTransient(composeErr) || len(preferred) == 0) {
 			return nil, composeErr
 		}
@@ -50,7 +51,7 @@ func (c *copySet) composeBlob(ctx context.Context, sources []*blobpb.Blob) (*blo
 	return stored, err
 }
 
-func (c *copySet) composeOnNode(ctx context.Context, node rpc.NodeID, sources []*blobpb.Blob, sum uint64) error {
+func (c *copySet) composeOnNode(ctx context.Context, node rpc.NodeID, sources []*blobpb.Blob, sum uint64, label []byte) error {
 	ids := make([]*blobpb.WriteID, len(sources))
 	for index, source := range sources {
 		for _, stored := range source.Copies {
@@ -65,7 +66,7 @@ func (c *copySet) composeOnNode(ctx context.Context, node rpc.NodeID, sources []
 		if err != nil {
 			return err
 		}
-		err = c.service.Blobs.Compose(ctx, node, c.ticket.ID, ids, sum)
+		err = c.service.Blobs.Compose(ctx, node, c.ticket.ID, ids, sum, label)
 		if checked || !isSourceGone(err) {
 			return err
 		}

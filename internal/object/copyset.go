@@ -22,6 +22,12 @@ type copySet struct {
 	service *Service
 	bucket  *clusterpb.Bucket
 	ticket  *metadata.Ticket
+	key     string
+	// uploadID and partNumber are set for a part.
+	uploadID   string
+	partNumber uint32
+	// label is set by getLabel.
+	label []byte
 	// attempted nodes were sent bytes, durable ones have acknowledged them,
 	// and excluded ones failed or were slow.
 	attempted, durable, excluded []rpc.NodeID
@@ -30,7 +36,19 @@ type copySet struct {
 }
 
 func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string) copySet {
-	return copySet{service: s, bucket: bucket, ticket: s.Metadata.OpenTicket(s.Metadata.ComputeShard(bucket.Id, key))}
+	return copySet{service: s, bucket: bucket, key: key, ticket: s.Metadata.OpenTicket(s.Metadata.ComputeShard(bucket.Id, key))}
+}
+
+// getLabel returns the same encoded blobpb.Label for all copies. Its first call must not be concurrent.
+func (c *copySet) getLabel() []byte {
+	if c.label == nil {
+		label := blobpb.Label{Version: c.ticket.ID, UnixMs: time.Now().UnixMilli(), UploadId: c.uploadID, PartNumber: c.partNumber}
+		if c.bucket.Id != cluster.IntermediateBucketID {
+			label.Bucket, label.Key = c.bucket.Name, c.key
+		}
+		c.label, _ = label.MarshalVT() // Encoding cannot fail.
+	}
+	return c.label
 }
 
 // selectBySite returns the first nodes that make up each data site's share, and whether every share is full.

@@ -47,8 +47,9 @@ func (s *largeStore) writeChunk(chunk []byte) (err error) {
 
 // commitCopies makes the blob durable in every data site. After an error it may be called again if a copy is durable.
 func (s *largeStore) commitCopies(ctx context.Context, size int64, checksum uint64) (*blobpb.Blob, error) {
+	label := s.getLabel()
 	err := s.createCopies(slices.Collect(maps.Keys(s.streams)), func(node rpc.NodeID) error {
-		err := s.streams[node].Commit(checksum)
+		err := s.streams[node].Commit(checksum, label)
 		if err != nil {
 			s.streams[node].Abort()
 		}

@@ -106,7 +106,7 @@ func (s *smallStore) joinBatch(preferred []rpc.NodeID) bool {
 	if len(preferred) > 0 && !kind.hasLocalCopy {
 		return false
 	}
-	nodes := s.service.addToBatch(&blobpb.SmallCopy{Id: s.ticket.ID, Data: s.data, Checksum: s.checksum}, kind, s.outcomes)
+	nodes := s.service.addToBatch(&blobpb.SmallCopy{Id: s.ticket.ID, Data: s.data, Checksum: s.checksum, Label: s.getLabel()}, kind, s.outcomes)
 	s.inFlight, s.attempted = append(s.inFlight, nodes...), append(s.attempted, nodes...)
 	return nodes != nil
 }
@@ -133,7 +133,7 @@ func (s *smallStore) startCopies(preferred []rpc.NodeID) {
 			s.attempted = append(s.attempted, node)
 		}
 		s.service.forgetEndedIncarnation(node)
-		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, func(incarnation uint64, err error) {
+		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, s.getLabel(), func(incarnation uint64, err error) {
 			outcomes <- copyOutcome{node, incarnation, err}
 		})
 	}

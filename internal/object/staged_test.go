@@ -56,10 +56,11 @@ func newStagingFixture(t *testing.T) *stagingFixture {
 
 func (f *stagingFixture) storeCopy(name string, id *blobpb.WriteID, content string) (incarnation uint64) {
 	done := make(chan error)
-	f.east.Blobs.StartPut(rpc.ComputeNodeID(name), id, []byte(content), checksum.Compute([]byte(content)), func(acknowledged uint64, err error) {
+	f.east.Blobs.StartPut(rpc.ComputeNodeID(name), id, []byte(content), checksum.Compute([]byte(content)), nil, func(acknowledged uint64, err error) {
 		incarnation = acknowledged
 		done <- err
 	})
+
 	require.NoError(f.t, <-done)
 	return incarnation
 }

@@ -39,8 +39,6 @@ type Digest struct {
 type Writer struct {
 	ctx       context.Context
 	copies    copySet
-	key       string
-	uploadID  string
 	sizeHint  int64
 	preferred []rpc.NodeID
 
@@ -62,7 +60,7 @@ type Writer struct {
 
 // NewWriter returns a Writer for a new version of key. The caller must close it.
 func (s *Service) NewWriter(ctx context.Context, bucket *clusterpb.Bucket, key string, options WriteOptions) *Writer {
-	w := &Writer{ctx: ctx, copies: s.openCopySet(bucket, key), key: key, sizeHint: options.SizeHint, current: allocateBuffer(options.SizeHint)}
+	w := &Writer{ctx: ctx, copies: s.openCopySet(bucket, key), sizeHint: options.SizeHint, current: allocateBuffer(options.SizeHint)}
 	if options.LocalCopy {
 		w.preferred = []rpc.NodeID{s.Member.GetTransport().Self().ID}
 	}
@@ -72,7 +70,7 @@ func (s *Service) NewWriter(ctx context.Context, bucket *clusterpb.Bucket, key s
 // NewPartWriter returns a Writer that places its blob beside the upload's other parts.
 func (s *Service) NewPartWriter(ctx context.Context, bucket *clusterpb.Bucket, upload *metadatapb.Upload, sizeHint int64) *Writer {
 	w := s.NewWriter(ctx, bucket, upload.Key, WriteOptions{SizeHint: sizeHint})
-	w.uploadID = upload.Id
+	w.copies.uploadID = upload.Id
 	for _, node := range upload.Nodes {
 		w.preferred = append(w.preferred, rpc.NodeID(node))
 	}

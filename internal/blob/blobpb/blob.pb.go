@@ -139,6 +139,95 @@ func (x *Copy) GetId() *WriteID {
 	return nil
 }
 
+// Label is stored with each copy, so that the copy can be salvaged without its record. Nothing else may rely on it:
+// the write may have failed. A store treats its encoding as opaque.
+type Label struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bucket's name. Both are empty for a job's intermediate data.
+	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key    string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Blob.id.
+	Version *WriteID `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	UnixMs  int64    `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Set for a part of a multipart upload.
+	UploadId      string `protobuf:"bytes,5,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartNumber    uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Label) Reset() {
+	*x = Label{}
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Label) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Label) ProtoMessage() {}
+
+func (x *Label) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Label.ProtoReflect.Descriptor instead.
+func (*Label) Descriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Label) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Label) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Label) GetVersion() *WriteID {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *Label) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Label) GetUploadId() string {
+	if x != nil {
+		return x.UploadId
+	}
+	return ""
+}
+
+func (x *Label) GetPartNumber() uint32 {
+	if x != nil {
+		return x.PartNumber
+	}
+	return 0
+}
+
 // Blob is an immutable byte string that lies whole on each of its copies' nodes.
 type Blob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -156,7 +245,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[2]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +257,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[2]
+	mi := &file_internal_blob_blobpb_blob_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +270,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{2}
+	return file_internal_blob_blobpb_blob_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Blob) GetId() *WriteID {
@@ -230,7 +319,15 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"@\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12$\n" +
-	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\x9b\x01\n" +
+	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xb8\x01\n" +
+	"\x05Label\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
+	"\aversion\x18\x03 \x01(\v2\x14.mobula.blob.WriteIDR\aversion\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x1b\n" +
+	"\tupload_id\x18\x05 \x01(\tR\buploadId\x12\x1f\n" +
+	"\vpart_number\x18\x06 \x01(\rR\n" +
+	"partNumber\"\x9b\x01\n" +
 	"\x04Blob\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -250,21 +347,23 @@ func file_internal_blob_blobpb_blob_proto_rawDescGZIP() []byte {
 	return file_internal_blob_blobpb_blob_proto_rawDescData
 }
 
-var file_internal_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_blob_blobpb_blob_proto_goTypes = []any{
 	(*WriteID)(nil), // 0: mobula.blob.WriteID
 	(*Copy)(nil),    // 1: mobula.blob.Copy
-	(*Blob)(nil),    // 2: mobula.blob.Blob
+	(*Label)(nil),   // 2: mobula.blob.Label
+	(*Blob)(nil),    // 3: mobula.blob.Blob
 }
 var file_internal_blob_blobpb_blob_proto_depIdxs = []int32{
 	0, // 0: mobula.blob.Copy.id:type_name -> mobula.blob.WriteID
-	0, // 1: mobula.blob.Blob.id:type_name -> mobula.blob.WriteID
-	1, // 2: mobula.blob.Blob.copies:type_name -> mobula.blob.Copy
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 1: mobula.blob.Label.version:type_name -> mobula.blob.WriteID
+	0, // 2: mobula.blob.Blob.id:type_name -> mobula.blob.WriteID
+	1, // 3: mobula.blob.Blob.copies:type_name -> mobula.blob.Copy
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_blob_blobpb_blob_proto_init() }
@@ -278,7 +377,7 @@ func file_internal_blob_blobpb_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_blob_blobpb_blob_proto_rawDesc), len(file_internal_blob_blobpb_blob_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,10 +80,12 @@ func (Presence) EnumDescriptor() ([]byte, []int) {
 }
 
 type SmallCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Checksum      uint64                 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Checksum uint64                 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Data     []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// An encoded Label, here and below.
+	Label         []byte `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *SmallCopy) GetChecksum() uint64 {
 func (x *SmallCopy) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *SmallCopy) GetLabel() []byte {
+	if x != nil {
+		return x.Label
 	}
 	return nil
 }
@@ -313,6 +322,7 @@ type CommitRequest struct {
 	Id            *WriteID               `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint64                 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Label         []byte                 `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +383,13 @@ func (x *CommitRequest) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetLabel() []byte {
+	if x != nil {
+		return x.Label
+	}
+	return nil
 }
 
 type LeaseRequest struct {
@@ -438,6 +455,7 @@ type ReadRequest struct {
 	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Lease         uint64 `protobuf:"fixed64,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	AcquireLease  bool   `protobuf:"varint,7,opt,name=acquire_lease,json=acquireLease,proto3" json:"acquire_lease,omitempty"`
+	WithLabel     bool   `protobuf:"varint,15,opt,name=with_label,json=withLabel,proto3" json:"with_label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,9 +539,17 @@ func (x *ReadRequest) GetAcquireLease() bool {
 	return false
 }
 
+func (x *ReadRequest) GetWithLabel() bool {
+	if x != nil {
+		return x.WithLabel
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Label         []byte                 `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +587,13 @@ func (*ReadResponse) Descriptor() ([]byte, []int) {
 func (x *ReadResponse) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetLabel() []byte {
+	if x != nil {
+		return x.Label
 	}
 	return nil
 }
@@ -798,6 +831,7 @@ type ComposeRequest struct {
 	Id            *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Sources       []*WriteID             `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	Checksum      uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Label         []byte                 `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +885,13 @@ func (x *ComposeRequest) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ComposeRequest) GetLabel() []byte {
+	if x != nil {
+		return x.Label
+	}
+	return nil
 }
 
 type ReplicateRequest struct {
@@ -1111,11 +1152,12 @@ var File_internal_blob_blobpb_wire_proto protoreflect.FileDescriptor
 
 const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/blob/blobpb/wire.proto\x12\vmobula.blob\x1a\x1finternal/blob/blobpb/blob.proto\"a\n" +
+	"\x1finternal/blob/blobpb/wire.proto\x12\vmobula.blob\x1a\x1finternal/blob/blobpb/blob.proto\"w\n" +
 	"\tSmallCopy\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"<\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
+	"\x05label\x18\x0f \x01(\fR\x05label\"<\n" +
 	"\n" +
 	"PutRequest\x12.\n" +
 	"\x06copies\x18\x01 \x03(\v2\x16.mobula.blob.SmallCopyR\x06copies\"\x8f\x01\n" +
@@ -1126,15 +1168,16 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\vestablished\x18\x04 \x01(\bR\vestablished\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\"-\n" +
 	"\rChunkResponse\x12\x1c\n" +
-	"\tcongested\x18\x01 \x01(\bR\tcongested\"{\n" +
+	"\tcongested\x18\x01 \x01(\bR\tcongested\"\x91\x01\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"J\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x14\n" +
+	"\x05label\x18\x0f \x01(\fR\x05label\"J\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12$\n" +
-	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xce\x01\n" +
+	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xed\x01\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1142,9 +1185,12 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x06R\x05lease\x12#\n" +
-	"\racquire_lease\x18\a \x01(\bR\facquireLease\"\"\n" +
+	"\racquire_lease\x18\a \x01(\bR\facquireLease\x12\x1d\n" +
+	"\n" +
+	"with_label\x18\x0f \x01(\bR\twithLabel\"8\n" +
 	"\fReadResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"y\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
+	"\x05label\x18\x0f \x01(\fR\x05label\"y\n" +
 	"\x05Range\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1158,11 +1204,12 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\">\n" +
 	"\rBatchResponse\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.mobula.blob.ResultR\aresults\"\x82\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.mobula.blob.ResultR\aresults\"\x98\x01\n" +
 	"\x0eComposeRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12.\n" +
 	"\asources\x18\x02 \x03(\v2\x14.mobula.blob.WriteIDR\asources\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"c\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x14\n" +
+	"\x05label\x18\x0f \x01(\fR\x05label\"c\n" +
 	"\x10ReplicateRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12)\n" +
 	"\x06source\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x06source\"N\n" +
