@@ -44,7 +44,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, under which BUCKET.NAME addresses a bucket (may repeat)")
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
-	flags.DurationVar(&config.MaxQueueDelay, "max-queue-delay", credit.DefaultMaxQueueDelay, "queueing of writes past which a metadata node slows jobs and maintenance")
+	flags.IntVar(&config.MinJobCPUPercent, "min-job-cpu-percent", credit.DefaultMinCPUPercent, "share of a busy metadata node's cores that jobs and maintenance keep")
 	flags.DurationVar(&config.StateHashInterval, "state-hash-interval", consensus.DefaultStateHashInterval, "mean time between two comparisons of the replicas of each group that this node leads")
 	cacheSize := flags.String("metadata-cache", "0", "block cache of a metadata node, such as 4GiB (0: a twelfth of the memory, from 512MiB to 3GiB)")
 	flags.BoolVar(&config.DisableTasks, "no-tasks", false, "store objects and run no task")
@@ -80,8 +80,8 @@ func newNodeCommand() *cobra.Command {
 		if config.StorageCapacityBytes, err = humanize.ParseBytes(*capacity); err != nil {
 			return usageErrorf("--storage-capacity is %q, expected a size such as 8TB", *capacity)
 		}
-		if config.MaxQueueDelay <= 0 {
-			return usageErrorf("--max-queue-delay is %v, expected a positive duration", config.MaxQueueDelay)
+		if config.MinJobCPUPercent < 1 || config.MinJobCPUPercent > 100 {
+			return usageErrorf("--min-job-cpu-percent is %d, expected 1 to 100", config.MinJobCPUPercent)
 		}
 		if config.MetadataCacheBytes, err = humanize.ParseBytes(*cacheSize); err != nil || config.MetadataCacheBytes > math.MaxInt64 {
 			return usageErrorf("--metadata-cache is %q, expected a size such as 4GiB", *cacheSize)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -146,8 +145,6 @@ type Group struct {
 	proposalBytes, proposalCount int
 	// confirmedEntry is that of the last AllSites proposal that has succeeded.
 	confirmedEntry entryID
-
-	latencyBaseline credit.Baseline
 }
 
 func startGroup(host *Host, config GroupConfig) (*Group, error) {

@@ -43,8 +43,8 @@ type Config struct {
 	// RequireMarks makes a group whose replicas have all restarted wait for a storage node. See marks.go.
 	RequireMarks bool
 
-	// MaxQueueDelay is the argument of credit.NewGate.
-	MaxQueueDelay time.Duration
+	// Budget exchanges its spare rate with the peers. The default measures no CPU.
+	Budget *credit.Budget
 	// CacheBytes is the memory for the block cache and memtables of all groups. The default is 512 MiB.
 	CacheBytes int64
 	// CheckpointBytes is the growth of the write-ahead log at which the databases
@@ -66,7 +66,6 @@ type Host struct {
 	cache         *pebble.Cache
 	loop          *eventLoop
 	snapshots     *snapshotService
-	gate          *credit.Gate
 	// backups maps a backupKey to its *backupSource.
 	backups sync.Map
 
@@ -82,6 +81,7 @@ type Host struct {
 func OpenHost(config Config) (*Host, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Budget = cmp.Or(config.Budget, credit.NewBudget(0))
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
@@ -98,7 +98,7 @@ func OpenHost(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
-	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, gate: credit.NewGate(config.MaxQueueDelay), groups: map[GroupID]*Group{}}
+	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, groups: map[GroupID]*Group{}}
 	h.loop = newEventLoop(h)
 	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {
@@ -117,8 +117,8 @@ func OpenHost(config Config) (*Host, error) {
 	return h, nil
 }
 
-// GetGate returns the gate that the latency of this host's writes controls.
-func (h *Host) GetGate() *credit.Gate { return h.gate }
+// GetBudget returns Config.Budget.
+func (h *Host) GetBudget() *credit.Budget { return h.config.Budget }
 
 // Close hands over leadership, stops all groups and flushes their databases.
 // The transport should still be open.

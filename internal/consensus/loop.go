@@ -146,9 +146,7 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 	if l.queuedPackets.Load() >= maxQueuedPackets {
 		return
 	}
-	if packet.QueueDelayMs > 0 {
-		l.host.gate.RecordPeerDelay(time.Duration(packet.QueueDelayMs) * time.Millisecond)
-	}
+	l.host.config.Budget.RecordPeerSpareRate(uint32(from), packet.SpareCreditRate)
 	l.queuedPackets.Add(1)
 	l.pacedEvents.Push(func() {
 		l.queuedPackets.Add(-1)
@@ -187,7 +185,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.envelope.RecoveryEpoch = p.replica.getEpoch()
 		p.sealEnvelope()
 	}
-	box.packet.QueueDelayMs = uint32(l.host.gate.GetQueueDelay().Milliseconds())
+	box.packet.SpareCreditRate = l.host.config.Budget.GetSpareRate()
 	// Raft, proposals, reads and probes all recover from a lost packet.
 	packetCount.Add(1)
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)

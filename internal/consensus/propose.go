@@ -45,8 +45,6 @@ func (g *Group) observeProposals(fields []byte) {
 
 // proposalBatch is the commands of one entry.
 type proposalBatch struct {
-	// start is the arrival of the first command.
-	start time.Time
 	// deadline is in the loop's time. callbacks has one element for each command.
 	deadline       time.Duration
 	callbacks      []func(result []byte, err error)
@@ -60,7 +58,7 @@ type proposalBatch struct {
 }
 
 func newProposalBatch(durability Durability, capacity int) *proposalBatch {
-	return &proposalBatch{start: time.Now(), durability: durability, data: make([]byte, commandHeaderBytes, commandHeaderBytes+capacity)}
+	return &proposalBatch{durability: durability, data: make([]byte, commandHeaderBytes, commandHeaderBytes+capacity)}
 }
 
 // proposalOutcome is the result of applying a batch of this incarnation.
@@ -259,9 +257,6 @@ func (r *replica) finishProposal(batch *proposalBatch, err error) {
 		g.confirmedEntry = entryID{term: batch.term, index: batch.index}
 	}
 	g.mutex.Unlock()
-	if err == nil && batch.durability == AllSites {
-		g.host.gate.RecordWrite(&g.latencyBaseline, time.Since(batch.start))
-	}
 	for position, done := range batch.callbacks {
 		if err != nil {
 			done(nil, err)

@@ -1,8 +1,8 @@
 package credit
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,31 +13,32 @@ import (
 const (
 	// MaxWait bounds the wait for credit, so that no class starves: a client's requests in flight proceed at least that often.
 	MaxWait = 2 * time.Second
-	// maxIdleIntervalCount is enough intervals for the rate to return to maxRate.
-	maxIdleIntervalCount = 100
+	// usageWindow is the time constant of a gate's average usage. It equals the mean age of the spare rate that is added to that.
+	usageWindow = 250 * time.Millisecond
+	// burstDuration bounds the credit that an idle gate saves.
+	burstDuration = 10 * time.Millisecond
+	// maxInFlightCost bounds the queue where a disk or a link is the limit. It allows 30,000 results a second for a shard at a latency of 50 ms.
+	maxInFlightCost = 1536
 )
 
-var (
-	waitMicroseconds      = counter.Get("credit_wait_us")
-	congestedMicroseconds = counter.Get("congested_us")
-)
+var waitMicroseconds = counter.Get("credit_wait_us")
 
-// Gate admits the work of one host. It is safe for concurrent use.
+// Gate admits the work of one replica. It is safe for concurrent use.
 type Gate struct {
+	budget *Budget
+
 	mutex sync.Mutex
-	controller
-	intervalEnd time.Time
-	levels      [classCount]level
-	balanceTime time.Time
-	// inFlightCost is bounded by the rate times the target latency, so a queue stops new work before the controller has seen it.
-	inFlightCost float64
-	lastBaseline time.Duration
-	timer        *time.Timer
+	// The rates are in cost per second. They and the balances are as of updateTime.
+	rate, usageRate float64
+	levels          [classCount]level
+	updateTime      time.Time
+	inFlightCost    float64
+	timer           *time.Timer
 }
 
 // level is one priority. Its work is charged to it and to all later levels, which therefore get what it leaves.
 type level struct {
-	// balance is the credit at balanceTime. Work starts unless it is negative, and may overdraw it.
+	// Work starts unless balance is negative, and may overdraw it.
 	balance float64
 	// queue holds the waiting work, oldest first.
 	queue []*waiter
@@ -49,53 +50,19 @@ type waiter struct {
 	admitted chan struct{}
 }
 
-// NewGate returns a gate that delays nothing until writes queue for maxQueueDelay. Zero selects the default.
-func NewGate(maxQueueDelay time.Duration) *Gate {
-	now := time.Now()
-	idle := background{maxQueueDelay: cmp.Or(maxQueueDelay, DefaultMaxQueueDelay)}
-	return &Gate{controller: controller{rate: maxRate, background: idle}, intervalEnd: now, balanceTime: now}
-}
+// NewGate returns the gate of one of the budget's replicas.
+func (b *Budget) NewGate() *Gate { return &Gate{budget: b, updateTime: time.Now()} }
 
-// advanceTime ends the elapsed intervals and adds their credit. The caller holds mutex.
+// advanceTime adds the credit of the elapsed time. The caller holds mutex.
 func (g *Gate) advanceTime() (now time.Time) {
 	now = time.Now()
-	if elapsed := now.Sub(g.intervalEnd); elapsed >= 0 {
-		for range min(1+elapsed/controlInterval, maxIdleIntervalCount) {
-			if g.endInterval(); g.clearCount == 0 {
-				congestedMicroseconds.Add(controlInterval.Microseconds())
-			}
-		}
-		g.intervalEnd = now.Add(controlInterval - elapsed%controlInterval)
-	}
+	elapsed := now.Sub(g.updateTime).Seconds()
+	g.usageRate *= math.Exp(-elapsed / usageWindow.Seconds())
+	g.rate, g.updateTime = g.budget.computeRate(now, g.usageRate), now
 	for index := range g.levels {
-		g.levels[index].balance = min(g.levels[index].balance+g.rate*now.Sub(g.balanceTime).Seconds(), g.rate*controlInterval.Seconds())
+		g.levels[index].balance = min(g.levels[index].balance+g.rate*elapsed, g.rate*burstDuration.Seconds())
 	}
-	g.balanceTime = now
 	return now
-}
-
-// RecordWrite reports the latency of a write that both sites have acknowledged.
-func (g *Gate) RecordWrite(baseline *Baseline, latency time.Duration) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.lastBaseline = baseline.addSample(g.advanceTime(), latency)
-	g.own.samples = append(g.own.samples, latency-g.lastBaseline)
-}
-
-// GetQueueDelay returns how long this host's writes queue. Its peers pass that to RecordPeerDelay, because their work loads it too.
-func (g *Gate) GetQueueDelay() time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.advanceTime()
-	return g.own.delay
-}
-
-// RecordPeerDelay reports the delay of a host with replicas of the same groups.
-func (g *Gate) RecordPeerDelay(delay time.Duration) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.advanceTime()
-	g.peerDelay = max(g.peerDelay, delay)
 }
 
 // Acquire returns once work may start, and Release must then follow. It fails only if ctx ends.
@@ -136,20 +103,20 @@ func (g *Gate) Release(work Work) {
 }
 
 func (g *Gate) hasCredit(class Class) bool {
-	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < g.rate*(g.lastBaseline+g.background.getLimit()).Seconds())
+	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < maxInFlightCost)
 }
 
-// chargeCost limits a debt to what minRate repays within MaxWait.
+// chargeCost limits a debt to what the rate repays within MaxWait.
 func (g *Gate) chargeCost(class Class, cost float64) {
-	g.usedCost, g.inFlightCost = g.usedCost+cost, g.inFlightCost+cost
+	g.usageRate, g.inFlightCost = g.usageRate+cost/usageWindow.Seconds(), g.inFlightCost+cost
 	for ; class < classCount; class++ {
-		g.levels[class].balance = max(g.levels[class].balance-cost, -minRate*MaxWait.Seconds())
+		g.levels[class].balance = max(g.levels[class].balance-cost, -g.rate*MaxWait.Seconds())
 	}
 }
 
 // admitWaiters starts the work that has credit or is overdue, and schedules its next call. The caller holds mutex.
 func (g *Gate) admitWaiters(now time.Time) {
-	hasWaiters, delay := false, controlInterval
+	hasWaiters, delay := false, sampleInterval
 	for class := Input; class < classCount; class++ {
 		l := &g.levels[class]
 		for len(l.queue) > 0 && (g.hasCredit(class) || !now.Before(l.queue[0].deadline)) {

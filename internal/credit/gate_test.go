@@ -9,53 +9,72 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
 const (
 	testRoundTrip = 20 * time.Millisecond
-	costDuration  = 10 * time.Microsecond
+	testCoreCount = 4
 	// The host can do hostRate of cost per second.
-	hostRate  = int(time.Second / costDuration)
+	hostRate  = testCoreCount * costsPerCoreSecond
+	minRate   = hostRate * DefaultMinCPUPercent / 100
 	batchCost = 256
 )
 
 // testHost is one first-in-first-out processor behind a Gate, in simulated time.
 type testHost struct {
+	budget    *Budget
 	gate      *Gate
-	baseline  Baseline
 	batchCost uint32
+	// costDuration is the true duration of one unit of a job's cost.
+	costDuration time.Duration
+	// stolenShare is the fraction of the time in which a hypervisor stops the processor.
+	stolenShare float64
 
-	mutex         sync.Mutex
-	busyUntil     time.Time
-	roundTrip     time.Duration
-	completedCost [classCount]int
-	userLatencies []time.Duration
+	mutex                    sync.Mutex
+	busyUntil                time.Time
+	busyDuration, stolenTime time.Duration
+	completedCost            [classCount]int
+	userLatencies            []time.Duration
 }
 
 func newTestHost() *testHost {
-	return &testHost{gate: NewGate(0), roundTrip: testRoundTrip, batchCost: batchCost}
+	budget := NewBudget(0)
+	return &testHost{budget: budget, gate: budget.NewGate(), batchCost: batchCost, costDuration: time.Second / hostRate}
 }
 
-func (h *testHost) runWrite(ctx context.Context, work Work) {
+// occupyProcessor adds duration to total, and returns the time until it ends.
+func (h *testHost) occupyProcessor(duration time.Duration, total *time.Duration) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	*total += duration
+	h.busyUntil = time.Now().Add(max(time.Until(h.busyUntil), 0) + duration)
+	return time.Until(h.busyUntil)
+}
+
+func (h *testHost) runWrite(ctx context.Context, work Work, duration time.Duration) {
 	if h.gate.Acquire(ctx, work) != nil {
 		return
 	}
-	start := time.Now()
-	h.mutex.Lock()
-	h.busyUntil = start.Add(max(h.busyUntil.Sub(start), 0) + time.Duration(work.Cost)*costDuration)
-	if work.MayWait() {
-		h.busyUntil = h.busyUntil.Add(requestCost * costDuration)
-	}
-	latency := h.busyUntil.Sub(start) + h.roundTrip
-	h.mutex.Unlock()
+	latency := h.occupyProcessor(duration, &h.busyDuration) + testRoundTrip
 	time.Sleep(latency)
 	h.gate.Release(work)
-	h.gate.RecordWrite(&h.baseline, latency)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.completedCost[work.Class] += int(work.Cost); work.Class == User {
 		h.userLatencies = append(h.userLatencies, latency)
+	}
+}
+
+func (h *testHost) sampleCPU(ctx context.Context) {
+	for random := rand.New(rand.NewPCG(1, 0)); ctx.Err() == nil; {
+		h.occupyProcessor(time.Duration(2*random.Float64()*h.stolenShare*float64(sampleInterval)), &h.stolenTime)
+		time.Sleep(sampleInterval)
+		h.mutex.Lock()
+		h.budget.RecordCPU(testCoreCount, min(float64(h.busyDuration)/float64(sampleInterval-h.stolenTime), 1))
+		h.busyDuration, h.stolenTime = 0, 0
+		h.mutex.Unlock()
 	}
 }
 
@@ -66,39 +85,43 @@ func (h *testHost) runLoad(t *testing.T, duration time.Duration, userShare float
 	defer cancel()
 	h.completedCost, h.userLatencies = [classCount]int{}, nil
 	var requests sync.WaitGroup
+	requests.Go(func() { h.sampleCPU(ctx) })
 	for class, count := range clientCounts {
 		for range count {
 			requests.Go(func() {
-				for ctx.Err() == nil {
-					h.runWrite(ctx, Work{class, h.batchCost})
+				for work := (Work{class, h.batchCost}); ctx.Err() == nil; {
+					h.runWrite(ctx, work, time.Duration(work.getTotalCost())*h.costDuration)
 				}
 			})
 		}
 	}
 	const userInterval = 2 * time.Millisecond
 	for ; ctx.Err() == nil; time.Sleep(userInterval) {
-		requests.Go(func() { h.runWrite(ctx, Work{User, uint32(userShare * float64(userInterval/costDuration))}) })
+		requests.Go(func() { h.runWrite(ctx, Work{}, time.Duration(userShare*float64(userInterval))) })
 	}
 	requests.Wait()
 	for class, cost := range h.completedCost {
 		rates[class] = int(float64(cost) / duration.Seconds())
 	}
 	slices.Sort(h.userLatencies)
-	return h.userLatencies[len(h.userLatencies)*99/100], rates
+	p99 = h.userLatencies[len(h.userLatencies)*99/100]
+	t.Logf("user share %v, clients %v: p99 %v, rates %v", userShare, clientCounts, p99, rates)
+	return p99, rates
 }
 
-func TestJobTakesWhatUsersLeave(t *testing.T) {
-	for _, userShare := range []float64{0.1, 0.5, 0.7} {
-		synctest.Test(t, func(t *testing.T) {
-			host := newTestHost()
-			host.runLoad(t, time.Second, userShare, nil)
-			// Without the gate, these batches would always queue for 160 ms or more.
-			host.runLoad(t, 2*time.Second, userShare, map[Class]int{Job: 64})
-			p99, rates := host.runLoad(t, 30*time.Second, userShare, map[Class]int{Job: 64})
-			t.Logf("user share %v: p99 %v, rates %v", userShare, p99, rates)
-			require.Less(t, p99, 4*testRoundTrip)
-			require.Greater(t, float64(rates[Job]), 0.8*(1-userShare)*float64(hostRate))
-		})
+// The rate is right from the job's first second, and also if a result costs half or twice the estimate.
+func TestJobTakesSpareCPU(t *testing.T) {
+	for _, costFactor := range []float64{0.5, 1, 2} {
+		for _, userShare := range []float64{0.1, 0.3, 0.5} {
+			synctest.Test(t, func(t *testing.T) {
+				host := newTestHost()
+				host.costDuration = time.Duration(costFactor * float64(host.costDuration))
+				host.runLoad(t, time.Second, userShare, nil)
+				p99, rates := host.runLoad(t, 2*time.Second, userShare, map[Class]int{Job: 64})
+				require.Less(t, p99, 2*testRoundTrip)
+				require.Greater(t, float64(rates[Job]), 0.7*min((targetUtilization-userShare)*hostRate/costFactor, maxInFlightCost/testRoundTrip.Seconds()))
+			})
+		}
 	}
 }
 
@@ -107,67 +130,39 @@ func TestManySmallBatchesYieldToo(t *testing.T) {
 		host := newTestHost()
 		host.batchCost = 2
 		host.runLoad(t, time.Second, 0.5, nil)
-		host.runLoad(t, 3*time.Second, 0.5, map[Class]int{Job: 1000})
-		p99, rates := host.runLoad(t, 10*time.Second, 0.5, map[Class]int{Job: 1000})
-		t.Logf("p99 %v, rates %v", p99, rates)
-		require.Less(t, p99, 5*testRoundTrip)
+		p99, rates := host.runLoad(t, 5*time.Second, 0.5, map[Class]int{Job: 1000})
+		require.Less(t, p99, 2*testRoundTrip)
 		require.Positive(t, rates[Job])
 	})
 }
 
-// A hypervisor or a garbage collector stalls a host that has capacity to spare, and slowing the job would not help.
-func TestShortStallsDoNotSlowJob(t *testing.T) {
+func TestJobKeepsHalfOfItsRateOnNoisyHypervisor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newTestHost()
-		_, expected := host.runLoad(t, 10*time.Second, 0.1, map[Class]int{Job: 4})
-		var stalls sync.WaitGroup
-		stalls.Go(func() {
-			for range 33 {
-				time.Sleep(303 * time.Millisecond)
-				host.mutex.Lock()
-				host.busyUntil = time.Now().Add(45 * time.Millisecond)
-				host.mutex.Unlock()
-			}
-		})
-		_, rates := host.runLoad(t, 10*time.Second, 0.1, map[Class]int{Job: 4})
-		stalls.Wait()
-		t.Logf("rate %d, and %d without stalls", rates[Job], expected[Job])
-		require.Greater(t, rates[Job], expected[Job]*3/4)
+		_, expected := host.runLoad(t, 10*time.Second, 0.35, map[Class]int{Job: 8})
+		host.stolenShare = 0.3
+		_, rates := host.runLoad(t, 10*time.Second, 0.35, map[Class]int{Job: 8})
+		require.Greater(t, rates[Job], expected[Job]/2)
 	})
 }
 
-func TestDelayThatJobDoesNotCauseDoesNotSlowIt(t *testing.T) {
-	// A delay that begins with the job cannot be told from its own until the rate has fallen.
-	for idleDuration, minShare := range map[time.Duration]float64{10 * time.Second: 0.9, 0: 0.3} {
-		synctest.Test(t, func(t *testing.T) {
-			host := newTestHost()
-			_, expected := host.runLoad(t, 10*time.Second, 0.1, map[Class]int{Job: 4})
-			host = newTestHost()
-			ctx, cancel := context.WithCancel(t.Context())
-			var peer sync.WaitGroup
-			peer.Go(func() {
-				for random := rand.New(rand.NewPCG(1, 0)); ctx.Err() == nil; time.Sleep(2 * controlInterval) {
-					host.gate.RecordPeerDelay(10*time.Millisecond + time.Duration(random.ExpFloat64()*float64(15*time.Millisecond)))
-				}
-			})
-			host.runLoad(t, idleDuration+time.Second, 0.1, nil)
-			_, rates := host.runLoad(t, 20*time.Second, 0.1, map[Class]int{Job: 4})
-			cancel()
-			peer.Wait()
-			t.Logf("rate %d, and %d without a slow peer", rates[Job], expected[Job])
-			require.Greater(t, float64(rates[Job]), minShare*float64(expected[Job]))
-		})
-	}
-}
-
-func TestCongestionAtStartDoesNotSlowWholeJob(t *testing.T) {
+func TestBusyPeerLeavesMinimumShareUntilItIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newTestHost()
-		host.runLoad(t, time.Second, 0.3, nil)
-		host.busyUntil = time.Now().Add(150 * time.Millisecond)
-		_, rates := host.runLoad(t, 1500*time.Millisecond, 0.3, map[Class]int{Job: 16})
-		t.Logf("rate %d", rates[Job])
-		require.Greater(t, rates[Job], hostRate*2/5)
+		ctx, cancel := context.WithCancel(t.Context())
+		var peer sync.WaitGroup
+		peer.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
+				host.budget.RecordPeerSpareRate(1, -hostRate/4)
+			}
+		})
+		host.runLoad(t, time.Second, 0.1, nil)
+		_, rates := host.runLoad(t, 5*time.Second, 0.1, map[Class]int{Job: 8})
+		require.InEpsilon(t, minRate, rates[Job], 0.1)
+		cancel()
+		peer.Wait()
+		_, rates = host.runLoad(t, 5*time.Second, 0.1, map[Class]int{Job: 8})
+		require.Greater(t, rates[Job], 3*minRate/2)
 	})
 }
 
@@ -178,32 +173,17 @@ func TestNoClassStarvesAndOverloadIsForgotten(t *testing.T) {
 		require.Less(t, rates[Job], hostRate/20)
 		require.GreaterOrEqual(t, rates[Maintenance], batchCost/5)
 
-		host.runLoad(t, 8*time.Second, 0.2, map[Class]int{Job: 8})
 		p99, rates := host.runLoad(t, 2*time.Second, 0.2, map[Class]int{Job: 8})
 		require.Less(t, p99, 2*testRoundTrip)
-		require.Greater(t, rates[Job], hostRate/2)
-	})
-}
-
-func TestLongerPathStopsCountingAsQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		host := newTestHost()
-		host.runLoad(t, time.Second, 0.1, nil)
-		host.roundTrip = 5 * testRoundTrip
-		host.runLoad(t, baselineWindow/2, 0.1, nil)
-		require.Greater(t, host.gate.GetQueueDelay(), DefaultMaxQueueDelay)
-		host.runLoad(t, 2*baselineWindow, 0.1, nil)
-		require.Less(t, host.gate.GetQueueDelay(), time.Millisecond)
+		require.Greater(t, rates[Job], minRate)
 	})
 }
 
 func TestOrderOfWaitingWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(0)
-		for range 50 {
-			gate.RecordPeerDelay(time.Second)
-			time.Sleep(controlInterval)
-		}
+		budget := NewBudget(0)
+		budget.RecordCPU(1, 1)
+		gate := budget.NewGate()
 		require.NoError(t, gate.Acquire(t.Context(), Work{Job, batchCost}))
 		gate.Release(Work{Job, batchCost})
 		order := make(chan Work, 4)
@@ -218,4 +198,24 @@ func TestOrderOfWaitingWork(t *testing.T) {
 		}
 		require.Equal(t, []Work{{Job, maxSmallCost}, {User, batchCost}, {Job, batchCost}, {Maintenance, batchCost}}, []Work{<-order, <-order, <-order, <-order})
 	})
+}
+
+func TestUtilization(t *testing.T) {
+	for name, test := range map[string]struct {
+		core              procfs.CPUStat
+		process, expected float64
+	}{
+		"other processes count":       {procfs.CPUStat{User: 2, System: 0.5, SoftIRQ: 0.5, Idle: 1}, 0.1, 0.75},
+		"stolen time does not":        {procfs.CPUStat{User: 1, Steal: 2, Idle: 1}, 0.1, 0.5},
+		"tasks at nice 19 do not":     {procfs.CPUStat{User: 1, Nice: 3}, 0.1, 0.25},
+		"the process fills its quota": {procfs.CPUStat{User: 2, Idle: 30}, 2, 1},
+		"no tick has passed":          {},
+	} {
+		after := cpuTimes{process: test.process}
+		after.addCore(test.core)
+		require.InDelta(t, test.expected, computeUtilization(cpuTimes{}, after, time.Second, 2), 1e-9, name)
+	}
+	times, err := readCPUTimes()
+	require.NoError(t, err)
+	require.Positive(t, times.busy)
 }

@@ -1,7 +1,7 @@
 // Package credit makes deferrable work yield to users' requests on a metadata host.
 //
-// Raft's messages and users' requests never wait here. The host measures how long its writes queue, and turns that
-// into a rate of credit for jobs and then maintenance. Their clients bound their requests in flight, so waiting for
+// Raft's messages and users' requests never wait here. Jobs and then maintenance get credit for the CPU that the busiest
+// replica's host has to spare, and for a minimum share if it has none. Their clients bound their requests in flight, so waiting for
 // credit slows the source of the work, and no queue grows. See journal/admission.md.
 package credit
 
@@ -21,7 +21,7 @@ const (
 	classCount
 )
 
-// Work describes a request. The unit of cost is the commit of one task's result, about 10 µs of CPU on each replica.
+// Work describes a request. The unit of cost is the commit of one task's result, about 20 µs of CPU on each replica.
 type Work struct {
 	Class Class
 	Cost  uint32

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/mobula-store/mobula/internal/credit"
@@ -13,8 +14,8 @@ const (
 	rowsPerCredit = 4
 	// stepCost is that of a step of a deletion.
 	stepCost = 1024
-	// pageCost is that of a full page of a scan, which only one replica reads.
-	pageCost = shard.MaxPageRowCount / 16
+	// scannedRowsPerCredit is the number of rows of a page that cost as much as one result. Only one replica reads them.
+	scannedRowsPerCredit = 16
 )
 
 func withRowCost(ctx context.Context, class credit.Class, rowCount int) context.Context {
@@ -26,6 +27,7 @@ func classifyQuery(query *metadatapb.Query) credit.Work {
 	if len(query.Cursor) == 0 {
 		return credit.Work{}
 	}
+	pageCost := min(cmp.Or(query.Limit, shard.MaxPageRowCount), shard.MaxPageRowCount) / scannedRowsPerCredit
 	switch query.Operation.(type) {
 	case *metadatapb.Query_ScanPin, *metadatapb.Query_MatchSelectors:
 		return credit.Work{Class: credit.Input, Cost: pageCost}

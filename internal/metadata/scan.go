@@ -69,14 +69,13 @@ func visitPages[Row any](ctx context.Context, visit func(page []Row) error, fetc
 	return err
 }
 
-// scanShard streams a scan of one shard. query.Limit applies to the first page only.
+// scanShard streams a scan of one shard.
 func scanShard[Row any](ctx context.Context, c *Client, shardID uint32, query *metadatapb.Query,
 	getRows func(*metadatapb.Answer) []Row, visit func(page []Row) error,
 ) error {
-	p, limit := newPager(shardID, query), int(query.Limit)
+	p := newPager(shardID, query)
 	return visitPages(ctx, visit, func(ctx context.Context) ([]Row, bool, error) {
-		answer, err := c.fetchPage(ctx, p, limit)
-		limit = 0
+		answer, err := c.fetchPage(ctx, p, int(query.Limit))
 		return getRows(answer), !p.exhausted, err
 	})
 }

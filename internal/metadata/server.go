@@ -67,6 +67,7 @@ type replica struct {
 	group    *consensus.Group
 	machine  *replicaMachine
 	resolver *resolver
+	gate     *credit.Gate
 	cancel   context.CancelFunc
 }
 
@@ -116,6 +117,7 @@ func (s *Server) IsLeader(shardID uint32) bool {
 }
 
 func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
+	defer func() { s.host.GetBudget().SetReplicaCount(len(s.GetStatus())) }()
 	for position := range s.replicas {
 		shardID := uint32(position)
 		var running *consensus.Group
@@ -142,7 +144,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 		return fmt.Errorf("start shard %d: %w", shardID, err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	local := &replica{group: group, machine: machine, cancel: cancel}
+	local := &replica{group: group, machine: machine, gate: s.host.GetBudget().NewGate(), cancel: cancel}
 	local.resolver = newResolver(s, shardID, local)
 	s.replicas[shardID].Store(local)
 	s.goroutines.Go(func() { local.resolver.run(ctx) })
@@ -164,12 +166,17 @@ func (s *Server) getReplica(shardID uint32) (*replica, error) {
 
 // handlePropose runs on the connection's reader, and the event loop replies, so a user's command needs no goroutine.
 func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest, reply func(*metadatapb.ProposeResponse, error)) {
+	local, err := s.getReplica(request.Shard)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
 	start := func(reply func(*metadatapb.ProposeResponse, error)) {
-		if err := s.startProposal(request, reply); err != nil {
+		if err := local.startProposal(request, reply); err != nil {
 			reply(nil, err)
 		}
 	}
-	gate, work := s.host.GetGate(), credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
+	gate, work := local.gate, credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
 	if work.Class == credit.User {
 		start(reply)
 		return
@@ -183,11 +190,7 @@ func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest,
 	}()
 }
 
-func (s *Server) startProposal(request *metadatapb.ProposeRequest, reply func(*metadatapb.ProposeResponse, error)) error {
-	local, err := s.getReplica(request.Shard)
-	if err != nil {
-		return err
-	}
+func (r *replica) startProposal(request *metadatapb.ProposeRequest, reply func(*metadatapb.ProposeResponse, error)) error {
 	// A replica cannot apply a command of another version, so none may enter the log.
 	if version := request.Command.GetVersion(); version != shard.FormatVersion {
 		return rpc.Errorf(rpc.Invalid, "command has version %d, expected %d", version, shard.FormatVersion)
@@ -195,16 +198,16 @@ func (s *Server) startProposal(request *metadatapb.ProposeRequest, reply func(*m
 	durability := consensus.AllSites
 	if request.Majority {
 		durability = consensus.Majority
-	} else if len(local.group.GetStatus().Voters) < minVoterCount {
+	} else if len(r.group.GetStatus().Voters) < minVoterCount {
 		return rpc.Errorf(rpc.NotReady, "shard %d has one replica after a forced recovery, and a write needs %d", request.Shard, minVoterCount)
 	}
 	encoded, err := request.Command.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return local.group.StartProposal(encoded, durability, func(result []byte, err error) {
-		response := &metadatapb.ProposeResponse{Reply: result, LeaseHolder: uint32(local.group.GetStatus().LeaseHolder), TimeMs: local.machine.readClock()}
-		response.ConfirmedTerm, response.ConfirmedIndex = local.group.GetConfirmedEntry()
+	return r.group.StartProposal(encoded, durability, func(result []byte, err error) {
+		response := &metadatapb.ProposeResponse{Reply: result, LeaseHolder: uint32(r.group.GetStatus().LeaseHolder), TimeMs: r.machine.readClock()}
+		response.ConfirmedTerm, response.ConfirmedIndex = r.group.GetConfirmedEntry()
 		reply(response, err)
 	})
 }
@@ -222,7 +225,7 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	if err != nil {
 		return nil, err
 	}
-	gate, work := s.host.GetGate(), classifyQuery(query)
+	gate, work := local.gate, classifyQuery(query)
 	if err := gate.Acquire(ctx, work); err != nil {
 		return nil, err
 	}

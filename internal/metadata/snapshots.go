@@ -27,8 +27,8 @@ const (
 	barrierEpoch = 50 * time.Millisecond
 	// maxPinKeysPerEntry bounds the named keys in one log entry.
 	maxPinKeysPerEntry = 1024
-	// firstSnapshotPageRowCount is small, so that the first tasks start early.
-	firstSnapshotPageRowCount = 512
+	// snapshotPageRowCount is small, so that the first tasks start early and a page occupies a core for about 3 ms.
+	snapshotPageRowCount = 1024
 )
 
 // SnapshotRequest describes a snapshot. The ID is new for each call. Keys may number millions.
@@ -199,23 +199,18 @@ func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uin
 	var decoders []metadatapb.InputDecoder
 	var inputs []*metadatapb.PinnedObject
 	return scanShard(ctx, c, shard, &metadatapb.Query{
-		MinimumIndex: snapshot.Indexes[shard], Limit: firstSnapshotPageRowCount,
+		MinimumIndex: snapshot.Indexes[shard], Limit: snapshotPageRowCount,
 		Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
 	}, (*metadatapb.Answer).GetEncodedPinned, func(page [][]byte) (err error) {
-		for chunk := range slices.Chunk(page, firstSnapshotPageRowCount) {
-			if len(chunk) > len(decoders) {
-				decoders, inputs = make([]metadatapb.InputDecoder, len(chunk)), make([]*metadatapb.PinnedObject, len(chunk))
-			}
-			for index, encoded := range chunk {
-				if inputs[index], err = decoders[index].DecodePinned(encoded); err != nil {
-					return rpc.Errorf(rpc.Corrupt, "decode an input of shard %d: %w", shard, err)
-				}
-			}
-			if err := visit(inputs[:len(chunk)]); err != nil {
-				return err
+		if len(page) > len(decoders) {
+			decoders, inputs = make([]metadatapb.InputDecoder, len(page)), make([]*metadatapb.PinnedObject, len(page))
+		}
+		for index, encoded := range page {
+			if inputs[index], err = decoders[index].DecodePinned(encoded); err != nil {
+				return rpc.Errorf(rpc.Corrupt, "decode an input of shard %d: %w", shard, err)
 			}
 		}
-		return nil
+		return visit(inputs[:len(page)])
 	})
 }
 

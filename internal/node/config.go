@@ -40,8 +40,8 @@ type Config struct {
 	AdvertiseAddress string
 	// MetadataCacheBytes is the block cache and memtables of all replicas. Zero selects a size by the machine's memory.
 	MetadataCacheBytes uint64
-	// MaxQueueDelay is the queueing of writes past which a metadata node slows jobs and maintenance. Zero selects the default.
-	MaxQueueDelay time.Duration
+	// MinJobCPUPercent is the argument of credit.NewBudget.
+	MinJobCPUPercent int
 	// StateHashInterval is the mean time between two comparisons of the replicas of a group. Zero selects the default.
 	StateHashInterval time.Duration
 	// ProxyAddress, if set, is a SOCKS5 proxy for the connections to other sites.

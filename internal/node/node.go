@@ -22,6 +22,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/agent"
@@ -47,6 +48,7 @@ type Node struct {
 
 	config        Config
 	logger        *slog.Logger
+	budget        *credit.Budget
 	clusterConfig *cluster.Config
 	certificates  []*pki.Source
 	transport     *rpc.Transport
@@ -69,7 +71,7 @@ type Node struct {
 
 // Start starts the node's roles and returns without waiting for other nodes. It changes no process-wide setting.
 func Start(config Config) (*Node, error) {
-	n := &Node{config: config, logger: config.Logger, failure: make(chan error, 1), registry: prometheus.NewRegistry()}
+	n := &Node{config: config, logger: config.Logger, budget: credit.NewBudget(config.MinJobCPUPercent), failure: make(chan error, 1), registry: prometheus.NewRegistry()}
 	if n.logger == nil {
 		n.logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name)
 	}

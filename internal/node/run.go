@@ -31,6 +31,7 @@ const (
 // Run runs a node as the main work of its process, until ctx ends, a listener fails or the cluster refuses the node.
 func Run(ctx context.Context, config Config) error {
 	defer runtime.KeepAlive(configureGarbageCollector(config))
+	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) // The runtime's default observes a cgroup's quota.
 	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() <= smallMachineCores {
 		runtime.GOMAXPROCS(runtime.NumCPU() + config.countSyncingRoles())
 	}
@@ -50,6 +51,13 @@ func Run(ctx context.Context, config Config) error {
 	go n.watchOpenFiles(ctx)
 	if config.hasRole(clusterpb.Role_ROLE_METADATA) && os.Getenv("GOGC") == "" {
 		go limitHeapGrowth(ctx)
+	}
+	if config.hasRole(clusterpb.Role_ROLE_METADATA) {
+		go func() {
+			if err := n.budget.WatchCPU(ctx, coreCount); err != nil {
+				n.logger.Warn("the CPU load is unknown, so jobs get only --min-job-cpu-percent", "error", err)
+			}
+		}()
 	}
 	refusal := make(chan error, 1)
 	go func() { refusal <- n.Member.WaitRefused(ctx) }()

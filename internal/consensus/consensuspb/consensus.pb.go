@@ -27,10 +27,10 @@ const (
 type Packet struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
-	// How long the writes on the sender queue. See package credit.
-	QueueDelayMs  uint32 `protobuf:"varint,50,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender's credit.Budget.GetSpareRate.
+	SpareCreditRate int32 `protobuf:"zigzag32,50,opt,name=spare_credit_rate,json=spareCreditRate,proto3" json:"spare_credit_rate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Packet) Reset() {
@@ -70,9 +70,9 @@ func (x *Packet) GetEnvelopes() []*Envelope {
 	return nil
 }
 
-func (x *Packet) GetQueueDelayMs() uint32 {
+func (x *Packet) GetSpareCreditRate() int32 {
 	if x != nil {
-		return x.QueueDelayMs
+		return x.SpareCreditRate
 	}
 	return 0
 }
@@ -1962,10 +1962,10 @@ var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescrip
 
 const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"h\n" +
+	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"n\n" +
 	"\x06Packet\x128\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12$\n" +
-	"\x0equeue_delay_ms\x182 \x01(\rR\fqueueDelayMs\"\xe8\a\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
+	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\"\xe8\a\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +

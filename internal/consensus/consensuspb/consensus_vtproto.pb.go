@@ -50,8 +50,8 @@ func (m *Packet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QueueDelayMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMs))
+	if m.SpareCreditRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.SpareCreditRate)<<1)^uint32((m.SpareCreditRate>>31))))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1755,8 +1755,8 @@ func (m *Packet) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.QueueDelayMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMs))
+	if m.SpareCreditRate != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SpareCreditRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2490,9 +2490,9 @@ func (m *Packet) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareCreditRate", wireType)
 			}
-			m.QueueDelayMs = 0
+			var v int32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2502,11 +2502,13 @@ func (m *Packet) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QueueDelayMs |= uint32(b&0x7F) << shift
+				v |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.SpareCreditRate = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6810,9 +6812,9 @@ func (m *Packet) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareCreditRate", wireType)
 			}
-			m.QueueDelayMs = 0
+			var v int32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6822,11 +6824,13 @@ func (m *Packet) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QueueDelayMs |= uint32(b&0x7F) << shift
+				v |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.SpareCreditRate = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	"github.com/mobula-store/mobula/internal/metadata"
 )
 
 const (
 	// commitInterval separates the batches of one shard, unless they are full or the stage's last.
 	commitInterval = 20 * time.Millisecond
 	// maxBatchesInFlight bounds one shard's unanswered batches.
-	maxBatchesInFlight = 4
+	maxBatchesInFlight = 6
+	// maxBatchResultCount bounds the time for which a batch delays the writes behind it in the log.
+	maxBatchResultCount = 256
 	// maxBatchSize ends a batch once its results have this many bytes.
 	maxBatchSize = 256 << 10
 	// Assignments stop at maxUncommittedCount results, and resume at three quarters of it.
@@ -90,7 +91,7 @@ func (m *machine) takeBatches() (batches []*commitBatch) {
 	isStageEnding := m.uncommittedCount == m.unfinishedCount
 	for shard := range m.commitQueues {
 		queue := &m.commitQueues[shard]
-		for queue.isReady() && (m.now >= queue.dueAt || isStageEnding || len(queue.commits) >= metadata.MaxBatchResultCount) {
+		for queue.isReady() && (m.now >= queue.dueAt || isStageEnding || len(queue.commits) >= maxBatchResultCount) {
 			batches = append(batches, &commitBatch{uint32(shard), queue.takeCommits()})
 			queue.inFlightCount, queue.dueAt = queue.inFlightCount+1, m.now+commitInterval
 		}
@@ -104,7 +105,7 @@ func (q *commitQueue) isReady() bool {
 
 func (q *commitQueue) takeCommits() (taken []commit) {
 	count := 0
-	for size := 0; count < min(len(q.commits), metadata.MaxBatchResultCount) && size < maxBatchSize; count++ {
+	for size := 0; count < min(len(q.commits), maxBatchResultCount) && size < maxBatchSize; count++ {
 		size += max(len(q.commits[count].outcome.GetResult()), len(q.commits[count].task.payload))
 	}
 	taken, q.commits = q.commits[:count:count], q.commits[count:]

@@ -1,0 +1,93 @@
+package credit
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// DefaultMinCPUPercent is the default share of a host's cores that deferrable work gets however busy they are.
+	DefaultMinCPUPercent = 20
+	// targetUtilization is the load up to which deferrable work fills a host. Beyond it, users' requests queue for a core.
+	targetUtilization = 0.75
+	// costsPerCoreSecond converts cores to a rate of cost.
+	costsPerCoreSecond = 50_000
+	// sampleWeight is that of the last sample in the average of the spare cores.
+	sampleWeight = 0.5
+	// reportLifetime exceeds the interval of heartbeats. After it, a silent peer limits nothing.
+	reportLifetime = 500 * time.Millisecond
+)
+
+// Budget is the CPU that one host and its peers have for deferrable work. Until the
+// first call of RecordCPU, the host itself limits nothing. It is safe for concurrent use.
+type Budget struct {
+	mutex        sync.Mutex
+	minShare     float64
+	replicaCount int
+	// coreCount is 0 until the first sample. spareCores is negative above targetUtilization.
+	coreCount, spareCores float64
+	reports               map[uint32]peerReport
+}
+
+type peerReport struct {
+	spareRate int32
+	expiry    time.Time
+}
+
+// NewBudget returns a budget of at least minCPUPercent of the host's cores. Zero selects the default.
+func NewBudget(minCPUPercent int) *Budget {
+	return &Budget{minShare: float64(cmp.Or(minCPUPercent, DefaultMinCPUPercent)) / 100, replicaCount: 1, reports: map[uint32]peerReport{}}
+}
+
+// SetReplicaCount sets the number of the host's replicas, which have equal shares.
+func (b *Budget) SetReplicaCount(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.replicaCount = max(count, 1)
+}
+
+// RecordCPU reports the busy fraction of coreCount cores since its last call.
+func (b *Budget) RecordCPU(coreCount int, utilization float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.coreCount = float64(coreCount)
+	b.spareCores += sampleWeight * ((targetUtilization-utilization)*b.coreCount - b.spareCores)
+}
+
+// GetSpareRate returns by how much each replica of this host may raise its cost per second. Peers pass it to RecordPeerSpareRate.
+func (b *Budget) GetSpareRate() int32 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.computeSpareRate()
+}
+
+func (b *Budget) computeSpareRate() int32 {
+	if b.coreCount == 0 {
+		return math.MaxInt32
+	}
+	return int32(b.spareCores * costsPerCoreSecond / float64(b.replicaCount))
+}
+
+// RecordPeerSpareRate reports the spare rate of a host with replicas of the same groups, which repeats the work that this host admits.
+func (b *Budget) RecordPeerSpareRate(peerID uint32, spareRate int32) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.reports[peerID] = peerReport{spareRate, time.Now().Add(reportLifetime)}
+}
+
+// computeRate returns the cost per second for a replica that has recently admitted usageRate.
+func (b *Budget) computeRate(now time.Time, usageRate float64) float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	spareRate := b.computeSpareRate()
+	for peerID, report := range b.reports {
+		if now.After(report.expiry) {
+			delete(b.reports, peerID)
+		} else {
+			spareRate = min(spareRate, report.spareRate)
+		}
+	}
+	return max(usageRate+float64(spareRate), b.minShare*max(b.coreCount, 1)*costsPerCoreSecond/float64(b.replicaCount))
+}

@@ -1,0 +1,71 @@
+package credit
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+// sampleInterval is ten of the ticks in which the kernel reports CPU time.
+const sampleInterval = 100 * time.Millisecond
+
+// cpuTimes are cumulative seconds. busy and free cover the cores on which this process may run. Time that
+// a hypervisor has taken is in neither, since slowing a job does not return it. Tasks run at nice 19, which is free.
+type cpuTimes struct{ busy, free, process float64 }
+
+func (t *cpuTimes) addCore(core procfs.CPUStat) {
+	t.busy += core.User + core.System + core.IRQ + core.SoftIRQ
+	t.free += core.Idle + core.Iowait + core.Nice
+}
+
+func readCPUTimes() (times cpuTimes, err error) {
+	var cores unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cores); err != nil {
+		return times, fmt.Errorf("read the CPU affinity: %w", err)
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return times, err
+	}
+	stat, err := proc.Stat()
+	for number, core := range stat.CPU {
+		if cores.IsSet(int(number)) {
+			times.addCore(core)
+		}
+	}
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for a bad pointer.
+	times.process = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	return times, err
+}
+
+// computeUtilization returns the busy fraction of the machine or, if that is higher, of the process's quota of coreCount.
+func computeUtilization(before, after cpuTimes, elapsed time.Duration, coreCount int) float64 {
+	utilization := (after.process - before.process) / (elapsed.Seconds() * float64(coreCount))
+	if busy, free := after.busy-before.busy, after.free-before.free; busy+free > 0 {
+		utilization = max(utilization, busy/(busy+free))
+	}
+	return min(utilization, 1)
+}
+
+// WatchCPU calls RecordCPU until ctx ends. coreCount is the number of cores that the process may use, within its cgroup's quota.
+// If /proc/stat cannot be read, it returns the error and leaves deferrable work its minimum share.
+func (b *Budget) WatchCPU(ctx context.Context, coreCount int) error {
+	before, err := readCPUTimes()
+	for start := time.Now(); err == nil && wait.Sleep(ctx, sampleInterval) == nil; {
+		var after cpuTimes
+		if after, err = readCPUTimes(); err == nil {
+			b.RecordCPU(coreCount, computeUtilization(before, after, time.Since(start), coreCount))
+			before, start = after, time.Now()
+		}
+	}
+	if err != nil {
+		b.RecordCPU(coreCount, 1)
+	}
+	return err
+}
