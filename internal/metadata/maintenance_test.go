@@ -89,9 +89,9 @@ func TestRepairCoversEveryKindOfOwner(t *testing.T) {
 		}
 	}
 	require.Empty(t, f.collectCopies(firstNode, nil))
-	pinned, err := f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("pinned"))
+	pinned, err := f.west.LocatePinnedObject(f.ctx, snapshot.ID, nameKeys("pinned")[0])
 	require.NoError(t, err)
-	require.EqualValues(t, thirdNode, pinned[0].Object.Blob.Copies[1].Node)
+	require.EqualValues(t, thirdNode, pinned.Object.Blob.Copies[1].Node)
 	kinds := map[string]metadatapb.OwnerKind{}
 	require.NoError(t, f.west.ScanRecords(f.ctx, 0, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {

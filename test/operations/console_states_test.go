@@ -18,7 +18,7 @@ import (
 
 func (b *browser) waitForValue(expression, expected string) {
 	b.t.Helper()
-	harness.WaitUntil(b.t, func(t *assert.CollectT) { assert.Equal(t, expected, b.evaluateText(expression), expression) })
+	harness.WaitUntil(b.t, func(t *assert.CollectT) { assert.Equal(t, expected, b.evaluateFor(t, expression), expression) })
 }
 
 func (b *browser) openJob(id string) { b.evaluateText(`location.hash = "#/jobs/` + id + `"`) }
@@ -56,7 +56,7 @@ func TestConsoleNavigatesLongListsAndKeepsItsState(t *testing.T) {
 	b.waitForText("InputNotFound")
 	b.evaluateText("history.back()")
 	b.waitForValue("scrollY", "900")
-	b.runSteps(chromedp.Reload())
+	b.reloadPage()
 	b.waitForValue("scrollY", "900")
 	b.evaluateText("document.querySelector('a.next').click()")
 	b.waitForText("101–103 of 103")

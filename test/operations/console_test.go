@@ -48,17 +48,28 @@ func (b *browser) runSteps(steps ...chromedp.Action[chromedp.Void]) {
 	require.NoError(b.t, chromedp.Do(b.ctx, steps...))
 }
 
-func (b *browser) evaluateText(expression string) string {
+func (b *browser) evaluateText(expression string) string { return b.evaluateFor(b.t, expression) }
+
+// evaluateFor reports an exception to t. A wait passes its own t, because an element may not exist yet.
+func (b *browser) evaluateFor(t require.TestingT, expression string) string {
 	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-	require.NoError(b.t, err)
+	require.NoError(t, err, expression)
 	return text
+}
+
+// reloadPage waits for the new document itself, because chromedp.Reload can return before that has a body.
+func (b *browser) reloadPage() {
+	b.t.Helper()
+	b.evaluateText("window.isPreviousDocument = true")
+	b.runSteps(chromedp.Reload())
+	b.waitForValue(`!window.isPreviousDocument && document.readyState === "complete"`, "true")
 }
 
 // waitForText waits until the page's visible text matches every pattern.
 func (b *browser) waitForText(patterns ...string) {
 	b.t.Helper()
 	harness.WaitUntil(b.t, func(t *assert.CollectT) {
-		text := b.evaluateText("document.body.innerText")
+		text := b.evaluateFor(t, "document.body.innerText")
 		for _, pattern := range patterns {
 			assert.Regexp(t, pattern, text)
 		}
@@ -136,10 +147,10 @@ func TestConsoleShowsTheClusterAndJobs(t *testing.T) {
 	b.signIn(c.Status.AccessKey, c.Status.SecretKey)
 	b.waitForText("healthy", "17 of 17", `shard-3\s+\w+-metadata-\d`, `Copies to repair\s+0`, `Requests per second\s+[1-9]`, "4 gateways")
 	require.NoError(t, c.Kill(t.Context(), "west-storage-2"))
-	b.runSteps(chromedp.Reload())
+	b.reloadPage()
 	b.waitForText("degraded", "16 of 17", `west-storage-2\s+down`)
 	harness.WaitUntil(t, func(t *assert.CollectT) {
-		assert.Regexp(t, `M[\d.,]+h0L`, b.evaluateText(`document.querySelector("svg path.second").getAttribute("d")`))
+		assert.Regexp(t, `M[\d.,]+h0L`, b.evaluateFor(t, `document.querySelector("svg path.second").getAttribute("d")`))
 	})
 	b.saveScreenshot("cluster")
 	require.Empty(t, b.evaluateText(`performance.getEntriesByType("resource").map((entry) => entry.name).filter((url) => !url.startsWith(location.origin))`))
