@@ -26,6 +26,8 @@ const (
 type applyTask struct {
 	generation uint64
 	entries    []*raftpb.Entry
+	// round, unless nil, announces the report of the first entries.
+	round *applyRound
 	// snapshotIndex is the index of the incoming database. installed is closed when it has been handled.
 	snapshotIndex uint64
 	installed     chan struct{}
@@ -90,6 +92,10 @@ func (a *applier) handleTasks(tasks []applyTask, isCommitForced bool) error {
 	d := a.group.store.database
 	for hasWork := true; hasWork && d.damage.Load() == nil && a.group.ctx.Err() == nil; hasWork = len(entries) > 0 {
 		count, err := a.applyBatch(d, entries)
+		if count > 0 {
+			a.announceReport(tasks)
+			tasks = nil
+		}
 		if err == nil {
 			err = a.commitIfDue(d, isCommitForced)
 		}
@@ -165,8 +171,22 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 	if isHashDue {
 		a.group.startStateHash(state.index)
 	}
-	a.group.post(func(r *replica) { r.finishApply(report) })
+	a.group.host.loop.events.PushWithoutNotification(a.group.bindEvent(func(r *replica) { r.finishApply(report) }))
 	return count, nil
+}
+
+// announceReport wakes the loop, unless the rounds of tasks will.
+func (a *applier) announceReport(tasks []applyTask) {
+	hasRound := false
+	for _, task := range tasks {
+		if task.round != nil {
+			hasRound = true
+			task.round.leave()
+		}
+	}
+	if !hasRound {
+		wait.Notify(a.group.host.loop.events.Ready)
+	}
 }
 
 func (a *applier) applyEntry(batch *pebble.Batch, entry *raftpb.Entry, report *applyReport) (isHashDue bool, err error) {

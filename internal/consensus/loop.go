@@ -36,9 +36,9 @@ type eventLoop struct {
 	dataSites []string
 	replicas  map[GroupID]*replica
 	logs      map[GroupID]*memoryLog
-	// active lists the replicas that had an event in this iteration.
-	active   []*replica
-	outboxes map[rpc.NodeID]*outbox
+	// active lists the replicas that had an event in this iteration, and awaitingSend those of the iterations since the last send.
+	active, awaitingSend []*replica
+	outboxes             map[rpc.NodeID]*outbox
 	logWriter
 	loopPacer
 }
@@ -58,6 +58,8 @@ const (
 	// sendAtHeartbeat shares the packet of this host's own heartbeats.
 	sendAtHeartbeat urgency = iota
 	sendAtTick
+	// sendAtSync is the next iteration with isSending; see pacing.go.
+	sendAtSync
 	// sendNow is the end of this iteration.
 	sendNow
 )
@@ -99,45 +101,78 @@ func (l *eventLoop) run() {
 	defer ticker.Stop()
 	var events, pacedEvents []func()
 	for {
-		ticked := false
+		cause := triggerEvent
 		select {
 		case <-l.events.Ready:
 		case <-l.getReadyChannel():
-		case <-l.pause.C:
-			l.isPaused = false
+		case <-l.cycleTimer.C:
+			cause = triggerCycleEnd
+		case <-l.synced:
+			cause = triggerSync
 		case <-ticker.C:
-			ticked = true
+			cause = triggerTick
 		case <-l.stopping:
 			return
 		}
-		events = l.events.Drain(events)
-		if !l.isPaused || ticked {
-			pacedEvents = l.takePacedEvents(pacedEvents)
-			events = append(events, pacedEvents...)
-		}
+		wait.ClearNotification(l.events.Ready)
+		events, pacedEvents = l.events.Drain(events), l.beginIteration(cause, pacedEvents)
+		events = append(events, pacedEvents...)
 		l.clock, l.dataSites = readBootClock(), l.host.config.DataSites()
 		for _, event := range events {
 			event()
 		}
 		// Queued heartbeats come first, so that a delay of this loop starts no election.
-		if ticked {
+		if cause == triggerTick {
 			l.now += tickInterval
 			l.updateByteRate()
 			for _, r := range l.replicas {
 				r.tick()
 			}
 		}
-		for _, r := range l.active {
-			r.advance()
-			r.isActive = false
+		l.advanceReplicas()
+		if l.isWriting {
+			l.submitWrites()
 		}
-		clear(l.active)
-		l.active = l.active[:0]
-		l.submitWrites()
-		for node, outbox := range l.outboxes {
-			if outbox.urgency == sendNow || ticked && (outbox.urgency == sendAtTick || l.now%heartbeatInterval == 0) {
-				l.sendPacket(node, outbox)
-			}
+		l.sendPackets(cause == triggerTick)
+		l.endIteration(l.pendingWriteCount > 0)
+	}
+}
+
+// advanceReplicas answers the proposals of all replicas together, so that the replies to one node share a packet.
+func (l *eventLoop) advanceReplicas() {
+	if l.isSending {
+		for _, r := range l.awaitingSend {
+			r.activate()
+		}
+		clear(l.awaitingSend)
+		l.awaitingSend = l.awaitingSend[:0]
+	} else {
+		l.awaitingSend = append(l.awaitingSend, l.active...)
+	}
+	for _, r := range l.active {
+		r.advance()
+	}
+	for _, r := range l.active {
+		r.completeProposals()
+		r.isActive = false
+	}
+	clear(l.active)
+	l.active = l.active[:0]
+}
+
+func (l *eventLoop) sendPackets(isTick bool) {
+	minUrgency := sendNow
+	switch {
+	case isTick && l.now%heartbeatInterval == 0:
+		minUrgency = sendAtHeartbeat
+	case isTick:
+		minUrgency = sendAtTick
+	case l.isSending:
+		minUrgency = sendAtSync
+	}
+	for node, outbox := range l.outboxes {
+		if outbox.urgency >= minUrgency {
+			l.sendPacket(node, outbox)
 		}
 	}
 }

@@ -5,23 +5,83 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
-func TestLoopPausesOnlyUnderLoad(t *testing.T) {
+// iteration is what the pacer lets one iteration of the loop do.
+type iteration struct{ takesEvents, isWriting, isSending bool }
+
+func newPacerAtRate(byteRate int64) *loopPacer {
 	p := newLoopPacer()
-	isPausedAt := func(byteRate int64) bool {
-		for range 10 * rateTickCount {
-			p.tickByteCount = byteRate / int64(time.Second/tickInterval)
-			p.updateByteRate()
-		}
-		p.pacedEvents.Push(func() {})
-		require.Len(t, p.takePacedEvents(nil), 1)
-		return p.getReadyChannel() == nil
+	for range 10 * rateTickCount {
+		p.tickByteCount = byteRate / int64(time.Second/tickInterval)
+		p.updateByteRate()
 	}
-	require.False(t, isPausedAt(pacedByteRate/2))
-	require.True(t, isPausedAt(2*pacedByteRate))
-	<-p.pause.C
-	require.Empty(t, p.takePacedEvents(nil))
-	require.NotNil(t, p.getReadyChannel(), "an empty iteration starts a pause")
-	require.False(t, isPausedAt(pacedByteRate/2))
+	return &p
+}
+
+func (p *loopPacer) runIteration(cause trigger) iteration {
+	p.pacedEvents.Push(func() {})
+	return iteration{len(p.beginIteration(cause, nil)) > 0, p.isWriting, p.isSending}
+}
+
+func TestIdleLoopNeverWaits(t *testing.T) {
+	p := newPacerAtRate(pacedByteRate / 2)
+	for _, cause := range []trigger{triggerEvent, triggerSync, triggerTick, triggerEvent} {
+		require.Equal(t, iteration{true, true, true}, p.runIteration(cause))
+		require.NotNil(t, p.getReadyChannel())
+		require.Nil(t, p.joinApplyRound(nil))
+	}
+}
+
+func TestCycleWritesOnceAndSendsOnce(t *testing.T) {
+	p := newPacerAtRate(2 * pacedByteRate)
+	for position, step := range []struct {
+		cause    trigger
+		expected iteration
+	}{
+		{triggerEvent, iteration{takesEvents: true, isWriting: true}},
+		{triggerEvent, iteration{}},
+		{triggerSync, iteration{takesEvents: true, isSending: true}},
+		{triggerSync, iteration{takesEvents: true}},
+		{triggerCycleEnd, iteration{takesEvents: true, isWriting: true}},
+		{triggerTick, iteration{takesEvents: true, isSending: true}},
+		// The sync outlasts its cycle.
+		{triggerCycleEnd, iteration{true, true, true}},
+		{triggerSync, iteration{takesEvents: true, isSending: true}},
+	} {
+		require.Equal(t, step.expected, p.runIteration(step.cause), "step %d", position)
+		require.Nil(t, p.getReadyChannel())
+	}
+}
+
+func TestCycleWithoutSyncSendsAtOnceAndCyclesEndWithTheLoad(t *testing.T) {
+	p := newPacerAtRate(2 * pacedByteRate)
+	p.runIteration(triggerEvent)
+	p.endIteration(true)
+	require.Empty(t, p.synced)
+	p.endIteration(false)
+	require.Len(t, p.synced, 1)
+	p.beginIteration(triggerSync, nil)
+	p.beginIteration(triggerCycleEnd, nil)
+	require.True(t, p.isWriting && p.isSending)
+	require.NotNil(t, p.getReadyChannel())
+}
+
+func TestApplyRoundWakesTheLoopAfterItsLastMember(t *testing.T) {
+	p, wake := newPacerAtRate(2*pacedByteRate), make(chan struct{}, 1)
+	p.runIteration(triggerEvent)
+	p.joinApplyRound(wake).leave()
+	slowMember := p.joinApplyRound(wake)
+	p.endIteration(true)
+	require.Empty(t, wake)
+
+	p.runIteration(triggerSync)
+	p.joinApplyRound(wake).leave()
+	p.endIteration(true)
+	require.Len(t, wake, 1, "a slow member of an earlier round delays a later one")
+	wait.ClearNotification(wake)
+	slowMember.leave()
+	require.Len(t, wake, 1)
 }

@@ -133,14 +133,19 @@ func (r *replica) getUrgency(p *peer, message *raftpb.Message) urgency {
 		if len(message.Entries) == 0 || p.isDeferred && p.awaitedIndex <= message.GetIndex() {
 			return sendAtTick
 		}
+		return sendAtSync
 	case raftpb.MsgAppResp:
 		if !message.GetReject() && !r.acknowledged.isBehind(entryID{term: message.GetTerm(), index: message.GetIndex()}) {
 			return sendAtTick
+		} else if !message.GetReject() {
+			return sendAtSync
 		}
 	case raftpb.MsgHeartbeatResp:
 		isIdle := r.acknowledged == entryID{term: r.status.Term, index: r.log.getLastIndex()} && r.log.commit == r.acknowledged.index
 		if isIdle && len(message.Context) == 0 {
 			return sendAtHeartbeat
+		} else if len(message.Context) == 0 {
+			return sendAtSync
 		}
 	}
 	return sendNow

@@ -35,7 +35,11 @@ func (r *replica) handleReady() {
 func (r *replica) submitCommitted() {
 	isAwaited := r.isLeader() || r.isHolder() || len(r.sent) > 0 || len(r.reads) > 0 || r.log.countBytesAfter(r.log.appliedIndex) >= applyBatchBytes
 	if len(r.committedEntries) > 0 && (isAwaited || r.loop.now >= r.nextApplyTime) {
-		r.group.applier.tasks.Push(applyTask{generation: r.generation, entries: r.committedEntries})
+		task := applyTask{generation: r.generation, entries: r.committedEntries}
+		if isAwaited {
+			task.round = r.loop.joinApplyRound(r.loop.events.Ready)
+		}
+		r.group.applier.tasks.Push(task)
 		r.committedEntries, r.nextApplyTime = nil, r.loop.now+tickInterval
 	}
 }

@@ -224,17 +224,21 @@ func (r *replica) advance() {
 	}
 	r.handleReady()
 	r.commitLocally()
-	r.sendProposals()
+	if r.loop.isSending {
+		r.sendProposals()
+	}
 	r.sendReadRequest()
 	r.handleReady()
 	r.submitCommitted()
 	if r.isLeader() {
 		r.advanceSiteIndex()
-		r.notifyPeers()
+		// A notice must leave in the iteration that computes it, under the epochs that were known then.
+		if r.loop.isSending {
+			r.notifyPeers()
+		}
 	}
 	r.acceptGrant()
 	r.publishStatus()
-	r.completeProposals()
 	r.completeReads()
 	r.checkHandover()
 }

@@ -112,6 +112,7 @@ func (l *eventLoop) runLogWriter() {
 		clear(frame.Records)
 		frame.Records = frame.Records[:0]
 		l.pacedEvents.Push(func() { l.completeWrites(callbacks, segment, err) })
+		wait.Notify(l.synced)
 	}
 }
 

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/consensus"
 )
 
 const (
-	// pacingInterval separates the commands of a busy client.
-	pacingInterval = 4 * time.Millisecond
 	// A client is busy after two consecutive windows with busyItemCount mutations each, which is 1,200 a second.
 	// So a single burst, such as one DeleteObjects, delays nothing.
 	rateWindow    = 100 * time.Millisecond
@@ -42,19 +42,27 @@ func (p *pacer) recordItems(count int) (isBusy bool) {
 	return min(p.itemCounts[1], p.itemCounts[2]) >= busyItemCount
 }
 
-// schedule runs prepare at the next multiple of pacingInterval on the wall clock, so that the commands of other nodes
+// schedule runs prepare at the next multiple of consensus.PacingInterval on the wall clock, so that the commands of other nodes
 // tend to arrive at the same time and share a log entry. With isLast, it follows the tick's other preparations.
 func (p *pacer) schedule(isLast bool, prepare preparation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.scheduled) == 0 {
-		time.AfterFunc(pacingInterval-time.Duration(time.Now().UnixNano())%pacingInterval, p.runTick)
+		time.AfterFunc(consensus.PacingInterval-time.Duration(time.Now().UnixNano())%consensus.PacingInterval, p.runTick)
 	}
 	if isLast {
 		p.scheduled = append(p.scheduled, prepare)
 	} else {
 		p.scheduled = slices.Insert(p.scheduled, 0, prepare)
 	}
+}
+
+// IsBusy reports whether the client's commands wait for a tick. It counts nothing.
+func (c *Client) IsBusy() bool { return c.pacer.recordItems(0) }
+
+// RunAtTick runs task, which must not block, within consensus.PacingInterval, on the goroutine that sends that tick's commands.
+func (c *Client) RunAtTick(task func()) {
+	c.pacer.schedule(true, func() []func() { return []func(){task} })
 }
 
 // runTick builds all requests before it queues any, so a connection's writer wakes up to find all of its own.

@@ -6,7 +6,9 @@ import "sync"
 type Queue[Item any] struct {
 	mutex sync.Mutex
 	items []Item
-	// Ready receives a value after a push to an empty queue.
+	// isNotified is set from a Push until the next Drain.
+	isNotified bool
+	// Ready receives a value after the first Push that follows a Drain.
 	Ready chan struct{}
 }
 
@@ -19,11 +21,19 @@ func NewQueue[Item any]() *Queue[Item] {
 func (q *Queue[Item]) Push(item Item) {
 	q.mutex.Lock()
 	q.items = append(q.items, item)
-	first := len(q.items) == 1
+	wasNotified := q.isNotified
+	q.isNotified = true
 	q.mutex.Unlock()
-	if first {
+	if !wasNotified {
 		Notify(q.Ready)
 	}
+}
+
+// PushWithoutNotification is Push for a producer that wakes the consumer by itself.
+func (q *Queue[Item]) PushWithoutNotification(item Item) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, item)
 }
 
 // Drain returns all items. It reuses previous, the result of the preceding call.
@@ -32,6 +42,6 @@ func (q *Queue[Item]) Drain(previous []Item) []Item {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	items := q.items
-	q.items = previous[:0]
+	q.items, q.isNotified = previous[:0], false
 	return items
 }

@@ -31,6 +31,14 @@ func Notify(wake chan<- struct{}) {
 	}
 }
 
+// ClearNotification drops a notification that has not been received yet. It never blocks.
+func ClearNotification(wake <-chan struct{}) {
+	select {
+	case <-wake:
+	default:
+	}
+}
+
 // IsClosed reports, without blocking, whether signal is closed. Nothing may send on signal.
 func IsClosed(signal <-chan struct{}) bool {
 	select {
