@@ -138,6 +138,20 @@ func (h *Host) serveMarks(ctx context.Context, _ rpc.NodeID, report *consensuspb
 	return reply, nil
 }
 
+// waitForMark returns the index of mark if this replica applies it soon, and otherwise 0. A writer's mark is an entry that has
+// just been confirmed, and a linearizable read for it would cost a standby's group ten packets.
+func (g *Group) waitForMark(ctx context.Context, mark *consensuspb.Mark) (appliedIndex uint64) {
+	ctx, cancel := context.WithTimeout(ctx, lossTimeout)
+	defer cancel()
+	_ = g.waitForStatus(ctx, func(status *Status) bool { // Without the index, checkMark asks the leader.
+		if status.AppliedIndex >= mark.Index {
+			appliedIndex = mark.Index
+		}
+		return status.AppliedIndex >= mark.Index || status.Term != mark.Term
+	})
+	return appliedIndex
+}
+
 // checkMark returns the successor of mark. Applied entries are committed, so only a refusal needs a linearizable read.
 func (g *Group) checkMark(ctx context.Context, report *consensuspb.MarkReport, mark *consensuspb.Mark, isBinding bool) (*consensuspb.Mark, error) {
 	var state appliedState
@@ -152,7 +166,7 @@ func (g *Group) checkMark(ctx context.Context, report *consensuspb.MarkReport, m
 		if status.Recovering {
 			return nil, g.newRecoveringError()
 		}
-		if err := g.View(ctx, 0, view); err != nil {
+		if err := g.View(ctx, g.waitForMark(ctx, mark), view); err != nil {
 			return nil, err
 		}
 	}

@@ -38,6 +38,9 @@ type peer struct {
 	liveDeadline, silenceDeadline, eligibleSince time.Duration
 	canLead, hasRecentlyLagged                   bool
 
+	// defersThisReplica is set while the peer leads and needs no prompt acknowledgements.
+	defersThisReplica bool
+
 	// The last proposal that this replica, as leader, appended for the peer.
 	proposalIncarnation, proposalSequence uint64
 	stateHash                             *consensuspb.StateHash
@@ -99,6 +102,7 @@ func (p *peer) sealEnvelope() {
 	envelope.RecentlyLagged = r.hasRecentlyLagged()
 	if r.isLeader() {
 		envelope.SiteIndex, envelope.ReplicatedIndex, envelope.SilentSite = r.siteIndex, r.replicatedIndex, r.status.SilentSite
+		envelope.DefersReceiver = p.isDeferred && !r.isSiteLagging
 		p.sentCommit, p.sentSiteIndex = r.log.commit, r.siteIndex
 	}
 	p.envelope = nil
@@ -135,11 +139,13 @@ func (r *replica) getUrgency(p *peer, message *raftpb.Message) urgency {
 		}
 		return sendAtSync
 	case raftpb.MsgAppResp:
-		if !message.GetReject() && !r.acknowledged.isBehind(entryID{term: message.GetTerm(), index: message.GetIndex()}) {
-			return sendAtTick
-		} else if !message.GetReject() {
-			return sendAtSync
+		if message.GetReject() {
+			break
 		}
+		if p.defersThisReplica && r.loop.isInCycle || !r.acknowledged.isBehind(entryID{term: message.GetTerm(), index: message.GetIndex()}) {
+			return sendAtTick
+		}
+		return sendAtSync
 	case raftpb.MsgHeartbeatResp:
 		isIdle := r.acknowledged == entryID{term: r.status.Term, index: r.log.getLastIndex()} && r.log.commit == r.acknowledged.index
 		if isIdle && len(message.Context) == 0 {
@@ -179,7 +185,7 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	r.activate()
 	p := r.getPeer(from)
 	r.learnIncarnations(p, envelope)
-	p.echoedEpoch = envelope.Epoch
+	p.echoedEpoch, p.defersThisReplica = envelope.Epoch, envelope.DefersReceiver
 	now := r.loop.now
 	if !p.isLive() || !p.canLead || p.hasRecentlyLagged {
 		p.eligibleSince = now

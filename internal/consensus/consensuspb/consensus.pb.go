@@ -103,6 +103,8 @@ type Envelope struct {
 	ReplicatedIndex uint64 `protobuf:"varint,11,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// From a leader: a data site that does not acknowledge.
 	SilentSite string `protobuf:"bytes,12,opt,name=silent_site,json=silentSite,proto3" json:"silent_site,omitempty"`
+	// From a leader: no commit waits for the receiver's acknowledgement. See standby.go.
+	DefersReceiver bool `protobuf:"varint,45,opt,name=defers_receiver,json=defersReceiver,proto3" json:"defers_receiver,omitempty"`
 	// The sender has restarted and requests a ProbeReply.
 	Probe      bool        `protobuf:"varint,13,opt,name=probe,proto3" json:"probe,omitempty"`
 	ProbeReply *ProbeReply `protobuf:"bytes,14,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
@@ -243,6 +245,13 @@ func (x *Envelope) GetSilentSite() string {
 		return x.SilentSite
 	}
 	return ""
+}
+
+func (x *Envelope) GetDefersReceiver() bool {
+	if x != nil {
+		return x.DefersReceiver
+	}
+	return false
 }
 
 func (x *Envelope) GetProbe() bool {
@@ -1965,7 +1974,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"n\n" +
 	"\x06Packet\x128\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
-	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\"\xe8\a\n" +
+	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\"\x91\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -1982,7 +1991,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	" \x01(\x04R\tsiteIndex\x12)\n" +
 	"\x10replicated_index\x18\v \x01(\x04R\x0freplicatedIndex\x12\x1f\n" +
 	"\vsilent_site\x18\f \x01(\tR\n" +
-	"silentSite\x12\x14\n" +
+	"silentSite\x12'\n" +
+	"\x0fdefers_receiver\x18- \x01(\bR\x0edefersReceiver\x12\x14\n" +
 	"\x05probe\x18\r \x01(\bR\x05probe\x12=\n" +
 	"\vprobe_reply\x18\x0e \x01(\v2\x1c.mobula.consensus.ProbeReplyR\n" +
 	"probeReply\x12:\n" +

@@ -1,0 +1,37 @@
+package consensus
+
+// A commit needs the leader, the lease holder and the leader's neighbour in its site. The other voters are standbys, which
+// deferStandbys selects. Appends to them wait for a tick, and under load so do their acknowledgements: two hosts that are
+// standbys of each other's groups would otherwise release each other's appends without end. See journal/standby-replicas.md.
+
+// siteLagTimeout is the time in which the leader and its neighbour normally sync an entry twice over.
+const siteLagTimeout = 5 * PacingInterval
+
+// siteLag is a leader's view of the replicas in its own site.
+type siteLag struct {
+	// siteSampleIndex was the end of the log at siteSampleClock, and is replaced once they have synced it.
+	siteSampleIndex uint64
+	siteSampleClock bootTime
+	isSiteLagging   bool
+}
+
+// hastenStandbys lets the standbys complete the majority while the disk of the leader or of its neighbour is slow.
+func (r *replica) hastenStandbys() {
+	index, lastIndex := r.syncedIndex, r.log.getLastIndex()
+	for _, p := range r.peers {
+		if !p.isDeferred && !p.isHolder && r.isVoter(p.id) {
+			index = min(index, p.acknowledgedIndex)
+		}
+	}
+	if index >= min(r.siteSampleIndex, lastIndex) {
+		r.siteSampleIndex, r.siteSampleClock = lastIndex, r.loop.clock
+	}
+	if r.isSiteLagging = r.loop.clock-r.siteSampleClock > siteLagTimeout; !r.isSiteLagging {
+		return
+	}
+	for _, p := range r.peers {
+		if p.isDeferred && p.envelope != nil {
+			r.loop.reserveEnvelope(p, 0, sendAtSync)
+		}
+	}
+}
