@@ -141,7 +141,7 @@ type testCluster struct {
 	dataSites     []string
 	// preferredLeader, if not zero, is the result of GroupConfig.GetPreferredLeader.
 	preferredLeader atomic.Uint32
-	// smallLimits makes checkpoints and snapshots frequent.
+	// smallLimits makes checkpoints and snapshots frequent, and paces the loop under any load.
 	smallLimits bool
 	// adjustConfig, if set, runs at each start of a node.
 	adjustConfig func(node *testNode, config *Config)
@@ -207,7 +207,7 @@ func (c *testCluster) start(names ...string) {
 		}))
 		config := Config{FS: fs, Directory: "/data/raft", Transport: node.transport, DataSites: func() []string { return c.dataSites }, Logger: newTestLogger(name)}
 		if c.smallLimits {
-			config.CheckpointBytes, config.RetainedLogBytes = 256<<10, 32<<10
+			config.CheckpointBytes, config.RetainedLogBytes, config.PacedByteRate = 256<<10, 32<<10, 1<<10
 		}
 		if c.adjustConfig != nil {
 			c.adjustConfig(node, &config)

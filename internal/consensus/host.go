@@ -53,6 +53,8 @@ type Config struct {
 	// RetainedLogBytes is how much of its log a group keeps in memory for an unreachable
 	// replica. One that is further behind needs a snapshot. The default is 32 MiB.
 	RetainedLogBytes int64
+	// PacedByteRate is the growth of the log in a second from which the loop runs in cycles. The default is 600 KB.
+	PacedByteRate int64
 	// StateHashInterval is the period at which replicas compare their state. The default is one hour.
 	StateHashInterval time.Duration
 }
@@ -85,6 +87,7 @@ func OpenHost(config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.PacedByteRate = cmp.Or(config.PacedByteRate, defaultPacedByteRate)
 	config.StateHashInterval = cmp.Or(config.StateHashInterval, DefaultStateHashInterval)
 
 	disk := &spaceWaitingFS{FS: config.FS, logger: config.Logger, tableSlots: newTableSlots()}

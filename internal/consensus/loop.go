@@ -66,7 +66,7 @@ const (
 
 func newEventLoop(host *Host) *eventLoop {
 	return &eventLoop{
-		host: host, events: wait.NewQueue[func()](), stopping: make(chan struct{}), loopPacer: newLoopPacer(),
+		host: host, events: wait.NewQueue[func()](), stopping: make(chan struct{}), loopPacer: newLoopPacer(host.config.PacedByteRate),
 		replicas: map[GroupID]*replica{}, logs: map[GroupID]*memoryLog{}, outboxes: map[rpc.NodeID]*outbox{},
 	}
 }

@@ -21,8 +21,8 @@ import (
 const (
 	// PacingInterval separates a busy node's messages to one peer, on the whole path of a write.
 	PacingInterval = 4 * time.Millisecond
-	// pacedByteRate is about 2,500 small writes a second. Below it, the loop never waits.
-	pacedByteRate = 600_000
+	// defaultPacedByteRate is about 2,500 small writes a second.
+	defaultPacedByteRate = 600_000
 	// The rate is a moving average over about this many ticks.
 	rateTickCount = 4
 )
@@ -52,13 +52,13 @@ type loopPacer struct {
 	// applyRound belongs to this iteration. It is nil until joinApplyRound.
 	applyRound *applyRound
 	// tickByteCount counts the log bytes since the last tick.
-	tickByteCount, byteRate int64
+	tickByteCount, byteRate, pacedByteRate int64
 }
 
-func newLoopPacer() loopPacer {
+func newLoopPacer(pacedByteRate int64) loopPacer {
 	cycleTimer := time.NewTimer(time.Hour)
 	cycleTimer.Stop()
-	return loopPacer{pacedEvents: wait.NewQueue[func()](), synced: make(chan struct{}, 1), cycleTimer: cycleTimer}
+	return loopPacer{pacedEvents: wait.NewQueue[func()](), synced: make(chan struct{}, 1), cycleTimer: cycleTimer, pacedByteRate: pacedByteRate}
 }
 
 // getReadyChannel returns the channel that announces paced events, or nil during a cycle.
@@ -89,7 +89,7 @@ func (p *loopPacer) beginIteration(cause trigger, previous []func()) []func() {
 	default:
 		// A slow disk delays only the acknowledgements that need it.
 		isSendOverdue := p.isInCycle && !p.hasSent
-		if p.isInCycle = p.hasEvents && p.byteRate >= pacedByteRate; p.isInCycle {
+		if p.isInCycle = p.hasEvents && p.byteRate >= p.pacedByteRate; p.isInCycle {
 			p.cycleTimer.Reset(PacingInterval)
 		}
 		p.isWriting, p.isSending, p.hasEvents, p.hasSent = true, !p.isInCycle || isSendOverdue, false, false

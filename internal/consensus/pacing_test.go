@@ -13,7 +13,7 @@ import (
 type iteration struct{ takesEvents, isWriting, isSending bool }
 
 func newPacerAtRate(byteRate int64) *loopPacer {
-	p := newLoopPacer()
+	p := newLoopPacer(defaultPacedByteRate)
 	for range 10 * rateTickCount {
 		p.tickByteCount = byteRate / int64(time.Second/tickInterval)
 		p.updateByteRate()
@@ -27,7 +27,7 @@ func (p *loopPacer) runIteration(cause trigger) iteration {
 }
 
 func TestIdleLoopNeverWaits(t *testing.T) {
-	p := newPacerAtRate(pacedByteRate / 2)
+	p := newPacerAtRate(defaultPacedByteRate / 2)
 	for _, cause := range []trigger{triggerEvent, triggerSync, triggerTick, triggerEvent} {
 		require.Equal(t, iteration{true, true, true}, p.runIteration(cause))
 		require.NotNil(t, p.getReadyChannel())
@@ -36,7 +36,7 @@ func TestIdleLoopNeverWaits(t *testing.T) {
 }
 
 func TestCycleWritesOnceAndSendsOnce(t *testing.T) {
-	p := newPacerAtRate(2 * pacedByteRate)
+	p := newPacerAtRate(2 * defaultPacedByteRate)
 	for position, step := range []struct {
 		cause    trigger
 		expected iteration
@@ -57,7 +57,7 @@ func TestCycleWritesOnceAndSendsOnce(t *testing.T) {
 }
 
 func TestCycleWithoutSyncSendsAtOnceAndCyclesEndWithTheLoad(t *testing.T) {
-	p := newPacerAtRate(2 * pacedByteRate)
+	p := newPacerAtRate(2 * defaultPacedByteRate)
 	p.runIteration(triggerEvent)
 	p.endIteration(true)
 	require.Empty(t, p.synced)
@@ -70,7 +70,7 @@ func TestCycleWithoutSyncSendsAtOnceAndCyclesEndWithTheLoad(t *testing.T) {
 }
 
 func TestApplyRoundWakesTheLoopAfterItsLastMember(t *testing.T) {
-	p, wake := newPacerAtRate(2*pacedByteRate), make(chan struct{}, 1)
+	p, wake := newPacerAtRate(2*defaultPacedByteRate), make(chan struct{}, 1)
 	p.runIteration(triggerEvent)
 	p.joinApplyRound(wake).leave()
 	slowMember := p.joinApplyRound(wake)
