@@ -65,7 +65,9 @@ func (r *retrier) sendAttempt(ctx context.Context, call *request) (*http.Respons
 		outgoing.Header["Amz-Sdk-Invocation-Id"] = []string{r.invocationID}
 		outgoing.Header["Amz-Sdk-Request"] = []string{"attempt=" + strconv.Itoa(r.attemptCount)}
 	}
+	target.unansweredSince.CompareAndSwap(0, readClock())
 	response, err := c.attempts.RoundTrip(outgoing)
+	target.unansweredSince.Store(0)
 	if err != nil {
 		defer a.Close()
 		return nil, a.explainError(err)
@@ -118,7 +120,7 @@ func (a *attempt) checkProgress() {
 	case a.ctx.Err() != nil:
 	case since != 0 && measureAge(since) > a.timeout:
 		a.cancel(fmt.Errorf("no progress for %v", a.timeout))
-	case since != 0 && a.client.isUnresponsive(a.endpoint):
+	case since != 0 && a.client.isUnresponsive(a.endpoint, since):
 		a.cancel(errUnresponsive)
 	default:
 		a.timer.Reset(silenceInterval)

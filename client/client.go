@@ -42,7 +42,7 @@ type Config struct {
 	// Endpoints are the gateways' URLs, in order of preference.
 	Endpoints            []string
 	AccessKey, SecretKey string
-	// RoundRobin spreads requests over all working endpoints instead of using the first.
+	// RoundRobin spreads requests over all working endpoints instead of using the first. One that has stopped replying loses its turns.
 	RoundRobin bool
 	// RetryTimeout is the time from a request's first failure until its last attempt. The default is 20 s.
 	RetryTimeout time.Duration

@@ -18,6 +18,8 @@ const (
 	silenceInterval = 250 * time.Millisecond
 	// healthTimeout bounds that probe. Another gateway has to answer in half the time.
 	healthTimeout = 750 * time.Millisecond
+	// busyEndpointTimeout is the wait for any reply after which RoundRobin prefers other gateways.
+	busyEndpointTimeout = 100 * time.Millisecond
 	// recoveryInterval separates the readiness probes of a failed endpoint, and bounds each.
 	recoveryInterval = 3 * time.Second
 )
@@ -36,8 +38,17 @@ type endpoint struct {
 	isAddress bool
 	lastReply atomic.Int64
 	// failedAt is the last failure or readiness probe of a failed endpoint, and zero for a working one.
-	failedAt     atomic.Int64
-	healthChecks singleflight.Group
+	failedAt atomic.Int64
+	// unansweredSince is the start of the first attempt since one last ended.
+	unansweredSince atomic.Int64
+	// unresponsiveAt is the end of the last health check that failed.
+	unresponsiveAt atomic.Int64
+	healthChecks   singleflight.Group
+}
+
+func (e *endpoint) isBusy() bool {
+	since := e.unansweredSince.Load()
+	return since != 0 && measureAge(since) > busyEndpointTimeout
 }
 
 // chooseEndpoint returns the first working endpoint after previous, which may be nil, or the next one if none works.
@@ -48,8 +59,20 @@ func (c *Client) chooseEndpoint(previous *endpoint) *endpoint {
 	}
 	first := slices.Index(c.endpoints, previous) + 1
 	if previous == nil && c.config.RoundRobin {
-		first = int(c.rotation.Add(1) % uint64(count))
+		// A busy or failed endpoint loses its turn, so the others share its load. If all do, the rotation advances by one.
+		for range count + 1 {
+			first = int(c.rotation.Add(1) % uint64(count))
+			if candidate := c.endpoints[first]; candidate == c.findWorkingEndpoint(first) && !candidate.isBusy() {
+				break
+			}
+		}
 	}
+	return c.findWorkingEndpoint(first)
+}
+
+// findWorkingEndpoint searches from index first, and probes the failed endpoints that it passes. If none works, it returns that of first.
+func (c *Client) findWorkingEndpoint(first int) *endpoint {
+	count := len(c.endpoints)
 	for step := range count {
 		candidate := c.endpoints[(first+step)%count]
 		failedAt := candidate.failedAt.Load()
@@ -87,9 +110,14 @@ func (c *Client) probeEndpoint(ctx context.Context, target *endpoint, path strin
 
 // isUnresponsive distinguishes a paused or unreachable gateway from one that holds a request. It
 // requires that another gateway answers, because otherwise the cause may be the client's own link.
-func (c *Client) isUnresponsive(target *endpoint) bool {
-	if len(c.endpoints) == 1 || measureAge(target.lastReply.Load()) < silenceInterval {
+// One failed check applies to all attempts that were waiting at its end.
+func (c *Client) isUnresponsive(target *endpoint, waitingSince int64) bool {
+	lastReply := target.lastReply.Load()
+	if len(c.endpoints) == 1 || measureAge(lastReply) < silenceInterval {
 		return false
+	}
+	if target.unresponsiveAt.Load() > max(waitingSince, lastReply) {
+		return true
 	}
 	verdict, _, _ := target.healthChecks.Do("", func() (any, error) {
 		start := readClock()
@@ -104,7 +132,11 @@ func (c *Client) isUnresponsive(target *endpoint) bool {
 			return target.lastReply.Load() < start
 		}
 		// The probe spans both waits, so one pause of this process cannot use up its time.
-		return remainsSilent() && c.isOtherResponsive(target) && remainsSilent(), nil
+		hasFailed := remainsSilent() && c.isOtherResponsive(target) && remainsSilent()
+		if hasFailed {
+			target.unresponsiveAt.Store(readClock())
+		}
+		return hasFailed, nil
 	})
 	return verdict.(bool)
 }

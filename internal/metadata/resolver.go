@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -23,11 +24,13 @@ import (
 )
 
 const (
-	// blockedResolutionDelay is how long a request waits for a staged write's own writer.
-	// It exceeds the delay after which that writer aborts because of a slow copy.
+	// blockedResolutionDelay is the age of a staged write up to which a request waits for its own writer.
+	// It exceeds the time in which that writer replaces a slow copy.
 	blockedResolutionDelay = 250 * time.Millisecond
 	// backgroundResolutionInterval is the period of the leader's pass over the writes that were pending in its previous one.
 	backgroundResolutionInterval = time.Second
+	// suspectProbeTimeout replaces probeTimeout for a node that the transport suspects. It leaves time for a relay's answer.
+	suspectProbeTimeout = 300 * time.Millisecond
 	// probeTimeout and replacementTimeout bound the waits for a storage node.
 	probeTimeout       = 750 * time.Millisecond
 	replacementTimeout = 1500 * time.Millisecond
@@ -69,6 +72,8 @@ type resolver struct {
 	local   *replica
 	// requests carries the writes for which a request is blocked.
 	requests chan []*shard.Pending
+	// oldIndex was applied at least blockedResolutionDelay ago.
+	oldIndex atomic.Uint64
 
 	mutex sync.Mutex
 	// running maps each write that is being resolved to whether a request waits for it.
@@ -80,7 +85,7 @@ func newResolver(server *Server, shardID uint32, local *replica) *resolver {
 }
 
 // waitForPending returns once each of blockers has changed, once decisive, which may be nil, is confirmed, or after blockedResolutionDelay.
-// In the last case, with resolve, it has the undecided writes of their keys resolved.
+// With resolve, it has the undecided writes of their keys resolved after that delay, or at once if one of those is older.
 func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending, decisive *shard.Pending, resolve bool) error {
 	unchanged := make(map[*shard.Pending]bool, len(blockers))
 	for _, write := range blockers {
@@ -89,6 +94,9 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 	timeout := time.NewTimer(blockedResolutionDelay)
 	defer timeout.Stop()
 	var requests chan<- []*shard.Pending
+	if resolve && r.resolver.hasOldPredecessor(blockers) {
+		requests = r.resolver.requests
+	}
 	for {
 		published := r.machine.GetPublished()
 		position := slices.IndexFunc(published.Pending, func(write *shard.Pending) bool { return unchanged[write] })
@@ -105,7 +113,7 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 		case <-confirmed:
 		case <-r.machine.WatchPublished(published.AppliedIndex):
 		case requests <- blockers:
-			return nil
+			requests, resolve = nil, false
 		case <-timeout.C:
 			if !resolve || requests != nil { // The resolver stops with its replica.
 				return nil
@@ -118,6 +126,17 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 	}
 }
 
+// hasOldPredecessor reports whether the key of one of blockers has had an undecided write for blockedResolutionDelay.
+func (r *resolver) hasOldPredecessor(blockers []*shard.Pending) bool {
+	oldIndex := r.oldIndex.Load()
+	return slices.ContainsFunc(r.local.machine.GetPublished().Pending, func(write *shard.Pending) bool {
+		return write.Index <= oldIndex && write.IsUndecided() &&
+			slices.ContainsFunc(blockers, func(blocker *shard.Pending) bool {
+				return blocker.Key == write.Key && blocker.BucketID == write.BucketID
+			})
+	})
+}
+
 func (r *resolver) run(ctx context.Context) {
 	var resolutions sync.WaitGroup
 	defer resolutions.Wait()
@@ -128,8 +147,16 @@ func (r *resolver) run(ctx context.Context) {
 	}
 	ticker := time.NewTicker(backgroundResolutionInterval)
 	defer ticker.Stop()
-	for previousHorizon := uint64(0); ; {
+	// aged receives blockedResolutionDelay after agingIndex was applied. It is nil on a replica without pending writes.
+	var aged <-chan time.Time
+	for previousHorizon, agingIndex := uint64(0), uint64(0); ; {
+		if published := r.local.machine.GetPublished(); aged == nil && len(published.Pending) > 0 {
+			aged, agingIndex = time.After(blockedResolutionDelay), published.AppliedIndex
+		}
 		select {
+		case <-aged:
+			aged = nil
+			r.oldIndex.Store(agingIndex)
 		case <-ctx.Done():
 			return
 		case blockers := <-r.requests:
@@ -291,6 +318,13 @@ func (r *resolver) probeCopies(ctx context.Context, write *shard.Pending) []blob
 			return site == node.GetSite() || site == r.server.member.GetTransport().Self().Site
 		})
 		probes.Go(func() {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer time.AfterFunc(suspectProbeTimeout, func() {
+				if r.server.member.GetTransport().IsSuspect(rpc.NodeID(probed.Node)) {
+					cancel()
+				}
+			}).Stop()
 			presence := r.server.blobs.ProbeCopy(ctx, probed, write.Incarnations[position], relays)
 			isRemoved := node != nil && (node.State == clusterpb.NodeState_NODE_STATE_REMOVED || !slices.Contains(clusterMap.GetDataSites(), node.Site))
 			// A refusal no longer matters once the write is finalized.
