@@ -76,8 +76,8 @@ func (e *Emulator) getDelay(from, to Endpoint) time.Duration {
 	return e.delay
 }
 
-// getCut returns nil if traffic flows, and otherwise a channel that is closed at the next change.
-func (e *Emulator) getCut(from, to Endpoint) <-chan struct{} {
+// GetCut returns nil if traffic flows, and otherwise a channel that is closed at the next change.
+func (e *Emulator) GetCut(from, to Endpoint) <-chan struct{} {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if len(e.cuts) > 0 && (e.cuts[Direction{from.Site, to.Site}] || e.cuts[Direction{from.Node, to.Node}] ||
@@ -89,13 +89,13 @@ func (e *Emulator) getCut(from, to Endpoint) <-chan struct{} {
 
 // WaitUntilOpen waits until the direction carries traffic. It fails once TCP would have given up.
 func (e *Emulator) WaitUntilOpen(ctx context.Context, from, to Endpoint) error {
-	changed := e.getCut(from, to)
+	changed := e.GetCut(from, to)
 	if changed == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, abandonTimeout)
 	defer cancel()
-	for ; changed != nil; changed = e.getCut(from, to) {
+	for ; changed != nil; changed = e.GetCut(from, to) {
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -27,6 +27,9 @@ func (m *Method[Request, Response]) ForControlPlane() *Method[Request, Response]
 
 // isControlPlane describes the other end of a stream after its handshake. Calls within the process are trusted.
 func (s *stream) isControlPlane() bool {
+	if s.simulated != nil {
+		return s.simulated.IsPeerControlPlane()
+	}
 	secure, isRemote := s.plaintext.(*tls.Conn)
 	return !isRemote || pki.IsControlPlane(secure.ConnectionState().PeerCertificates[0])
 }

@@ -23,6 +23,8 @@ type inboundConnection struct {
 	ctx   context.Context
 	from  NodeID
 	queue *sendQueue
+	// simulated is nil outside a simulation.
+	simulated SimulatedConn
 }
 
 // Serve accepts connections until the transport or the listener is closed.
@@ -49,7 +51,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	period := t.history.Load()
 	own := greeting{Version: protocolVersion, Peer: t.config.Self, History: period.History}
-	received, err := stream.performHandshake(ctx, tls.Server(stream.socket, t.config.GetTLS()), own)
+	received, err := stream.performHandshake(ctx, t.secureStream(stream, tls.Server), own)
 	cancel()
 	if err != nil {
 		t.logHandshakeFailure(connection, err)
@@ -78,7 +80,7 @@ func (t *Transport) serveStream(stream *stream, from NodeID) {
 	ctx, cancel := context.WithCancel(context.WithValue(t.ctx, controlPlaneKey{}, stream.isControlPlane()))
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
-	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue()}
+	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue(), simulated: stream.simulated}
 	go func() {
 		_ = connection.queue.writeFrames(ctx, stream) // The caller sees the failure as a closed connection.
 		cancel()

@@ -172,6 +172,9 @@ func (m *Method[Request, Response]) registerHandler(t *Transport, serve func(*in
 			connection.sendResponse(header, nil, err)
 			return
 		}
+		if connection.simulated != nil {
+			connection.simulated.ObserveRequest(request)
+		}
 		serve(connection, header, request)
 	}))
 }

@@ -82,7 +82,7 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 	stream := transport.newStream(connection)
 	period := transport.history.Load()
 	own := greeting{Version: protocolVersion, Peer: transport.config.Self, Class: c.class, History: period.History}
-	received, err := stream.performHandshake(ctx, tls.Client(stream.socket, transport.config.GetTLS()), own)
+	received, err := stream.performHandshake(ctx, transport.secureStream(stream, tls.Client), own)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = fmt.Errorf("no handshake within %s", handshakeTimeout)

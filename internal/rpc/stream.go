@@ -3,7 +3,6 @@ package rpc
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,6 +67,8 @@ type stream struct {
 	// plaintext is the TLS connection, or the socket itself for calls within the process.
 	plaintext net.Conn
 	frames    frameReader
+	// simulated is nil outside a simulation.
+	simulated SimulatedConn
 }
 
 // greeting is the first line in each direction.
@@ -83,12 +84,13 @@ func (t *Transport) newStream(connection net.Conn) *stream {
 		connection = rawtcp.Wrap(connection)
 	}
 	s := &socket{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferSize)}
-	return &stream{socket: s, plaintext: s, frames: frameReader{source: s}}
+	simulated, _ := connection.(SimulatedConn)
+	return &stream{socket: s, plaintext: s, frames: frameReader{source: s}, simulated: simulated}
 }
 
 // performHandshake secures the stream and returns the peer's greeting. Both sides
 // send first, so the greetings add no round trip for the server.
-func (s *stream) performHandshake(ctx context.Context, secure *tls.Conn, own greeting) (greeting, error) {
+func (s *stream) performHandshake(ctx context.Context, secure net.Conn, own greeting) (greeting, error) {
 	stop := context.AfterFunc(ctx, func() { _ = s.socket.Close() })
 	defer stop()
 	s.plaintext, s.frames.source = secure, secure

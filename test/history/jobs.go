@@ -14,6 +14,9 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
+// OutputPrefix precedes the keys of all outputs and files.
+const OutputPrefix = "outputs/"
+
 const (
 	jobInterval      = time.Second
 	sightingInterval = 300 * time.Millisecond
@@ -50,8 +53,15 @@ func (w *Workload) runJob(phases []api.Phase, random *rand.Rand) bool {
 	return w.completeJob(job, random)
 }
 
+// StartOutputHold submits a job whose snapshot holds the writes of all outputs. Its glob matches nothing, so it is then rejected.
+func (w *Workload) StartOutputHold() {
+	job, random := w.newJob(jobShapes[0]), rand.New(rand.NewPCG(w.recorder.history.Seed, uint64(w.recorder.ReadClock())))
+	job.Spec.Inputs = []string{client.FormatURL(w.recorder.history.Bucket, OutputPrefix+"*absent*")}
+	w.clients.Go(func() { w.submitJob(job, random) })
+}
+
 func (w *Workload) newJob(phases []api.Phase) *Job {
-	output := client.FormatURL(w.recorder.history.Bucket, "outputs/")
+	output := client.FormatURL(w.recorder.history.Bucket, OutputPrefix)
 	return &Job{Spec: api.JobSpec{Phases: phases, Output: output, AllowPartial: true}, Sightings: map[string][]string{}}
 }
 
@@ -112,7 +122,7 @@ func (r *Recorder) listOutputs(ctx context.Context, c *client.Client, job *Job) 
 	if _, err := r.listPublished(ctx, c, job); err != nil {
 		return nil, err
 	}
-	return r.listPrefix(ctx, c, job, "outputs/"+job.ID+"/")
+	return r.listPrefix(ctx, c, job, OutputPrefix+job.ID+"/")
 }
 
 // listPrefix notes each object as a sighting.

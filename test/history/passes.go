@@ -91,11 +91,12 @@ func choosePrefixes(keys []string) (prefixes []string) {
 // ProbeService waits for one round in which every request through the gateways is answered: a listing,
 // reads of recent keys and, through writeGateways, writes.
 func (w *Workload) ProbeService(ctx context.Context, readGateways, writeGateways []int) error {
+	keyCount := choosePaced(w, probeKeyCount, pacedProbeKeyCount)
 	return RetryUntilSuccess(ctx, func() error {
 		var requests errgroup.Group
 		directory := w.newUniqueKey(dataPrefix+"probe/", "round") + "/"
 		w.recorder.mutex.Lock()
-		recentKeys := slices.Clone(w.recorder.keys[max(len(w.recorder.keys)-probeKeyCount, 0):])
+		recentKeys := slices.Clone(w.recorder.keys[max(len(w.recorder.keys)-keyCount, 0):])
 		w.recorder.mutex.Unlock()
 		for _, gateway := range readGateways {
 			s := session{Recorder: w.recorder, ctx: ctx, gateway: gateway}
@@ -106,7 +107,7 @@ func (w *Workload) ProbeService(ctx context.Context, readGateways, writeGateways
 		}
 		for _, gateway := range writeGateways {
 			s := session{Recorder: w.recorder, ctx: ctx, gateway: gateway}
-			for range probeKeyCount {
+			for range keyCount {
 				requests.Go(func() error { return s.requireAnswer(s.putObject(w.newUniqueKey(directory, "once"), minValueSize)) })
 			}
 		}

@@ -30,7 +30,7 @@ func (w *Workload) startPipelineClients(g *group) {
 	w.startClient(jobInterval, func(random *rand.Rand) bool {
 		job := w.newJob(filesShape)
 		job.Spec.Inputs = []string{client.FormatURL(bucket, g.getDirectory())}
-		job.Spec.Publish, job.Spec.Reuse = client.FormatURL(bucket, w.newUniqueKey("outputs/", "published")+"/"), previousID
+		job.Spec.Publish, job.Spec.Reuse = client.FormatURL(bucket, w.newUniqueKey(OutputPrefix, "published")+"/"), previousID
 		isAccepted := w.completeJob(job, random)
 		if previousID = ""; isAccepted && job.Error == "" {
 			previousID = job.ID
@@ -42,7 +42,7 @@ func (w *Workload) startPipelineClients(g *group) {
 		for index := range 500 + random.IntN(500) {
 			fmt.Fprintf(&text, "@%d\n%x\n+\n@\n", index, random.Uint64()>>random.IntN(64))
 		}
-		key, job := w.newUniqueKey("outputs/", "text"), w.newJob(splitShape)
+		key, job := w.newUniqueKey(OutputPrefix, "text"), w.newJob(splitShape)
 		if _, err := w.recorder.Failover.PutObject(w.stopping, bucket, key, []byte(text.String()), client.PutOptions{}); err != nil {
 			return false
 		}

@@ -90,7 +90,7 @@ func (w *Workload) writeResentKey(s, reader session, g *group, random *rand.Rand
 	for count := 0; count < writesPerResentKey && w.stopping.Err() == nil; count++ {
 		var o *Operation
 		switch choice, size := random.IntN(100), chooseSize(random, minValueSize, 16<<10); {
-		case choice < 2:
+		case choice < 2 && (!w.config.IsPaced || random.IntN(16) == 0):
 			o = s.putObject(key, maxBufferedSize+size)
 		case choice < 40:
 			o = s.putObject(key, size)
@@ -114,6 +114,7 @@ func (w *Workload) writeResentKey(s, reader session, g *group, random *rand.Rand
 			current = o.Value
 		}
 		reader.headObject(key)
+		w.waitForBurst(0, random)
 	}
 	return true
 }

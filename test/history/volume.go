@@ -112,7 +112,7 @@ func (w *Workload) StartLargeJobs(inputCount int) error {
 			job := w.newJob(shape.phases)
 			job.Spec.Inputs = []string{client.FormatURL(r.history.Bucket, volumePrefix+shape.inputs.name+"/")}
 			if shape.inputs == fileInputs {
-				job.Spec.Publish = client.FormatURL(r.history.Bucket, w.newUniqueKey("outputs/", "published")+"/")
+				job.Spec.Publish = client.FormatURL(r.history.Bucket, w.newUniqueKey(OutputPrefix, "published")+"/")
 			}
 			if !w.submitJob(job, random) {
 				return false

@@ -38,9 +38,19 @@ var keyNames = [...]string{"hot", "hot", "hot", "hot", "warm", "warm", "cold", "
 
 const firstDeletableKey = 7
 
+// WorkloadConfig selects the clients.
+type WorkloadConfig struct {
+	GroupCount int
+	WithJobs   bool
+	// IsPaced makes the clients slow outside the calls of StartBurst, and large objects rare.
+	IsPaced bool
+}
+
 // Workload is a set of running clients.
 type Workload struct {
 	recorder *Recorder
+	config   WorkloadConfig
+	pacer    pacer
 	// ctx ends requests in progress, and stopping only prevents new ones.
 	ctx, stopping    context.Context
 	stop             context.CancelFunc
@@ -80,11 +90,11 @@ func (g *group) noteReply(o *Operation) *Operation {
 	return o
 }
 
-// StartWorkload starts groupCount groups of clients, and clients that run jobs if withJobs is set.
-func (r *Recorder) StartWorkload(ctx context.Context, groupCount int, withJobs bool) *Workload {
-	w := &Workload{recorder: r, ctx: ctx}
+// StartWorkload starts the clients.
+func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Workload {
+	w := &Workload{recorder: r, config: config, ctx: ctx, pacer: pacer{burstStarted: make(chan struct{})}}
 	w.stopping, w.stop = context.WithCancel(ctx)
-	for number := range groupCount {
+	for number := range config.GroupCount {
 		w.groups = append(w.groups, &group{number: number})
 	}
 	for _, g := range w.groups {
@@ -98,8 +108,8 @@ func (r *Recorder) StartWorkload(ctx context.Context, groupCount int, withJobs b
 		w.startClient(readInterval, func(random *rand.Rand) bool { return w.readAcrossGateways(g, random, false) })
 		w.startResendingClient(g)
 		if g.number%groupsPerBulkClient == 0 {
-			w.startClient(largeWriteInterval, w.writeLargeObject)
-			if withJobs {
+			w.startClient(choosePaced(w, largeWriteInterval, pacedLargeWriteInterval), w.writeLargeObject)
+			if config.WithJobs {
 				w.startPipelineClients(g)
 				for _, shape := range jobShapes {
 					w.startClient(jobInterval, func(random *rand.Rand) bool { return w.runJob(shape, random) })
@@ -130,9 +140,10 @@ func (w *Workload) startClient(meanInterval time.Duration, step func(*rand.Rand)
 		for w.stopping.Err() == nil {
 			if !step(random) {
 				wait.Pause(w.stopping, failureBackoff)
-			} else if meanInterval > 0 {
+			} else if meanInterval > 0 && (!w.config.IsPaced || meanInterval <= readInterval) {
 				wait.Pause(w.stopping, time.Duration(random.Int64N(2*int64(meanInterval))))
 			}
+			w.waitForBurst(meanInterval, random)
 		}
 	})
 }
@@ -152,7 +163,7 @@ func (w *Workload) writeKey(s session, g *group, random *rand.Rand) *Operation {
 	case choice < 50:
 		return s.putObject(key, size)
 	case choice < 52:
-		return s.putObject(key, chooseSize(random, 16<<10, maxBufferedSize/2))
+		return s.putObject(key, chooseSize(random, 16<<10, choosePaced[float64](w, maxBufferedSize/2, 128<<10)))
 	case choice < 62:
 		return s.putObject(w.newUniqueKey(g.getDirectory(), "once"), size)
 	case choice < 80:
@@ -227,18 +238,21 @@ func (w *Workload) readAcrossGateways(g *group, random *rand.Rand, shouldWrite b
 
 func (w *Workload) writeLargeObject(random *rand.Rand) bool {
 	g, s, other := w.groups[random.IntN(len(w.groups))], w.newSession(random.Int()), w.newSession(random.Int())
-	key, size := g.chooseKey(random), chooseSize(random, maxBufferedSize+1, 3*maxBufferedSize)
+	key, size := g.chooseKey(random), chooseSize(random, maxBufferedSize+1, choosePaced[float64](w, 3*maxBufferedSize, maxBufferedSize+4096))
 	if random.IntN(4) == 0 {
 		key = w.newUniqueKey(g.getDirectory(), "large")
 	}
 	var written *Operation
-	switch random.IntN(6) {
-	case 0:
+	switch choice := random.IntN(6); {
+	case choice == 0 && (!w.config.IsPaced || random.IntN(16) == 0):
 		size += partSize - maxBufferedSize
 		written = s.uploadObject(key, size, other, random.IntN(2) == 0)
-	case 1, 2:
-		size = chooseSize(random, minValueSize, 2*maxBufferedSize)
+	case choice <= 2:
+		size = chooseSize(random, minValueSize, choosePaced[float64](w, 2*maxBufferedSize, 128<<10))
 		written = s.uploadObject(key, size, other, random.IntN(2) == 0)
+	case w.config.IsPaced: // The other clients and the jobs would read it too often.
+		key = w.newUniqueKey(dataPrefix, "large")
+		fallthrough
 	default:
 		written = s.putObject(key, size)
 	}
@@ -249,11 +263,12 @@ func (w *Workload) writeLargeObject(random *rand.Rand) bool {
 // StartReadBurst reads hot keys through gateways for duration without waiting for replies,
 // so that fresh reads arrive at a node at the moment when it resumes.
 func (w *Workload) StartReadBurst(gateways []int, duration time.Duration) {
+	interval := choosePaced(w, burstInterval, 4*burstInterval)
 	for _, gateway := range gateways {
 		s := w.newSession(gateway)
 		w.clients.Go(func() {
 			random := rand.New(rand.NewPCG(w.recorder.history.Seed, uint64(s.ReadClock())))
-			for end := s.ReadClock() + duration; s.ReadClock() < end && w.stopping.Err() == nil; wait.Pause(w.stopping, burstInterval) {
+			for end := s.ReadClock() + duration; s.ReadClock() < end && w.stopping.Err() == nil; wait.Pause(w.stopping, interval) {
 				key := w.groups[random.IntN(len(w.groups))].chooseKey(random)
 				w.clients.Go(func() { s.headObject(key) })
 			}

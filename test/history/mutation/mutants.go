@@ -2,7 +2,10 @@ package mutation
 
 import "github.com/mobula-store/mobula/test/history"
 
-var lostWriteChecks = []history.Check{history.CheckLinearizability, history.CheckDurability}
+var (
+	lostWriteChecks   = []history.Check{history.CheckLinearizability, history.CheckDurability}
+	exactlyOnceChecks = []history.Check{history.CheckExactlyOnce}
+)
 
 // Mutants lists the deliberate bugs.
 var Mutants = []Mutant{
@@ -90,7 +93,7 @@ var Mutants = []Mutant{
 			{"internal/metadata/shard/results.go", "if w.committed.contains(result.Ordinal) {", "if false {"},
 			{"internal/job/scheduler/stages.go", "finished[string(row.Task)] = struct{}{}", ""},
 		},
-		Checks: []history.Check{history.CheckExactlyOnce}, Faults: []string{"kill-scheduler"},
+		Checks: exactlyOnceChecks, Faults: []string{"kill-scheduler"},
 	},
 	{
 		// A node closes an output's ticket before the commit, and the shard links the copies all the same.
@@ -106,7 +109,7 @@ var Mutants = []Mutant{
 		// A successor does not publish the files of its predecessor's results.
 		Name:   "no-successor-publication",
 		Edits:  []Edit{{"internal/job/scheduler/stages.go", "if outcome.HasFiles {", "if false {"}},
-		Checks: []history.Check{history.CheckExactlyOnce}, Faults: []string{"job-burst"},
+		Checks: exactlyOnceChecks, Faults: []string{"job-burst"},
 	},
 	{
 		// Each shard pins its own instant, and holds no writes.
@@ -143,5 +146,55 @@ var Mutants = []Mutant{
 		Name:   "no-wait-for-staged",
 		Edits:  []Edit{{"internal/metadata/shard/query_pending.go", "if len(pending) == 0 ||", "if len(pending) >= 0 ||"}},
 		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
+	},
+	{
+		// A batch that is resent under a new ticket commits its results again.
+		Name:   "no-result-bitmap",
+		Edits:  []Edit{{"internal/metadata/shard/results.go", "if w.committed.contains(result.Ordinal) {", "if false {"}},
+		Checks: exactlyOnceChecks, EventFaults: []string{"at-result-batch", "batch-under-hold"},
+	},
+	{
+		// The shards take the batches of a scheduler that has a successor.
+		Name:   "no-epoch-check",
+		Edits:  []Edit{{"internal/metadata/shard/results.go", "if batch.Epoch < state.Epoch {", "if false {"}},
+		Checks: exactlyOnceChecks, EventFaults: []string{"late-batch"},
+	},
+	{
+		// A successor scans the results without having fenced its predecessor.
+		Name:   "no-predecessor-fence",
+		Edits:  []Edit{{"internal/job/scheduler/stages.go", "if r.initial.Epoch == 1 {", "if true {"}},
+		Checks: exactlyOnceChecks, EventFaults: []string{"late-batch"},
+	},
+	{
+		// Files become visible before their task's result has been committed.
+		Name: "publication-before-commit",
+		Edits: []Edit{
+			{"internal/job/scheduler/files.go", "failure, err := publications[index].Reserve(r.ctx)", "failure, err := publications[index].Reserve(r.ctx)\nif failure == nil && err == nil {\nerr = publications[index].Publish(r.ctx)\n}"},
+		},
+		Checks: exactlyOnceChecks, EventFaults: []string{"late-publication", "at-publication"},
+	},
+	{
+		// A task's other attempts go on after its first result, and each result counts.
+		Name:   "no-attempt-revocation",
+		Edits:  []Edit{{"internal/job/scheduler/commits.go", "for len(a.task.attempts) > 0 {", "for false {"}},
+		Checks: []history.Check{history.CheckExactlyOnce, history.CheckAvailability}, EventFaults: []string{"at-task"},
+	},
+	{
+		// A result is reused although its input has another version.
+		Name:   "no-reuse-fingerprint",
+		Edits:  []Edit{{"internal/job/reuse.go", "fingerprint == 0 ||", "true ||"}},
+		Checks: []history.Check{history.CheckExactlyOnce, history.CheckSnapshot}, EventFaults: []string{"at-result-batch"},
+	},
+	{
+		// A rolled-back group elects a leader, and halts only at its first comparison with a mark.
+		Name:   "no-marks-in-election",
+		Edits:  []Edit{{"internal/consensus/marks.go", "if !r.hasSeenLeader && r.markEntry.isBehind(mark) {", "if false {"}},
+		Checks: lostWriteChecks, Faults: []string{"roll-back-groups"},
+	},
+	{
+		// A replica that lags takes a mark for a loss.
+		Name:   "no-mark-barrier",
+		Edits:  []Edit{{"internal/consensus/marks.go", "if err := g.Read(ctx, view); err != nil {", "if err := g.View(ctx, 0, view); err != nil {"}},
+		Checks: []history.Check{history.CheckAvailability}, Faults: []string{"cut-metadata"},
 	},
 }

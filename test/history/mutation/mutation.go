@@ -29,10 +29,11 @@ func (e Edit) apply(source string) (string, error) {
 
 // Mutant is a deliberate bug, the faults that expose it, and the checks of which one must fail.
 type Mutant struct {
-	Name   string
-	Edits  []Edit
-	Faults []string
-	Checks []history.Check
+	Name  string
+	Edits []Edit
+	// Faults work on processes and in simulation. EventFaults replace them in simulation. One of the two may be empty.
+	Faults, EventFaults []string
+	Checks              []history.Check
 }
 
 // volatileEdits make a killed node lose its unsynced writes.
@@ -43,6 +44,21 @@ var volatileEdits = []Edit{
 
 // BuildBinary builds the mobula command with edits, on a file system that loses unsynced writes.
 func BuildBinary(path string, edits ...Edit) error {
+	return buildWithOverlay(slices.Concat(volatileEdits, edits), func(overlayPath string) error { return harness.BuildBinary(path, "-overlay", overlayPath) })
+}
+
+// BuildSimulation builds the test binary of package simulation with edits.
+func BuildSimulation(path string, edits ...Edit) error {
+	return buildWithOverlay(edits, func(overlayPath string) error {
+		build := exec.Command("go", "test", "-c", "-vet=off", "-trimpath", "-overlay", overlayPath, "-o", path, modulePath+"/test/history/simulation")
+		if output, err := build.CombinedOutput(); err != nil {
+			return fmt.Errorf("go test -c: %w\n%s", err, output)
+		}
+		return nil
+	})
+}
+
+func buildWithOverlay(edits []Edit, build func(overlayPath string) error) error {
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", modulePath).Output()
 	if err != nil {
 		return fmt.Errorf("find the source of %s from the working directory: %w", modulePath, err)
@@ -53,7 +69,7 @@ func BuildBinary(path string, edits ...Edit) error {
 	}
 	defer os.RemoveAll(directory)
 	replacements := map[string]string{}
-	for index, edit := range slices.Concat(volatileEdits, edits) {
+	for index, edit := range edits {
 		original := filepath.Join(strings.TrimSpace(string(root)), edit.Path)
 		source := original
 		if edited, exists := replacements[original]; exists {
@@ -80,5 +96,5 @@ func BuildBinary(path string, edits ...Edit) error {
 	if err := os.WriteFile(overlayPath, overlay, 0o644); err != nil {
 		return err
 	}
-	return harness.BuildBinary(path, "-overlay", overlayPath)
+	return build(overlayPath)
 }

@@ -31,7 +31,6 @@ import (
 
 const (
 	clientSite   = "clients"
-	shardCount   = 3
 	readyTimeout = 2 * time.Minute
 )
 
@@ -42,27 +41,45 @@ type machine struct {
 	devcluster.NodeStatus
 	role     clusterpb.Role
 	node     *node.Node
-	disk     disk
+	disk     *disk
 	log      *os.File
 	powerOff context.CancelFunc
 	isPaused bool
+}
+
+// Layout is the variable part of a cluster.
+type Layout struct {
+	// HasSpares gives each data site a third metadata node and a third storage node.
+	HasSpares    bool
+	ShardCount   uint32
+	MaxSyncDelay time.Duration
+}
+
+func (l Layout) omitSpare(nodeCount int) int {
+	if l.HasSpares {
+		return nodeCount
+	}
+	return nodeCount - 1
 }
 
 // Cluster implements soak.Cluster. Only Dial is safe for concurrent use.
 type Cluster struct {
 	ctx       context.Context
 	directory string
+	layout    Layout
 	config    *cluster.Config
 	network   network
 	images    imageStore
 	machines  []*machine
+	// InterruptionCount counts the calls that have killed, paused or cut something.
+	InterruptionCount int
 }
 
 // NewCluster writes the configuration under directory. The clients' connections end with ctx.
-func NewCluster(ctx context.Context, directory string, seed uint64) (_ *Cluster, err error) {
-	c := &Cluster{ctx: ctx, directory: directory, images: imageStore{random: rand.New(rand.NewPCG(seed, 1))}}
+func NewCluster(ctx context.Context, directory string, seed uint64, layout Layout) (_ *Cluster, err error) {
+	c := &Cluster{ctx: ctx, directory: directory, layout: layout, images: imageStore{random: rand.New(rand.NewPCG(seed, 1))}}
 	for _, site := range dataSites {
-		c.addMachines(site, clusterpb.Role_ROLE_METADATA, 3)
+		c.addMachines(site, clusterpb.Role_ROLE_METADATA, layout.omitSpare(3))
 	}
 	c.addMachines(devcluster.Witness, clusterpb.Role_ROLE_METADATA, 1)
 	var metadataNodes []cluster.MetadataNode
@@ -73,7 +90,7 @@ func NewCluster(ctx context.Context, directory string, seed uint64) (_ *Cluster,
 		c.addMachines(site, clusterpb.Role_ROLE_GATEWAY, 2)
 		c.addMachines(site, clusterpb.Role_ROLE_SCHEDULER, 1)
 	}
-	if c.config, err = cluster.NewConfig(metadataNodes, devcluster.Witness, shardCount); err != nil {
+	if c.config, err = cluster.NewConfig(metadataNodes, devcluster.Witness, layout.ShardCount); err != nil {
 		return nil, err
 	}
 	return c, node.WriteClusterFiles(c.getConfigDirectory(), c.config)
@@ -106,14 +123,14 @@ func (c *Cluster) selectMachines(targets ...string) []*machine {
 // Grow is soak.Config.StartCluster.
 func (c *Cluster) Grow(ctx context.Context, storageNodeCount int) (soak.Cluster, error) {
 	for _, site := range dataSites {
-		c.addMachines(site, clusterpb.Role_ROLE_STORAGE, storageNodeCount)
+		c.addMachines(site, clusterpb.Role_ROLE_STORAGE, c.layout.omitSpare(storageNodeCount))
 	}
 	return c, errors.Join(c.Start(ctx, devcluster.East, devcluster.West, devcluster.Witness), c.WaitUntilReady(ctx))
 }
 
 // Dial opens a client's connection.
 func (c *Cluster) Dial(ctx context.Context, _, address string) (net.Conn, error) {
-	return c.network.dial(ctx, host{c.ctx, link.Endpoint{Node: clientSite, Site: clientSite}}, address)
+	return c.network.dial(ctx, &host{ctx: c.ctx, Endpoint: link.Endpoint{Node: clientSite, Site: clientSite}}, address)
 }
 
 // GetStatus returns the administrator's key, the endpoints and the nodes.
@@ -163,10 +180,11 @@ func (c *Cluster) startMachine(m *machine) (err error) {
 	if m.disk, err = c.images.loadDisk(m.DataDirectory); err != nil {
 		return err
 	}
+	m.disk.maxSyncDelay = c.layout.MaxSyncDelay
 	if m.log, err = os.OpenFile(m.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600); err != nil {
 		return err
 	}
-	self := host{Endpoint: link.Endpoint{Node: m.Name, Site: m.Site}}
+	self := &host{Endpoint: link.Endpoint{Node: m.Name, Site: m.Site}, isControlPlane: m.role != clusterpb.Role_ROLE_STORAGE}
 	self.ctx, m.powerOff = context.WithCancel(c.ctx)
 	config := node.Config{
 		ConfigDirectory: c.getConfigDirectory(), Name: m.Name, Site: m.Site, Roles: []clusterpb.Role{m.role}, DataDirectory: m.DataDirectory,
@@ -190,6 +208,7 @@ func (c *Cluster) startMachine(m *machine) (err error) {
 // Kill cuts the power of targets at one instant.
 func (c *Cluster) Kill(_ context.Context, targets ...string) (err error) {
 	running := slices.DeleteFunc(c.selectMachines(targets...), func(m *machine) bool { return m.node == nil })
+	c.InterruptionCount += min(len(running), 1)
 	for _, m := range running {
 		m.powerOff()
 	}
@@ -220,7 +239,11 @@ func (c *Cluster) Down(ctx context.Context) error {
 }
 
 // Pause holds all traffic from and to targets.
-func (c *Cluster) Pause(targets ...string) error { c.setPaused(targets, true); return nil }
+func (c *Cluster) Pause(targets ...string) error {
+	c.InterruptionCount++
+	c.setPaused(targets, true)
+	return nil
+}
 
 // Resume delivers what Pause has held.
 func (c *Cluster) Resume(targets ...string) error { c.setPaused(targets, false); return nil }
@@ -246,6 +269,7 @@ func (c *Cluster) Partition(_ context.Context, links ...string) error {
 	for _, name := range links {
 		cuts = append(cuts, link.ParseDirections(name)...)
 	}
+	c.InterruptionCount += min(len(cuts), 1)
 	c.network.links.SetCuts(cuts...)
 	return nil
 }

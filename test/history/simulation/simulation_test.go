@@ -2,13 +2,15 @@ package simulation
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
+	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,60 +19,81 @@ import (
 
 	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/test/history"
-	"github.com/mobula-store/mobula/test/history/soak"
 )
 
 var (
 	firstSeed          = flag.Uint64("seed", 1, "the first run's seed")
-	runCount           = flag.Uint64("runs", 1, "number of runs, with consecutive seeds")
-	faultNames         = flag.String("faults", "job-burst,gateway-burst,kill-all,isolate-site,roll-back-metadata,empty-storage,pause-site,overlap", "faults to draw from, separated by commas, or all")
-	faultCount         = flag.Int("fault-count", 0, "faults in each run (default each once)")
+	runCount           = flag.Uint64("runs", 4, "number of runs, with consecutive seeds")
+	faultNames         = flag.String("faults", "all", "faults to draw from, separated by commas; or timed, events or all")
+	faultCount         = flag.Int("fault-count", 12, "faults in each run; 0 is each once")
 	busyWriterCount    = flag.Int("busy-writers", 0, "further writers at one gateway of each site; about 80 make it batch copies")
 	largeJobInputCount = flag.Int("large-jobs", 0, "also run jobs of up to this many inputs")
+	recoveryTimeout    = flag.Duration("recovery-timeout", 2*time.Minute, "how long, in simulated time, the cluster may take to serve again or to heal")
+	hasSyncDelay       = flag.Bool("sync-delay", false, "let syncs take time; a sync.Mutex that is held across one then stops the run")
+	stallTimeout       = flag.Duration("stall-timeout", 0, "print all stacks and exit once the simulated clock has stood still for this long")
+	printsResults      = flag.Bool("results", false, "print each run's Result as a line of JSON")
 )
 
-func listFaults() []string {
-	if *faultNames != "all" {
-		return strings.Split(*faultNames, ",")
-	}
-	// These flip bits in real files.
-	return slices.DeleteFunc(soak.ListFaults(), func(name string) bool { return strings.HasPrefix(name, "flip-") || strings.HasPrefix(name, "overlap-") })
+func TestMain(m *testing.M) {
+	wait.ReadBootClock = func() time.Duration { return time.Duration(time.Now().UnixNano()) }
+	// The default spends a quarter of a run in the collector.
+	debug.SetGCPercent(500)
+	m.Run()
 }
 
 func TestPromisesHoldInSimulation(t *testing.T) {
-	wait.ReadBootClock = func() time.Duration { return time.Duration(time.Now().UnixNano()) }
+	// Only one goroutine runs at most simulated instants, and further threads would only spin.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	options := Options{
+		Faults: strings.Split(*faultNames, ","), FaultCount: *faultCount, BusyWriterCount: *busyWriterCount, LargeJobInputCount: *largeJobInputCount,
+		RecoveryTimeout: *recoveryTimeout, HasSyncDelay: *hasSyncDelay,
+	}
 	for seed := *firstSeed; seed < *firstSeed+*runCount; seed++ {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			directory, err := os.MkdirTemp("", "mobula-simulation-")
-			require.NoError(t, err)
-			var h *history.History
-			synctest.Test(t, func(t *testing.T) { h = recordHistory(t, directory, seed) })
-			// Pebble pools objects with channels, which belong to one bubble. Two collections empty a sync.Pool.
-			runtime.GC()
-			runtime.GC()
-			violations := h.FindViolations(history.Options{WithJobs: true, WithTiming: true})
-			h.WriteVerdict(t.Output(), violations)
-			if len(violations) > 0 {
-				require.NoError(t, h.WriteFile(filepath.Join(directory, "history.json.gz")))
-				t.Fatalf("%d violations; the history and the logs are in %s", len(violations), directory)
-			}
-			require.NoError(t, os.RemoveAll(directory))
-		})
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { runSeed(t, options, seed) })
 	}
 }
 
-func recordHistory(t *testing.T, directory string, seed uint64) *history.History {
-	// The bubble must outlast the timeouts of abandoned calls.
-	defer time.Sleep(time.Hour)
+func runSeed(t *testing.T, options Options, seed uint64) {
+	directory, err := os.MkdirTemp("", "mobula-simulation-")
+	require.NoError(t, err)
+	var h *history.History
+	var result Result
+	runInBubble(t, func(t *testing.T) { h, result, err = RecordHistory(t.Context(), options, seed, directory, t.Output()) })
+	require.NoError(t, err)
+	result.Violations = h.FindViolations(history.Options{WithJobs: true, WithTiming: true})
+	h.WriteVerdict(t.Output(), result.Violations)
+	if *printsResults {
+		require.NoError(t, json.NewEncoder(os.Stdout).Encode(result))
+	}
+	if len(result.Violations) > 0 {
+		require.NoError(t, h.WriteFile(filepath.Join(directory, "history.json.gz")))
+		t.Fatalf("%d violations; the history and the logs are in %s", len(result.Violations), directory)
+	}
+	require.NoError(t, os.RemoveAll(directory))
+}
+
+// runInBubble is synctest.Test with the watchdog of -stall-timeout.
+func runInBubble(t *testing.T, run func(*testing.T)) {
+	var simulatedSeconds atomic.Int64
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	cluster, err := NewCluster(ctx, directory, seed)
-	require.NoError(t, err)
-	h, err := soak.Run(ctx, soak.Config{
-		Directory: directory, Seed: seed, Faults: listFaults(), FaultCount: *faultCount, GroupCount: 1, IsVersioned: seed%4 == 0,
-		BusyWriterCount: *busyWriterCount, LargeJobInputCount: *largeJobInputCount,
-		StartCluster: cluster.Grow, Dial: cluster.Dial, Log: t.Output(),
+	go func() {
+		for previous := int64(-1); *stallTimeout > 0 && wait.Sleep(ctx, *stallTimeout) == nil; previous = simulatedSeconds.Load() {
+			if simulatedSeconds.Load() == previous {
+				debug.SetTraceback("all")
+				panic("the simulated clock has stopped; look for a goroutine in the bubble that is not durably blocked")
+			}
+		}
+	}()
+	synctest.Test(t, func(t *testing.T) {
+		go func() {
+			for wait.Sleep(t.Context(), time.Second) == nil {
+				simulatedSeconds.Add(1)
+			}
+		}()
+		run(t)
 	})
-	require.NoError(t, err)
-	return h
+	// Pebble pools objects with channels, which belong to one bubble. Two collections empty a sync.Pool.
+	runtime.GC()
+	runtime.GC()
 }

@@ -84,17 +84,23 @@ func (r *run) overlapDiskFault(node devcluster.NodeStatus) error {
 	return r.waitForCopies()
 }
 
+// FileEditor is an optional part of a Cluster whose files are not those of its data directories.
+type FileEditor interface {
+	// EditFiles calls edit with the bytes of each file of a stopped node, and stores them again.
+	EditFiles(directory string, edit func(data []byte)) error
+}
+
 // flipBits damages a random share of the files. It skips zero bytes, most of which are preallocated space.
 func (r *run) flipBits(directory string) error {
 	// The files differ between runs, so they must not advance the run's own generator.
 	random, share := rand.New(rand.NewPCG(r.random.Uint64(), 0)), chooseItem(r, []float64{0.1, 0.5, 1})
-	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() || random.Float64() >= share {
-			return err
-		}
-		data, err := os.ReadFile(path)
-		if err != nil || len(data) == 0 {
-			return err
+	edit := editFiles
+	if editor, isEditor := r.cluster.(FileEditor); isEditor {
+		edit = editor.EditFiles
+	}
+	return edit(directory, func(data []byte) {
+		if len(data) == 0 || random.Float64() >= share {
+			return
 		}
 		for flipCount, tryCount := 1+random.IntN(maxFlipsPerFile), 0; flipCount > 0 && tryCount < 1000; tryCount++ {
 			if offset := random.IntN(len(data)); data[offset] != 0 {
@@ -102,10 +108,23 @@ func (r *run) flipBits(directory string) error {
 				flipCount--
 			}
 		}
+	})
+}
+
+func editFiles(directory string, edit func(data []byte)) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
 		info, err := entry.Info()
 		if err != nil {
 			return err
 		}
+		edit(data)
 		return errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, data, 0o600), os.Chmod(path, info.Mode()))
 	})
 }

@@ -14,8 +14,12 @@ import (
 const (
 	// refusalWindow is how long a site stays isolated, so that requests fall between its 5 s to refuse and the end.
 	refusalWindow = 7 * time.Second
-	// burstLead is how long before a node resumes, and after, reads are sent without waiting for replies.
-	burstLead = 200 * time.Millisecond
+	// resumeLead is how long before a node resumes, and after, reads are sent without waiting for replies.
+	resumeLead = 200 * time.Millisecond
+	// A burst of a paced workload starts up to maxBurstLead before a fault, and ends burstTail after it.
+	maxBurstLead, burstTail = 150 * time.Millisecond, 50 * time.Millisecond
+	// rateDetectionTime lets the nodes notice the busy writers, and begin to batch.
+	rateDetectionTime = 400 * time.Millisecond
 )
 
 // faults inject a fault, hold it and undo it.
@@ -80,8 +84,17 @@ func (r *run) chooseNode(role string) devcluster.NodeStatus {
 	return chooseItem(r, slices.DeleteFunc(slices.Clone(r.nodes), func(node devcluster.NodeStatus) bool { return !node.HasRole(role) }))
 }
 
+// sleepBetween ends in a burst of the workload, because a fault begins or ends next.
 func (r *run) sleepBetween(minimum, maximum time.Duration) {
-	wait.Pause(r.ctx, minimum+time.Duration(r.random.Int64N(int64(maximum-minimum))))
+	duration := minimum + time.Duration(r.random.Int64N(int64(maximum-minimum)))
+	lead := time.Duration(r.random.Int64N(int64(maxBurstLead)))
+	if r.BusyWriterCount > 0 {
+		lead += rateDetectionTime
+	}
+	lead = min(lead, duration)
+	wait.Pause(r.ctx, duration-lead)
+	r.workload.StartBurst(lead+burstTail, history.RequestClients)
+	wait.Pause(r.ctx, lead)
 }
 
 func (r *run) killNodes(targets ...string) error { return r.cluster.Kill(r.ctx, targets...) }
@@ -131,9 +144,9 @@ func (r *run) pauseMetadata(resumeAlone bool) error {
 	r.noteTargets(node.Name)
 	err := r.cluster.Pause(node.Name)
 	r.fault.Start, r.fault.ReadSites, r.fault.WriteSites = r.recorder.ReadClock(), dataSites, dataSites
-	r.sleepBetween(500*time.Millisecond-burstLead, 5*time.Second)
-	r.workload.StartReadBurst(r.recorder.ListGateways(dataSites...), 3*burstLead)
-	wait.Pause(r.ctx, burstLead)
+	r.sleepBetween(500*time.Millisecond-resumeLead, 5*time.Second)
+	r.workload.StartReadBurst(r.recorder.ListGateways(dataSites...), 3*resumeLead)
+	wait.Pause(r.ctx, resumeLead)
 	r.fault.End = r.recorder.ReadClock()
 	if !resumeAlone {
 		return errors.Join(err, r.cluster.Resume(node.Name))
@@ -144,7 +157,7 @@ func (r *run) pauseMetadata(resumeAlone bool) error {
 		}
 	}
 	err = errors.Join(err, r.cluster.Partition(r.ctx, listLinks(node.Site)...))
-	wait.Pause(r.ctx, burstLead) // The gateways hedge their reads to every replica.
+	wait.Pause(r.ctx, resumeLead) // The gateways hedge their reads to every replica.
 	err = errors.Join(err, r.cluster.Resume(node.Name))
 	r.sleepBetween(time.Second, 2*time.Second)
 	return errors.Join(err, r.cluster.Resume(node.Site), r.cluster.Heal(r.ctx))
@@ -157,7 +170,7 @@ func (r *run) pauseMetadataBriefly() (err error) {
 		r.noteTargets(node.Name)
 		duration := 100*time.Millisecond + time.Duration(r.random.Int64N(int64(1400*time.Millisecond)))
 		err = errors.Join(err, r.cluster.Pause(node.Name))
-		r.workload.StartReadBurst(r.recorder.ListGateways(node.Site), duration+burstLead)
+		r.workload.StartReadBurst(r.recorder.ListGateways(node.Site), duration+resumeLead)
 		wait.Pause(r.ctx, duration)
 		err = errors.Join(err, r.cluster.Resume(node.Name))
 		r.sleepBetween(200*time.Millisecond, time.Second)

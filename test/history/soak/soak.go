@@ -56,9 +56,12 @@ type Config struct {
 	NodeArguments []string
 	// BusyWriterCount adds that many writers at one gateway of each site, and LargeJobInputCount adds jobs of that size.
 	BusyWriterCount, LargeJobInputCount int
+	// IsPaced runs the clients at full rate only around the start and the end of each fault.
+	IsPaced bool
 	// IsVersioned enables versioning in the bucket.
 	IsVersioned bool
 	// StartCluster starts the cluster, or grows it to this many storage nodes in each data site. The default starts processes.
+	// The faults of ListEventFaults need a cluster that is an Interceptor.
 	StartCluster func(ctx context.Context, storageNodeCount int) (Cluster, error)
 	// Dial, if set, opens the clients' connections.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -85,7 +88,7 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 		config.Faults = ListFaults()
 	}
 	for _, name := range config.Faults {
-		if faults[name] == nil {
+		if faults[name] == nil && (eventFaults[name] == nil || config.StartCluster == nil) {
 			return nil, fmt.Errorf("fault is %q, expected one of %q", name, ListFaults())
 		}
 	}
@@ -147,14 +150,14 @@ func (r *run) growCluster() (*devcluster.Status, error) {
 	return status, err
 }
 
-// ListFaults returns the names of all faults.
+// ListFaults returns the names of the faults that any cluster supports.
 func ListFaults() []string { return slices.Sorted(maps.Keys(faults)) }
 
 // runLoad injects the faults under load, and reports whether the cluster recovered from each.
 func (r *run) runLoad() (hasRecovered bool) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	r.workload = r.recorder.StartWorkload(ctx, r.GroupCount, true)
+	r.workload = r.recorder.StartWorkload(ctx, history.WorkloadConfig{GroupCount: r.GroupCount, WithJobs: true, IsPaced: r.IsPaced})
 	defer r.workload.Stop()
 	if r.LargeJobInputCount > 0 && !r.runStep("the upload of inputs", func() error { return r.workload.StartLargeJobs(r.LargeJobInputCount) }) {
 		return false
@@ -175,7 +178,7 @@ func (r *run) runLoad() (hasRecovered bool) {
 			pending = slices.Clone(r.Faults)
 			r.random.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
 		}
-		r.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
+		r.sleepBetween(200*time.Millisecond, 1500*time.Millisecond)
 		name := pending[0]
 		if pending = pending[1:]; !r.runStep(name, func() error { return r.runFault(name) }) {
 			return false
@@ -184,6 +187,7 @@ func (r *run) runLoad() (hasRecovered bool) {
 	// Check reports a coverage that stays thin.
 	_ = r.waitUntil(func(context.Context) error {
 		if !r.recorder.HasCoverage(true) {
+			r.workload.StartBurst(burstTail, history.AllClients)
 			return errors.New("the traffic is too thin")
 		}
 		return nil
@@ -201,7 +205,7 @@ func (r *run) runStep(name string, step func() error) (succeeded bool) {
 	if r.fault.Recovered = r.recorder.ReadClock(); err != nil {
 		r.fault.Stall = err.Error()
 	}
-	if faults[name] != nil || err != nil {
+	if slices.Contains(r.Faults, name) || err != nil {
 		r.recorder.AddFault(r.fault)
 		fmt.Fprintf(r.Log, "seed %d: %6.1f to %6.1f s, recovered at %6.1f s: %s %s\n", r.Seed, r.fault.Start.Seconds(), r.fault.End.Seconds(), r.fault.Recovered.Seconds(), r.fault.Description, r.fault.Stall)
 	}
@@ -209,7 +213,11 @@ func (r *run) runStep(name string, step func() error) (succeeded bool) {
 }
 
 func (r *run) runFault(name string) error {
-	if err := faults[name](r); err != nil {
+	inject := faults[name]
+	if inject == nil {
+		inject = eventFaults[name]
+	}
+	if err := inject(r); err != nil {
 		return err
 	}
 	return r.waitForRecovery()

@@ -18,7 +18,7 @@ var errViolation = errors.New("the history violates a promise")
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "history", Short: "Record client histories under faults and check them", SilenceUsage: true}
-	root.AddCommand(newRecordCommand(), newRereadCommand(), newCheckCommand(), newSoakCommand(), newMutantsCommand())
+	root.AddCommand(newRecordCommand(), newRereadCommand(), newCheckCommand(), newSoakCommand(), newSimulateCommand(), newMutantsCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

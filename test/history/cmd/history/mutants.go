@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,19 +16,22 @@ import (
 
 	"github.com/mobula-store/mobula/test/history"
 	"github.com/mobula-store/mobula/test/history/mutation"
+	"github.com/mobula-store/mobula/test/history/simulation"
 	"github.com/mobula-store/mobula/test/history/soak"
 )
 
 const (
-	// Run N of a mutant has N times faultsPerRun faults.
-	maxRunsPerMutant = 4
-	faultsPerRun     = 3
+	maxSimulatedRunCount = 40
+	// Run N on processes has N times faultsPerRun faults.
+	maxProcessRunCount = 4
+	faultsPerRun       = 3
 	// mutantRecoveryTimeout is short, because a mutant that has lost data never recovers.
 	mutantRecoveryTimeout = 15 * time.Second
 )
 
 func newMutantsCommand() *cobra.Command {
 	var parallelCount int
+	var usesProcesses bool
 	var names []string
 	for _, mutant := range mutation.Mutants {
 		names = append(names, mutant.Name)
@@ -41,9 +45,9 @@ func newMutantsCommand() *cobra.Command {
 			var runs errgroup.Group
 			runs.SetLimit(max(parallelCount, 1))
 			for _, mutant := range mutation.Mutants {
-				if len(selected) == 0 || slices.Contains(selected, mutant.Name) {
+				if len(selected) == 0 && (!usesProcesses || len(mutant.Faults) > 0) || slices.Contains(selected, mutant.Name) {
 					runs.Go(func() error {
-						err := detectMutant(command.Context(), mutant)
+						err := detectMutant(command.Context(), mutant, usesProcesses)
 						if err != nil {
 							fmt.Printf("NOT DETECTED %s: %v\n", mutant.Name, err)
 						}
@@ -55,35 +59,76 @@ func newMutantsCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&parallelCount, "parallel", 1, "number of clusters at a time")
+	command.Flags().BoolVar(&usesProcesses, "processes", false, "use clusters of real processes, not the simulation; skips the mutants that need its event faults")
 	return command
 }
 
-func detectMutant(ctx context.Context, mutant mutation.Mutant) error {
+// mutantRun runs one cluster with a mutant. runNumber starts at 1.
+type mutantRun func(ctx context.Context, runNumber int) ([]history.Violation, error)
+
+func detectMutant(ctx context.Context, mutant mutation.Mutant, usesProcesses bool) error {
 	directory, err := os.MkdirTemp("", "mobula-mutant-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	config := soak.Config{Binary: filepath.Join(directory, "mobula"), Faults: mutant.Faults, GroupCount: 4, RecoveryTimeout: mutantRecoveryTimeout, Log: io.Discard}
-	config.IsVersioned = slices.Contains(mutant.Checks, history.CheckVersions)
-	if err := mutation.BuildBinary(config.Binary, mutant.Edits...); err != nil {
+	prepare, maxRunCount := prepareSimulation, maxSimulatedRunCount
+	if usesProcesses {
+		prepare, maxRunCount = prepareProcesses, maxProcessRunCount
+	}
+	run, err := prepare(mutant, directory)
+	if err != nil {
 		return err
 	}
 	var others []history.Check
-	for runNumber := 1; runNumber <= maxRunsPerMutant; runNumber++ {
-		config.Seed, config.FaultCount, config.Directory = uint64(runNumber), runNumber*faultsPerRun, filepath.Join(directory, fmt.Sprint(runNumber))
-		h, err := soak.Run(ctx, config)
+	for runNumber := 1; runNumber <= maxRunCount; runNumber++ {
+		violations, err := run(ctx, runNumber)
 		if err != nil {
 			return err
 		}
-		for _, violation := range h.FindViolations(history.Options{WithJobs: true}) {
+		for _, violation := range violations {
 			if slices.Contains(mutant.Checks, violation.Check) {
-				fmt.Printf("DETECTED %s in run %d, by %s: %s\n", mutant.Name, runNumber, violation.Check, violation.Detail)
+				fmt.Printf("DETECTED %s in run %d, by %s: %.200s\n", mutant.Name, runNumber, violation.Check, strings.Join(strings.Fields(violation.Detail), " "))
 				return nil
 			}
 			others = append(others, violation.Check)
 		}
 	}
 	slices.Sort(others)
-	return fmt.Errorf("none of %q failed in %d runs; other failed checks: %q", mutant.Checks, maxRunsPerMutant, slices.Compact(others))
+	return fmt.Errorf("none of %q failed in %d runs; other failed checks: %q", mutant.Checks, maxRunCount, slices.Compact(others))
+}
+
+func prepareProcesses(mutant mutation.Mutant, directory string) (mutantRun, error) {
+	if len(mutant.Faults) == 0 {
+		return nil, errors.New("only the simulation has its faults")
+	}
+	config := soak.Config{Binary: filepath.Join(directory, "mobula"), Faults: mutant.Faults, GroupCount: 4, RecoveryTimeout: mutantRecoveryTimeout, Log: io.Discard}
+	config.IsVersioned = slices.Contains(mutant.Checks, history.CheckVersions)
+	return func(ctx context.Context, runNumber int) ([]history.Violation, error) {
+		config.Seed, config.FaultCount, config.Directory = uint64(runNumber), runNumber*faultsPerRun, filepath.Join(directory, fmt.Sprint(runNumber))
+		h, err := soak.Run(ctx, config)
+		if err != nil {
+			return nil, err
+		}
+		return h.FindViolations(history.Options{WithJobs: true}), nil
+	}, mutation.BuildBinary(config.Binary, mutant.Edits...)
+}
+
+func prepareSimulation(mutant mutation.Mutant, directory string) (mutantRun, error) {
+	faults := mutant.EventFaults
+	if len(faults) == 0 {
+		faults = mutant.Faults
+	}
+	s := simulator{directory, []string{"-faults", strings.Join(faults, ","), "-fault-count", "8", "-recovery-timeout", mutantRecoveryTimeout.String()}}
+	return func(ctx context.Context, runNumber int) ([]history.Violation, error) {
+		seed := uint64(runNumber)
+		if slices.Contains(mutant.Checks, history.CheckVersions) {
+			seed *= simulation.VersionedSeedInterval
+		}
+		results, _, err := s.runSeeds(ctx, seed, 1)
+		if err != nil {
+			return nil, err
+		}
+		return results[0].Violations, nil
+	}, mutation.BuildSimulation(s.getBinaryPath(), mutant.Edits...)
 }

@@ -68,7 +68,7 @@ func newRecordCommand() *cobra.Command {
 			fmt.Printf("recording for %v from Unix time %d\n", duration, time.Now().Unix())
 			ctx, cancel := context.WithCancel(context.Background())
 			defer cancel()
-			workload := recorder.StartWorkload(ctx, groupCount, withJobs)
+			workload := recorder.StartWorkload(ctx, history.WorkloadConfig{GroupCount: groupCount, WithJobs: withJobs})
 			wait.Pause(command.Context(), duration)
 			time.AfterFunc(settleTimeout, cancel)
 			workload.Stop()
