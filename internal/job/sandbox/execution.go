@@ -18,6 +18,8 @@ const (
 	maxOutputDelay       = 200 * time.Millisecond
 	// A task that may have to run again holds its stdout back, and is rerun if that reaches maxProvisionalOutputBytes.
 	maxProvisionalOutputBytes = 1 << 20
+	// maxSequentialDuration bounds an execution with isSequential.
+	maxSequentialDuration = time.Second
 )
 
 // execution is one task in the runner. An error ends the runner, so error paths release nothing.
@@ -25,9 +27,8 @@ type execution struct {
 	*runner
 	request   *sandboxpb.Request
 	variables shell.Variables
-	// stdin is -1 until a stage needs it. isStdinConsumed means that the runner's own stage has read all of it.
-	stdin           int
-	isStdinConsumed bool
+	// stdin is the pipe that the node has sent, or -1.
+	stdin int
 	// shellDescriptors are the standard descriptors of request.Shell.
 	shellDescriptors []int
 
@@ -43,7 +44,11 @@ type execution struct {
 	hasNewProcesses bool
 	// isProvisional is set if the command is interpreted, or a stage is persistent.
 	isProvisional, isInterpreted bool
-	// needsRerun voids a provisional execution. The rerun takes neither shortcut.
+	// isSequential is set once a process has had to end before a later stage of its pipeline could start.
+	isSequential bool
+	// hasOpenPipes is set once the task has needed stdoutPipe and stderrPipe.
+	hasOpenPipes bool
+	// needsRerun voids a provisional execution. The rerun takes no shortcut.
 	needsRerun, isRerun bool
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
@@ -56,15 +61,15 @@ func newExecution(r *runner, request *sandboxpb.Request) *execution {
 	if len(request.InputName) > 0 {
 		variables.InputFile = inputPath + "/" + string(request.InputName)
 	}
+	if len(request.Files) > 0 {
+		variables.InputData = request.Files[0].Data
+	}
 	return &execution{runner: r, request: request, variables: variables, stdin: -1, pidfd: -1, feeder: pipeFeeder{pipe: -1}}
 }
 
 func (e *execution) run() (*sandboxpb.Reply, error) {
 	e.stdout, e.stderr = e.stdout[:0], e.stderr[:0]
 	e.hasSmallInput, e.watchdog = len(e.request.Files) > 0 && e.stdin < 0, newWatchdog(e.runner)
-	if err := e.openPipes(); err != nil {
-		return nil, err
-	}
 	if err := e.runCommand(); err != nil {
 		return nil, err
 	}
@@ -72,18 +77,18 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.hasNewProcesses && len(e.pool.stages) > 0 {
 		signalAll(unix.SIGCONT) // The task may have stopped an idle process.
 	}
-	if err := e.drainPipes(); err != nil {
-		return nil, err
+	if e.hasOpenPipes {
+		e.releasePipes()
 	}
 
 	e.clearLog()
 	var failure *sandboxpb.Failure
-	if !e.isInterpreted {
+	if !e.isInterpreted && !e.needsRerun {
 		failure = e.classifyStages()
 	}
 	var left leftovers
 	// A persistent process can create nothing, but it can write to a file of Init.
-	if e.hasNewProcesses || e.workspace.isOverlay {
+	if e.hasNewProcesses || e.workspace.isOverlay && e.hasOpenPipes {
 		var err error
 		if left, err = e.workspace.reset(e.request.IsInit); err != nil {
 			return nil, fmt.Errorf("reset the task's directories: %w", err)
@@ -92,14 +97,20 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 			e.limitFailure = newDiskFailure(e.setup.DiskLimitBytes)
 		}
 	}
-	if isOutOfMemory, err := e.hasNewOOMKills(); err != nil {
-		return nil, err
-	} else if isOutOfMemory {
-		e.limitFailure = newMemoryFailure(e.setup.MemoryLimitBytes)
+	if e.hasOpenPipes {
+		if isOutOfMemory, err := e.hasNewOOMKills(); err != nil {
+			return nil, err
+		} else if isOutOfMemory {
+			e.limitFailure = newMemoryFailure(e.setup.MemoryLimitBytes)
+		}
+		e.programCPUTime = getCPUTime(unix.RUSAGE_CHILDREN) + e.pool.getCPUTime()
 	}
 	if e.limitFailure != nil {
 		failure = e.limitFailure
 	} else if e.needsRerun {
+		if e.isSequential {
+			e.planner.current.sequencing.backOff()
+		}
 		if left.hasOutputFiles {
 			if err := runPrivileged(e.workspace.output.clean); err != nil {
 				return nil, err
@@ -116,7 +127,7 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	}
 	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
 	reply.RunnerCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF))
-	reply.ProgramCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_CHILDREN) + e.pool.getCPUTime())
+	reply.ProgramCpuNanoseconds = int64(e.programCPUTime)
 	if failure != nil {
 		failure.Stderr, reply.Stderr = reply.Stderr, nil
 	}
@@ -150,7 +161,10 @@ func getShellStatus(status unix.WaitStatus, executeError unix.Errno) int {
 
 func (e *execution) enforceLimits() (err error) {
 	failure, err := e.watchdog.check()
-	if e.limitFailure == nil {
+	// Stages that run one after another may wait, or work on, where concurrent ones would have ended.
+	if e.isSequential && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
+		e.needsRerun = true
+	} else if e.limitFailure == nil {
 		e.limitFailure = failure
 	}
 	// A stage that failed in a subshell does not end the main shell, and a stage may wait forever for a persistent one that was killed.

@@ -16,6 +16,8 @@ type inputStore struct {
 	// root and memory are writable views of inputRootPath and its memoryInputName.
 	root, memory int
 	selected     string
+	// isPresented is set from present to withdraw. A task that needs no process and opens no file never sets it.
+	isPresented bool
 	// The last task's input stays open and linked, since rewriting its inode and pages costs less than creating them. reusedName is "" without one.
 	reusedFile int
 	reusedName string
@@ -32,6 +34,10 @@ func (s *inputStore) open() (err error) {
 
 // present writes the input before its sidecars, so no index is older than its data.
 func (s *inputStore) present(request *sandboxpb.Request) error {
+	if s.isPresented {
+		return nil
+	}
+	s.isPresented = true
 	if err := s.replaceInput(request.Files); err != nil {
 		return err
 	}
@@ -99,6 +105,10 @@ func writeContent(descriptor int, data []byte) error {
 }
 
 func (s *inputStore) withdraw(request *sandboxpb.Request) error {
+	if !s.isPresented {
+		return nil
+	}
+	s.isPresented = false
 	if s.selected == diskInputName {
 		return runPrivileged(func() error { return unix.Unmount(diskInputPath, unix.MNT_DETACH) })
 	}

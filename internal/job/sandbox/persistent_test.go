@@ -74,19 +74,19 @@ func (s testSandbox) warmUp(command, program string) {
 func TestPersistentProcessesEqualNewOnes(t *testing.T) {
 	runInBothModes(t, func(f *fixture) {
 		for command, program := range map[string]string{
-			"grep -c GATTACA": "grep",
+			"grep -c GAT.ACA": "grep",
 			`grep -H AAAAA "$MOBULA_INPUT_FILE" missing`: "grep",
 			"wc":                                  "wc",
 			"cat | wc":                            "wc",
-			"cut -c1-3 | sort | uniq -c":          "sort",
+			"cut -c3,1 | sort -k1 | uniq -c":      "sort",
 			"tr A a | sed -n 's/aa/b/p' | md5sum": "sed",
 			"gzip -n | gzip -cd | tail -3":        "gzip",
 			"printenv MOBULA_INPUT MOBULA_INPUT_FILE LC_ALL _ SHLVL": "printenv",
-			"grep . | head -1":                          "head",
+			"grep . | head -qn1":                        "head",
 			"sort 2>&1 >/dev/null -c":                   "sort",
-			"sort -o sorted | sort - /dev/null | wc -c": "wc",
+			"sort -o sorted | sort - /dev/null | wc -m": "wc",
 			`awk '/^AAA/ {exit 3} {seen[$0]++} END {print NR, length(seen), ENVIRON["MOBULA_INPUT"]; print "note" > "/dev/stderr"}'`: "awk",
-			`awk '/^AC/ {system("echo child"); print > "file"} {print}' | wc -c`:                                                     "wc",
+			`awk '/^AC/ {system("echo child"); print > "file"} {print}' | wc -m`:                                                     "wc",
 		} {
 			s := f.newPersistentSandbox(Spec{})
 			s.warmUp(command, program)
@@ -125,7 +125,7 @@ func TestPersistentProcessSeesTheCurrentWorkspace(t *testing.T) {
 		s.requireOutput("cat shared", "original\n")
 		s.requireOutput("cp /etc/hosts new; cat new shared", generatedFiles["/etc/hosts"]+"original\n")
 	}
-	s.warmUp("wc -c", "wc")
+	s.warmUp("wc -m", "wc")
 	s.requireOutput("ipcmk -M 4096 >/dev/null", "")
 	require.Empty(t, s.listPersistentPrograms())
 }
@@ -188,16 +188,16 @@ func TestLimitsApplyToPersistentProcesses(t *testing.T) {
 func TestOtherTasksCanKillAndOutlastPersistentProcesses(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newPersistentSandbox(Spec{})
-	s.warmUp("wc -c", "wc")
+	s.warmUp("wc -m", "wc")
 	s.requireOutput("setsid -f sh -c 'sleep 0.1; echo late'", "late\n")
-	s.requireOutput("wc -c", "0\n")
+	s.requireOutput("wc -m", "0\n")
 	s.requireOutput("kill -STOP -1", "")
-	s.requireOutput("wc -c", "0\n")
+	s.requireOutput("wc -m", "0\n")
 	s.requireOutput("kill -KILL -1", "")
-	s.requireOutput("wc -c", "0\n")
-	s.warmUp("wc -c", "wc")
+	s.requireOutput("wc -m", "0\n")
+	s.warmUp("wc -m", "wc")
 	time.Sleep(2 * maxCheckInterval) // The runner stops idle processes, and must continue them.
-	s.requireOutput("wc -c", "0\n")
+	s.requireOutput("wc -m", "0\n")
 }
 
 func TestTaskCannotTrace(t *testing.T) {
@@ -235,9 +235,9 @@ func TestPersistentProcessChecksEachTasksArguments(t *testing.T) {
 func TestUnknownProgramIsNeverPersistent(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newPersistentSandbox(Spec{})
-	s.warmUp("factor 6 | wc -l", "wc")
+	s.warmUp("factor 6 | wc -m", "wc")
 	for range 4 {
-		s.requireOutput("factor 6 | wc -l", "1\n")
+		s.requireOutput("factor 6 | wc -m", "7\n")
 	}
 	require.NotContains(t, s.listPersistentPrograms(), "factor")
 }

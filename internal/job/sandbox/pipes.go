@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,18 @@ func readPipe(pipe int, buffer []byte) []byte {
 
 func newIovec(buffer []byte) unix.Iovec {
 	return unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}
+}
+
+// prepareProcesses provides what only a task with a process needs.
+func (e *execution) prepareProcesses() error {
+	if e.hasOpenPipes {
+		return nil
+	}
+	e.hasOpenPipes = true
+	if err := e.inputs.present(e.request); err != nil {
+		return fmt.Errorf("present input: %w", err)
+	}
+	return e.openPipes()
 }
 
 // openPipes reuses the pipes of a task that ran only in persistent processes, which can change nothing but their flags.
@@ -71,8 +84,49 @@ func (e *execution) drainPipes() (err error) {
 	}
 	for e.readStderr() {
 	}
+	return err
+}
+
+// releasePipes follows the task's last drainPipes.
+func (e *execution) releasePipes() {
 	if e.hasPipes = e.isProvisional && !e.hasNewProcesses; !e.hasPipes {
 		closeAll(e.stdoutPipe[0], e.stdoutPipe[1], e.stderrPipe[0], e.stderrPipe[1])
 	}
+}
+
+// pipeFeeder writes data that is in memory to a process. The pipe refers to the pages of data, so those must not change while it is open.
+type pipeFeeder struct {
+	// pipe is -1 unless data is left.
+	pipe int
+	data []byte
+}
+
+func (f *pipeFeeder) start(pipe int, data []byte) error {
+	const defaultPipeBytes = 64 << 10
+	if size := len(data) + int(pageBytes); size > defaultPipeBytes {
+		_, _ = unix.FcntlInt(uintptr(pipe), unix.F_SETPIPE_SZ, min(size, streamBufferBytes))
+	}
+	f.pipe, f.data = pipe, data
+	return f.feed()
+}
+
+// feed writes what fits. The runner holds the pipe's read end too, so the pipe never breaks.
+func (f *pipeFeeder) feed() (err error) {
+	if len(f.data) > 0 {
+		var count int
+		count, err = unix.Vmsplice(f.pipe, []unix.Iovec{newIovec(f.data)}, unix.SPLICE_F_NONBLOCK)
+		f.data = f.data[max(count, 0):]
+	}
+	if len(f.data) == 0 {
+		f.close()
+	}
+	if errors.Is(err, unix.EAGAIN) {
+		return nil
+	}
 	return err
+}
+
+func (f *pipeFeeder) close() {
+	closeAll(f.pipe)
+	f.pipe = -1
 }

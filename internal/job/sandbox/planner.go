@@ -10,8 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/mobula-store/mobula/internal/job/sandbox/filter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
@@ -39,6 +38,8 @@ type planner struct {
 	current     *plan
 	// needsBash is set if the environment changes what bash does with a simple pipeline.
 	needsBash bool
+	// changesFilters is set if it changes what a filter's program does.
+	changesFilters bool
 }
 
 // plan is what does not change between the tasks of one command.
@@ -46,9 +47,20 @@ type plan struct {
 	command *shell.Command
 	// executables is filled by program name as tasks need them. A nil one needs bash.
 	executables map[string]*executable
-	// histories is indexed by shell.Stage.Offset.
-	histories      map[int]*persistentStage
-	interpretation shortcutPolicy
+	histories   map[stageKey]*stageHistory
+	// sequencing decides whether a filter may follow processes, which must then end before it starts.
+	interpretation, sequencing shortcutPolicy
+}
+
+type stageKey struct {
+	offset int
+	name   string
+}
+
+// stageHistory is what the runner keeps of one stage of a command.
+type stageHistory struct {
+	persistentStage
+	filterCache
 }
 
 type executable struct {
@@ -56,17 +68,22 @@ type executable struct {
 	// If wrapper is set, path is a script that executes target.
 	wrapper *shell.Wrapper
 	target  string
-	// builtin identifies target, or else path.
-	builtin builtinKind
+	// filterName identifies target, or else path. See identifyFilter.
+	filterName string
 }
 
-// stage is one process to start.
+// stage is one program to run.
 type stage struct {
 	// name is the program as the user wrote it, or empty for bash.
-	name    string
+	name string
+	// program has no environment until a process needs it.
 	program program
-	streams [3]shell.Stream
-	builtin builtinKind
+	// assignments override the task's environment.
+	assignments []string
+	channels    shell.Channels
+	// filter is nil unless the runner may compute the stage. operand is then the argument that names the task's input, if there is one.
+	filter  filter.Filter
+	operand string
 	// history is nil for bash.
 	history *persistentStage
 }
@@ -98,6 +115,7 @@ func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error 
 			p.searchPath = value
 		}
 		p.needsBash = p.needsBash || shell.AffectsBash(assignment)
+		p.changesFilters = p.changesFilters || changesFilters(assignment)
 	}
 	return nil
 }
@@ -131,7 +149,7 @@ func (p *planner) setCommand(text string) error {
 	if len(p.plans) == maxCachedCommands {
 		clear(p.plans)
 	}
-	p.current = &plan{command: command, executables: map[string]*executable{}, histories: map[int]*persistentStage{}}
+	p.current = &plan{command: command, executables: map[string]*executable{}, histories: map[stageKey]*stageHistory{}}
 	p.plans[text] = p.current
 	return nil
 }
@@ -151,20 +169,13 @@ func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
 }
 
 // planBash returns the only stage of a command that runs in bash.
-func (p *planner) planBash(variables shell.Variables) stage {
-	return stage{
-		program: program{path: p.bashPath, arguments: p.current.command.BashArguments(), environment: append(p.buildEnvironment(variables), nil)},
-		streams: [3]shell.Stream{shell.StageStdin, shell.StageStdout, shell.StageStderr},
-	}
+func (p *planner) planBash(standard shell.Channels) stage {
+	return stage{program: program{path: p.bashPath, arguments: p.current.command.BashArguments()}, channels: standard}
 }
 
 // planStages returns nil if pipeline is, or if one of its programs needs bash.
-func (p *planner) planStages(pipeline []shell.Stage, variables shell.Variables) (stages []stage) {
-	environment := slices.Clip(p.buildEnvironment(variables))
+func (p *planner) planStages(pipeline []shell.Stage, inputFile string) (stages []stage) {
 	for _, expanded := range pipeline {
-		if p.current.histories[expanded.Offset] == nil {
-			p.current.histories[expanded.Offset] = &persistentStage{}
-		}
 		name := expanded.Arguments[0]
 		found, isCached := p.current.executables[name]
 		if !isCached {
@@ -174,27 +185,36 @@ func (p *planner) planStages(pipeline []shell.Stage, variables shell.Variables) 
 		if found == nil {
 			return nil
 		}
-		call, builtin := program{path: found.path, arguments: expanded.Arguments}, found.builtin
+		history := p.current.histories[stageKey{expanded.Offset, name}]
+		if history == nil {
+			history = &stageHistory{}
+			p.current.histories[stageKey{expanded.Offset, name}] = history
+		}
+		planned := stage{name: name, program: program{path: found.path, arguments: expanded.Arguments}, channels: expanded.Channels, history: &history.persistentStage}
+		filterName := found.filterName
 		if found.wrapper != nil {
 			if arguments := found.wrapper.Unwrap(expanded.Arguments); arguments != nil {
-				call = program{path: found.target, arguments: arguments}
+				planned.program = program{path: found.target, arguments: arguments}
 			} else {
-				builtin = noBuiltin
+				filterName = ""
 			}
 		}
-		// These two are what bash adds.
-		call.environment = appendStrings(applyAssignments(environment, expanded.Assignments), "SHLVL=1", "_="+found.path)
-		call.environment = append(call.environment, nil)
-		stages = append(stages, stage{name: name, program: call, streams: expanded.Streams, builtin: builtin, history: p.current.histories[expanded.Offset]})
+		if filterName != "" && !p.changesFilters && !slices.ContainsFunc(expanded.Assignments, changesFilters) {
+			planned.filter, planned.operand = history.getFilter(filterName, planned.program.arguments[1:], inputFile)
+		}
+		// The last two are what bash adds.
+		planned.assignments = append(slices.Clip(expanded.Assignments), "SHLVL=1", "_="+found.path)
+		stages = append(stages, planned)
 	}
 	return stages
 }
 
 func applyAssignments(environment []*byte, assignments []string) []*byte {
+	environment = slices.Clone(environment)
 	for _, assignment := range assignments {
 		prefix := assignment[:strings.IndexByte(assignment, '=')+1]
-		environment = slices.DeleteFunc(slices.Clone(environment), func(entry *byte) bool {
-			return strings.HasPrefix(unix.BytePtrToString(entry), prefix)
+		environment = slices.DeleteFunc(environment, func(entry *byte) bool {
+			return strings.HasPrefix(viewCString(entry), prefix)
 		})
 		environment = appendStrings(environment, assignment)
 	}
@@ -210,7 +230,7 @@ func (p *planner) findExecutable(name string) *executable {
 	}
 	header := readHeader(path)
 	if strings.HasPrefix(header, elfMagic) {
-		return &executable{path: path, builtin: identifyBuiltin(path)}
+		return &executable{path: path, filterName: identifyFilter(path)}
 	}
 	interpreter, isScript := strings.CutPrefix(header, "#!")
 	interpreter, _, _ = strings.Cut(strings.TrimLeft(interpreter, " "), "\n")
@@ -221,7 +241,7 @@ func (p *planner) findExecutable(name string) *executable {
 	found := &executable{path: path}
 	if wrapper := shell.ParseWrapper(header); wrapper != nil && len(header) < maxWrapperBytes && !strings.Contains(wrapper.Prefix[0], "/") {
 		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(target), elfMagic) {
-			found.wrapper, found.target, found.builtin = wrapper, target, identifyBuiltin(target)
+			found.wrapper, found.target, found.filterName = wrapper, target, identifyFilter(target)
 		}
 	}
 	return found

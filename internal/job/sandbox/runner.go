@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // The runner's standard descriptors are sockets to the node.
@@ -38,7 +38,10 @@ type runner struct {
 	inputs    inputStore
 	workspace workspace
 	pool      persistentPool
-	decoder   gunzip.Decoder
+	// links hold, in turn, what the runner passes from one stage to the next.
+	links [2]shell.Channel
+	// programCPUTime is that of all processes but the runner, as of the last task that ran one.
+	programCPUTime time.Duration
 	// lastCheck is when a watchdog last looked at the sandbox's processes.
 	lastCheck time.Time
 	// stdout and stderr are reused by each task.
@@ -128,9 +131,6 @@ func (r *runner) serveRequest() error {
 		if err := r.planner.setCommand(string(request.Command)); err != nil {
 			return err
 		}
-	}
-	if err := r.inputs.present(request); err != nil {
-		return fmt.Errorf("present input: %w", err)
 	}
 	task := newExecution(r, request)
 	if request.Shell != nil {

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -58,10 +56,10 @@ type interpreterHost struct {
 }
 
 // interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
-func (e *execution) interpretCommand() error {
+func (e *execution) interpretCommand(standard shell.Channels) error {
 	plan, host := e.planner.current, &interpreterHost{execution: e}
 	e.isProvisional, e.isInterpreted = true, true
-	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, host) {
+	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, standard, host) {
 		e.needsRerun = true
 		plan.interpretation.backOff()
 	}
@@ -79,17 +77,11 @@ func (h *interpreterHost) RunPipeline(pipeline []shell.Stage, isStrict bool) (st
 			return nil, false
 		}
 	}
-	stages := h.planner.planStages(pipeline, h.variables)
+	stages := h.planner.planStages(pipeline, h.variables.InputFile)
 	if stages == nil {
 		return nil, false
 	}
-	h.feeder = pipeFeeder{pipe: -1, keepsPipeSize: isStrict}
-	if h.err = h.runStages(stages); h.err == nil {
-		h.err = h.readStdout()
-	}
-	if h.feeder.isBroken {
-		h.processes[0].status = shell.SignalStatusBase + int(unix.SIGPIPE)
-	}
+	h.err = h.runStages(stages, isStrict)
 	for _, child := range h.processes {
 		statuses = append(statuses, child.status)
 	}

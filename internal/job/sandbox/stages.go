@@ -1,10 +1,7 @@
 package sandbox
 
 import (
-	"cmp"
 	"errors"
-	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -22,119 +19,84 @@ const (
 // runCommand returns when the task has no process left.
 func (e *execution) runCommand() error {
 	if e.request.Shell != nil {
+		if err := e.prepareProcesses(); err != nil {
+			return err
+		}
 		if err := e.startShell(e.variables); err != nil {
 			return err
 		}
 		return e.waitForProcesses()
 	}
+	standard := shell.Channels{e.variables.OpenInput(), {Kind: shell.TaskStdout}, {Kind: shell.TaskStderr}}
+	if e.stdin >= 0 {
+		standard[0] = &shell.Channel{Kind: shell.OpenFile, Descriptor: e.stdin}
+	} else if e.variables.InputFile == "" {
+		standard[0] = &shell.Channel{Kind: shell.NullDevice}
+	}
 	// Init changes the working directory's files, so what is found before it must not be cached.
 	plan, mayAvoidBash := e.planner.current, !e.request.IsInit && !e.planner.needsBash
 	if mayAvoidBash {
-		if stages := e.planner.planStages(plan.command.ExpandPipeline(e.variables), e.variables); stages != nil {
-			return e.runStages(stages)
+		if stages := e.planner.planStages(plan.command.ExpandPipeline(e.variables, standard), e.variables.InputFile); stages != nil {
+			return e.runStages(stages, false)
 		}
 	}
 	if mayAvoidBash && e.allowsShortcuts() && plan.interpretation.isDue() {
-		return e.interpretCommand()
+		return e.interpretCommand(standard)
 	}
-	return e.runStages([]stage{e.planner.planBash(e.variables)})
+	return e.runStages([]stage{e.planner.planBash(standard)}, false)
 }
 
-// allowsShortcuts reports whether the task may use the interpreter and persistent processes. Only a task with a small input is cheap to rerun.
+// allowsShortcuts reports whether the task may use filters, the interpreter and persistent processes. Only a task with a small input is cheap to rerun.
 func (e *execution) allowsShortcuts() bool { return e.hasSmallInput && !e.isRerun }
-
-// runStages runs one pipeline, and sets e.stages and e.processes.
-func (e *execution) runStages(stages []stage) (err error) {
-	e.stages, e.processes = stages, e.processes[:0]
-	builtinOutput, hasBuiltin := e.runBuiltin()
-	for index, stage := range stages {
-		if e.allowsPersistence(stage) && (index > 0 || !hasBuiltin) {
-			e.pool.prepareStage(stage.history, stage.program)
-		}
-	}
-	previous := [2]int{-1, -1}
-	for index, stage := range stages {
-		link := [2]int{-1, -1}
-		if index < len(stages)-1 {
-			if link, err = newPipe(); err != nil {
-				return err
-			}
-		}
-		if index == 0 && hasBuiltin {
-			e.processes, err = append(e.processes, process{}), e.feeder.start(link[1], builtinOutput)
-		} else {
-			err = e.startStage(stage, previous[0], link[1])
-		}
-		if err != nil {
-			return err
-		}
-		previous = link
-	}
-	return e.waitForProcesses()
-}
-
-// openStdin returns the task's stdin, whose offset its pipelines share.
-func (e *execution) openStdin() (_ int, err error) {
-	if e.stdin < 0 {
-		if e.stdin, err = openForReading(cmp.Or(e.variables.InputFile, os.DevNull)); err == nil && e.isStdinConsumed {
-			_, err = unix.Seek(e.stdin, 0, io.SeekEnd)
-		}
-	}
-	return e.stdin, err
-}
-
-// runBuiltin returns the output of the first stage, if the runner can play it.
-func (e *execution) runBuiltin() (output []byte, ok bool) {
-	first := e.stages[0]
-	readsInput := first.streams[0] == shell.StageStdin || first.streams[0] == shell.InputFile
-	if first.builtin == noBuiltin || len(e.stages) == 1 || !e.hasSmallInput || !readsInput || first.streams[1] != shell.StageStdout {
-		return nil, false
-	}
-	readsStdin := first.streams[0] == shell.StageStdin && !slices.Contains(first.program.arguments, e.variables.InputFile)
-	if readsStdin && !e.isStdinUnread() {
-		return nil, false
-	}
-	if output, ok = e.computeBuiltinOutput(first.builtin, first.program, e.variables.InputFile, e.request.Files[0].Data); ok && readsStdin {
-		closeAll(e.stdin)
-		e.stdin, e.isStdinConsumed = -1, true
-	}
-	return output, ok
-}
-
-func (e *execution) isStdinUnread() bool {
-	if e.stdin < 0 {
-		return !e.isStdinConsumed
-	}
-	offset, err := unix.Seek(e.stdin, 0, io.SeekCurrent)
-	return offset == 0 && err == nil
-}
 
 func (e *execution) allowsPersistence(stage stage) bool {
 	return stage.history != nil && e.allowsShortcuts()
 }
 
-// startStage closes input and output, which are the pipes to its neighbors or -1.
-func (e *execution) startStage(stage stage, input, output int) (err error) {
-	// The defaults are indexed by shell.Stream.
-	sources := [...]int{input, e.stdoutPipe[1], e.stderrPipe[1], e.nullDevice, -1}
-	if output >= 0 {
-		sources[shell.StageStdout] = output
-	}
-	if stage.streams[0] == shell.InputFile {
-		sources[shell.InputFile], err = openForReading(e.variables.InputFile)
-	} else if input < 0 {
-		sources[shell.StageStdin], err = e.openStdin()
-	}
-	if err != nil {
+// runProcesses runs adjacent stages together. input and output stand for the stages before and after them.
+func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) error {
+	if err := e.prepareProcesses(); err != nil {
 		return err
 	}
-	defer closeAll(input, output, sources[shell.InputFile])
-	descriptors := [3]int{sources[stage.streams[0]], sources[stage.streams[1]], sources[stage.streams[2]]}
+	connections := stageConnections{execution: e, captureStart: len(e.stdout)}
+	previous := input
+	for index, stage := range stages {
+		next := output
+		var link [2]int
+		if index < len(stages)-1 {
+			var err error
+			if link, err = newPipe(); err != nil {
+				return err
+			}
+			next = &shell.Channel{Kind: shell.OpenFile, Descriptor: link[1]}
+		}
+		descriptors, err := connections.openDescriptors(stage.channels.Resolve(previous, next))
+		if err == nil {
+			err = e.startStage(stage, descriptors, next == output)
+		}
+		if err != nil {
+			return err
+		}
+		if previous != input {
+			closeAll(previous.Descriptor)
+		}
+		if next != output {
+			closeAll(link[1])
+			previous = &shell.Channel{Kind: shell.OpenFile, Descriptor: link[0]}
+		}
+	}
+	if err := e.waitForProcesses(); err != nil {
+		return err
+	}
+	return connections.finish()
+}
+
+func (e *execution) startStage(stage stage, descriptors [3]int, isLast bool) error {
 	if e.allowsPersistence(stage) && e.pool.startStage(stage.history, stage.program, descriptors) {
 		e.processes, e.isProvisional = append(e.processes, process{pid: stage.history.pid, status: -1, persistent: stage.history}), true
 		return nil
 	}
-	child, err := spawnProcess(stage.program, descriptors, spawnOptions{needsPidfd: output < 0})
+	child, err := spawnProcess(stage.program, descriptors, spawnOptions{needsPidfd: isLast})
 	if err == nil {
 		e.processes, e.pidfd, e.hasNewProcesses = append(e.processes, child), int(child.request.pidfd), true
 	}
@@ -157,7 +119,7 @@ func (e *execution) getAwaitedDescriptor() (descriptor int, err error) {
 	return -1, nil
 }
 
-// waitForProcesses returns when the task has no process left.
+// waitForProcesses returns when the task has no process left, and their output has been read.
 func (e *execution) waitForProcesses() error {
 	defer e.feeder.close()
 	defer e.watchdog.resumeProcesses()
@@ -168,7 +130,7 @@ func (e *execution) waitForProcesses() error {
 			return err
 		}
 		timeout := time.Until(e.watchdog.nextCheck)
-		if awaited < 0 && e.isInterpreted {
+		if awaited < 0 && (e.isInterpreted || e.isSequential) {
 			e.abortForRerun() // Bash would go on to the next statement beside the orphans.
 		}
 		if awaited < 0 {
@@ -188,8 +150,11 @@ func (e *execution) waitForProcesses() error {
 		if isCheckDue && err == nil && (!isEmpty || e.isProvisional) {
 			err = e.enforceLimits()
 		}
-		if isEmpty || err != nil {
+		if err != nil {
 			return err
+		}
+		if isEmpty {
+			return e.drainPipes()
 		}
 	}
 }

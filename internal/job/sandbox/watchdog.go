@@ -45,7 +45,7 @@ func newWatchdog(r *runner) watchdog {
 	now := time.Now()
 	w := watchdog{runner: r, start: now, lastCheck: now, minInterval: maxCheckInterval}
 	if r.oomFile < 0 {
-		w.cpuTime, w.minInterval = getCPUTime(unix.RUSAGE_CHILDREN)+r.pool.getCPUTime(), minCheckInterval
+		w.cpuTime, w.minInterval = r.programCPUTime, minCheckInterval
 	}
 	w.nextCheck = now.Add(min(w.minInterval, time.Duration(r.setup.TimeoutNanoseconds)))
 	// Persistent processes outlive short tasks, so the interval runs on from one task to the next.

@@ -20,44 +20,57 @@ type Variables struct {
 	InputFile, Input, JobID string
 	// HasInputTree is set if $MOBULA_INPUT_DIR is.
 	HasInputTree bool
+	// InputData is the content of InputFile, if that is in memory.
+	InputData []byte
 }
 
-// Stream says where one of a stage's standard descriptors points.
-type Stream int
+// stream says where one of a stage's standard descriptors points.
+type stream int
 
 // The first three are the descriptors 0 to 2 that the stage would have without redirections.
 const (
-	StageStdin Stream = iota
-	StageStdout
-	StageStderr
-	NullDevice
-	// InputFile is $MOBULA_INPUT_FILE, opened again.
-	InputFile
+	stageStdin stream = iota
+	stageStdout
+	stageStderr
+	nullStream
+	// inputStream is $MOBULA_INPUT_FILE, opened again.
+	inputStream
 )
 
-// Stage is one program of a simple pipeline.
+// Stage is one program of a pipeline.
 type Stage struct {
 	// Offset is the stage's position in the command, which identifies it.
 	Offset int
-	// Arguments starts with the program, which is the same for all values of the variables.
+	// Arguments starts with the program.
 	Arguments []string
 	// Assignments are NAME=VALUE pairs that override the environment.
 	Assignments []string
-	// Streams is indexed by descriptor.
-	Streams [3]Stream
+	Channels    Channels
 }
 
 type stageTemplate struct {
 	offset      int
 	words       []word
 	assignments []string
-	streams     [3]Stream
+	streams     [3]stream
 	// hasExpansion is set if a word has a wordPart.expansion, and hasSubstitution if one runs a command.
 	hasExpansion, hasSubstitution bool
 }
 
-func (t *stageTemplate) newStage(arguments []string) Stage {
-	return Stage{Offset: t.offset, Arguments: arguments, Assignments: t.assignments, Streams: t.streams}
+// newStage returns the stage with this index in a pipeline of stageCount stages that has the standard channels.
+func (t *stageTemplate) newStage(arguments []string, standard Channels, index, stageCount int, variables Variables) Stage {
+	stage, inherited := Stage{Offset: t.offset, Arguments: arguments, Assignments: t.assignments}, standard.connectStage(index, stageCount)
+	for descriptor, source := range t.streams {
+		switch source {
+		case nullStream:
+			stage.Channels[descriptor] = &Channel{Kind: NullDevice}
+		case inputStream:
+			stage.Channels[descriptor] = variables.OpenInput()
+		default:
+			stage.Channels[descriptor] = inherited[source]
+		}
+	}
+	return stage
 }
 
 // word is the concatenation of its parts.
@@ -91,13 +104,13 @@ var (
 const taskVariables = InputFileVariable + "|" + InputVariable + "|" + JobIDVariable
 
 // ExpandPipeline returns the stages to execute directly, or nil if the command needs bash for these values.
-func (c *Command) ExpandPipeline(variables Variables) []Stage {
+func (c *Command) ExpandPipeline(variables Variables, standard Channels) []Stage {
 	if c.pipeline == nil {
 		return nil
 	}
 	stages := make([]Stage, len(c.pipeline))
 	for index, template := range c.pipeline {
-		if template.streams[0] == InputFile && !isSingleField(variables.InputFile) {
+		if template.streams[0] == inputStream && !isSingleField(variables.InputFile) {
 			return nil
 		}
 		arguments := make([]string, len(template.words))
@@ -107,7 +120,7 @@ func (c *Command) ExpandPipeline(variables Variables) []Stage {
 				return nil
 			}
 		}
-		stages[index] = template.newStage(arguments)
+		stages[index] = template.newStage(arguments, standard, index, len(stages), variables)
 	}
 	return stages
 }
@@ -203,7 +216,7 @@ func compileStage(source string, stage *syntax.Stmt) (template stageTemplate, ok
 		}
 	}
 	template.offset = int(stage.Pos().Offset())
-	template.streams = [3]Stream{StageStdin, StageStdout, StageStderr}
+	template.streams = [3]stream{stageStdin, stageStdout, stageStderr}
 	for _, redirect := range stage.Redirs {
 		if !applyRedirect(source, redirect, &template.streams) {
 			return template, false
@@ -213,22 +226,22 @@ func compileStage(source string, stage *syntax.Stmt) (template stageTemplate, ok
 }
 
 // applyRedirect handles the redirections that cannot fail and create no file.
-func applyRedirect(source string, redirect *syntax.Redirect, streams *[3]Stream) bool {
+func applyRedirect(source string, redirect *syntax.Redirect, streams *[3]stream) bool {
 	operator := redirect.Op.String()
 	if redirect.N != nil {
 		operator = redirect.N.Value + operator
 	}
 	switch operator + strings.Trim(getSource(source, redirect.Word), `"`) {
 	case "<$" + InputFileVariable, "<${" + InputFileVariable + "}":
-		streams[0] = InputFile
+		streams[0] = inputStream
 	case "</dev/null":
-		streams[0] = NullDevice
+		streams[0] = nullStream
 	case ">/dev/null", "1>/dev/null":
-		streams[1] = NullDevice
+		streams[1] = nullStream
 	case "2>/dev/null":
-		streams[2] = NullDevice
+		streams[2] = nullStream
 	case "&>/dev/null":
-		streams[1], streams[2] = NullDevice, NullDevice
+		streams[1], streams[2] = nullStream, nullStream
 	case "2>&1":
 		streams[2] = streams[1]
 	case ">&2", "1>&2":
@@ -296,7 +309,7 @@ func compileParts(source string, parts []syntax.WordPart, isQuoted bool) (compil
 func unescapeUnquoted(text string) (string, bool) {
 	var result strings.Builder
 	for index := 0; index < len(text); index++ {
-		if strings.IndexByte("*?[{~$", text[index]) >= 0 {
+		if strings.IndexByte("*?[{$", text[index]) >= 0 || text[index] == '~' && (index == 0 || text[index-1] == '=' || text[index-1] == ':') {
 			return "", false
 		}
 		if text[index] == '\\' {

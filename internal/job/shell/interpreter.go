@@ -20,7 +20,7 @@ const (
 
 // Host runs the programs of an interpreted command.
 type Host interface {
-	// RunPipeline runs stages to their end on the task's stdin, and appends what they print to the output.
+	// RunPipeline runs stages to their end .
 	// With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
 	RunPipeline(stages []Stage, isStrict bool) (statuses []int, ok bool)
 	// GetOutput returns the buffer of the task's stdout.
@@ -31,11 +31,11 @@ type Host interface {
 // Interpret runs a command without bash, for as long as it uses only lists, groups, if, for, pipelines of programs, variables, $(...),
 // $((...)), echo, printf and test, and no stage fails. If it returns true, the task has succeeded with bash's output.
 // Otherwise the caller must undo what has run, and run bash, so nothing here handles or reports an error.
-func (c *Command) Interpret(variables Variables, host Host) bool {
+func (c *Command) Interpret(variables Variables, standard Channels, host Host) bool {
 	if c.file == nil {
 		return false
 	}
-	i := &interpreter{source: c.source, host: host, variables: variables, assigned: map[string]string{}}
+	i := &interpreter{source: c.source, host: host, channels: standard, variables: variables, assigned: map[string]string{}}
 	i.runList(c.file.Stmts, false)
 	return !i.needsBash
 }
@@ -43,6 +43,7 @@ func (c *Command) Interpret(variables Variables, host Host) bool {
 type interpreter struct {
 	source                        string
 	host                          Host
+	channels                      Channels
 	variables                     Variables
 	assigned                      map[string]string
 	statementCount, expandedBytes int
@@ -142,8 +143,8 @@ func (i *interpreter) runPipeline(statement *syntax.Stmt) int {
 	for index, template := range templates {
 		// A substitution in a later stage would read that stage's pipe.
 		i.require(index == 0 || !template.hasSubstitution)
-		i.require(template.streams[0] != InputFile || isSingleField(i.variables.InputFile))
-		stages[index] = template.newStage(i.expandWords(template.words))
+		i.require(template.streams[0] != inputStream || isSingleField(i.variables.InputFile))
+		stages[index] = template.newStage(i.expandWords(template.words), i.channels, index, len(stages), i.variables)
 	}
 	if i.needsBash {
 		return 0

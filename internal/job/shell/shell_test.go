@@ -28,10 +28,11 @@ func TestValidate(t *testing.T) {
 func TestExpandPipeline(t *testing.T) {
 	command, err := Parse(`TZ=UTC zcat <"$MOBULA_INPUT_FILE" 2>&1 | awk -v "url=${MOBULA_INPUT}" \$1'>2' $MOBULA_JOB_ID 2>&1 >/dev/null`)
 	require.NoError(t, err)
+	standard := Channels{{Kind: OpenFile}, {Kind: TaskStdout}, {Kind: TaskStderr}}
 	require.Equal(t, []Stage{
-		{Arguments: []string{"zcat"}, Assignments: []string{"TZ=UTC"}, Streams: [3]Stream{InputFile, StageStdout, StageStdout}},
-		{Offset: 41, Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Streams: [3]Stream{StageStdin, NullDevice, StageStdout}},
-	}, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", JobID: "job"}))
+		{Arguments: []string{"zcat"}, Assignments: []string{"TZ=UTC"}, Channels: Channels{{Kind: InputFile}, adjacentStage, adjacentStage}},
+		{Offset: 41, Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Channels: Channels{adjacentStage, {Kind: NullDevice}, standard[1]}},
+	}, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", JobID: "job"}, standard))
 }
 
 func TestComplexCommandsNeedBash(t *testing.T) {
@@ -42,7 +43,7 @@ func TestComplexCommandsNeedBash(t *testing.T) {
 	} {
 		command, err := Parse(text)
 		require.NoError(t, err, text)
-		require.Nil(t, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "two words", JobID: "job"}), text)
+		require.Nil(t, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "two words", JobID: "job"}, Channels{}), text)
 	}
 }
 

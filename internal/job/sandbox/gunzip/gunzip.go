@@ -33,22 +33,28 @@ type Decoder struct {
 
 // Decompress accepts one or more intact members with nothing after them, and at most maxSize bytes of output. output is valid until the next call.
 func (d *Decoder) Decompress(input []byte, maxSize int) (output []byte, ok bool) {
-	if len(d.output) != maxSize+outputPaddingBytes {
-		d.output = make([]byte, maxSize+outputPaddingBytes)
+	return d.DecompressInto(d.output, input, maxSize)
+}
+
+// DecompressInto is Decompress with the memory of buffer, if that is large enough.
+func (d *Decoder) DecompressInto(buffer, input []byte, maxSize int) (output []byte, ok bool) {
+	if cap(buffer) < maxSize+outputPaddingBytes {
+		buffer = make([]byte, maxSize+outputPaddingBytes)
 	}
+	d.output = buffer[:maxSize+outputPaddingBytes]
 	d.input = append(append(d.input[:0], input...), make([]byte, inputPaddingBytes)...)
 	d.size = 0
 	for rest := input; ; {
 		if rest, ok = skipHeader(rest); !ok {
-			return nil, false
+			return buffer[:0], false
 		}
 		d.bitReader, d.memberStart = bitReader{input: d.input, position: len(input) - len(rest)}, d.size
 		if !d.inflateBlocks() || d.alignToByte()+trailerBytes > len(input) || d.size > maxSize {
-			return nil, false
+			return buffer[:0], false
 		}
 		trailer, content := input[d.position:], d.output[d.memberStart:d.size]
 		if binary.LittleEndian.Uint32(trailer) != crc32.ChecksumIEEE(content) || binary.LittleEndian.Uint32(trailer[4:]) != uint32(len(content)) {
-			return nil, false
+			return buffer[:0], false
 		}
 		if rest = trailer[trailerBytes:]; len(rest) == 0 {
 			return d.output[:d.size], true

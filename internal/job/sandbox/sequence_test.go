@@ -6,21 +6,23 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/filter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
 )
 
-func TestBuiltinStagesEqualThePrograms(t *testing.T) {
+func TestDecompressionEqualsGzip(t *testing.T) {
 	t.Parallel()
 	text := generateReads(1, 5000)
 	member := compressBytes(text[:6100])
 	withReservedFlag := slices.Clone(member)
 	withReservedFlag[len(gunzip.Magic)] |= 0x40
 	inputs := [][]byte{
-		nil, {'A'}, text, member, compressBytes(text), compressBytes(nil), compressBytes(make([]byte, 2*maxBuiltinOutputBytes)),
+		nil, {'A'}, text, member, compressBytes(text), compressBytes(nil), compressBytes(make([]byte, 2*filter.MaxOutputBytes)),
 		member[:len(member)-1], member[:100], member[:2], withReservedFlag,
 		slices.Concat(member, member), slices.Concat(member, withReservedFlag), slices.Concat(member, []byte("garbage")), slices.Concat(member, make([]byte, 9)),
 		[]byte("PK\x03\x04 is a zip file"), []byte("\x1f\x9d is a compress file"), make([]byte, 100),
@@ -39,9 +41,9 @@ func TestBuiltinStagesEqualThePrograms(t *testing.T) {
 	}
 }
 
-func TestBuiltinStageStartsNoProcess(t *testing.T) {
+func TestFilterStartsNoProcess(t *testing.T) {
 	t.Parallel()
-	if identifyBuiltin(findProgram(systemPathValue, "gzip")) != gzipBuiltin {
+	if identifyFilter(findProgram(systemPathValue, "gzip")) == "" {
 		t.Skip("GNU gzip is not installed")
 	}
 	s := newFixture(t, Config{}).newSandbox(Spec{})
@@ -55,7 +57,7 @@ func TestBuiltinStageStartsNoProcess(t *testing.T) {
 	require.Equal(t, first+1, second)
 }
 
-func TestToolDirectoryOverridesBuiltinStage(t *testing.T) {
+func TestToolDirectoryOverridesFilter(t *testing.T) {
 	t.Parallel()
 	directory, err := os.MkdirTemp("", "tools")
 	require.NoError(t, err)
@@ -65,4 +67,35 @@ func TestToolDirectoryOverridesBuiltinStage(t *testing.T) {
 	require.NoError(t, errors.Join(os.Chmod(directory, 0o755), os.Mkdir(directory+"/bin", 0o755), os.WriteFile(filepath.Join(directory, "bin", "cat"), program, 0o755)))
 	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
 	s.requireTaskOutput(newTask("cat | xargs", []byte("text\n")), "1 1 5\n")
+}
+
+func TestSequencesEqualConcurrentStages(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	// The large text is several times a pipe's capacity, so a reader that stops early always causes a SIGPIPE.
+	small, large := generateReads(1, 100), generateReads(2, 12_000)
+	for _, command := range []string{
+		"cut -c1-2 | sort | uniq -c | sort -nr | head -3", "sed s/A/a/ | grep -c a", "sed s/A/a/ | tr -d C | sed 1d | md5sum -",
+		`sed 'p;p' | wc -l`, `tr A '\000' | sed 1d | grep -c C`, "sed 1d | wc -l </dev/null", "sed 1d missing - 2>&1 | sort", "grep X >&2 | wc -c", "head -1 >&2",
+		`grep -c AAAA "$MOBULA_INPUT_FILE" | wc -c "$MOBULA_INPUT_FILE"`, "LC_ALL=C.UTF-8 grep -c AAAA",
+		"awk '{print} END {exit 3}' | head -1", "awk '{print} END {exit 3}' | cut -c2- | sed 1q", `awk 'BEGIN {while (1) print "y"}' | head -1`,
+	} {
+		s := f.newSandbox(Spec{})
+		for _, input := range [][]byte{large, large, large, nil, large, small, small} {
+			// With a small input, the SIGPIPE is a race.
+			if len(input) == len(large) || !strings.HasPrefix(command, "awk") {
+				s.requireSameAsNewProcesses(command, "input", input)
+			}
+		}
+		s.Close()
+	}
+}
+
+func TestWriterThatOnlySIGPIPEEndsIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newPersistentSandbox(Spec{})
+	s.requirePrograms("perl")
+	const command = `perl -e '$| = 1; $isEndless = <STDIN> eq "endless"; do { print "a\n"; $count++ for 1..1e5 } while $isEndless' | head -1`
+	s.warmUp(command, "perl")
+	s.requireTaskOutput(newTask(command, []byte("endless")), "a\n")
 }

@@ -1,0 +1,127 @@
+package sandbox
+
+import (
+	"io"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+// stageConnections gives descriptors to a group of processes, and then updates the channels behind them.
+type stageConnections struct {
+	*execution
+	readers []channelReader
+	// capture is the buffer that receives what the group writes to stdoutPipe, which is e.stdout from captureStart on.
+	capture      *shell.Channel
+	captureStart int
+	// writesStdout is set if the group writes the task's own stdout.
+	writesStdout bool
+}
+
+// channelReader is an open input file, or the read end of a pipe that e.feeder fills from a buffer.
+type channelReader struct {
+	channel    *shell.Channel
+	descriptor int
+}
+
+func (c *stageConnections) openDescriptors(channels shell.Channels) (descriptors [3]int, err error) {
+	for index, channel := range channels {
+		switch channel.Kind {
+		case shell.NullDevice:
+			descriptors[index] = c.nullDevice
+		case shell.OpenFile:
+			descriptors[index] = channel.Descriptor
+		case shell.TaskStderr:
+			descriptors[index] = c.stderrPipe[1]
+		case shell.TaskStdout:
+			descriptors[index], c.writesStdout = c.stdoutPipe[1], true
+		default:
+			if index == 0 {
+				descriptors[index], err = c.openReader(channel)
+				break
+			}
+			// There is one pipe for output.
+			c.needsRerun = c.needsRerun || c.capture != nil && c.capture != channel
+			descriptors[index], c.capture = c.stdoutPipe[1], channel
+		}
+	}
+	c.needsRerun = c.needsRerun || c.capture != nil && c.writesStdout
+	return descriptors, err
+}
+
+// openReader presents a channel with an unknown offset from its start, so that finish can tell whether it was read.
+func (c *stageConnections) openReader(channel *shell.Channel) (descriptor int, err error) {
+	if channel.HasUnknownOffset {
+		channel.Offset = 0
+	}
+	if channel.Kind == shell.InputFile {
+		if descriptor, err = openForReading(c.variables.InputFile); err == nil && channel.Offset > 0 {
+			_, err = unix.Seek(descriptor, int64(channel.Offset), io.SeekStart)
+		}
+	} else {
+		var pipe [2]int
+		if pipe, err = newPipe(); err == nil {
+			c.needsRerun = c.needsRerun || slices.ContainsFunc(c.readers, func(other channelReader) bool { return other.channel.Kind == shell.Buffer }) // There is one feeder.
+			c.feeder.close()
+			descriptor, err = pipe[0], c.feeder.start(pipe[1], channel.Data[channel.Offset:])
+		}
+	}
+	c.readers = append(c.readers, channelReader{channel, descriptor})
+	return descriptor, err
+}
+
+// finish is called when the group has ended, and its output has been read.
+func (c *stageConnections) finish() error {
+	for _, reader := range c.readers {
+		channel := reader.channel
+		offset, err := c.getOffset(reader)
+		if closeAll(reader.descriptor); err != nil {
+			return err
+		}
+		if offset != channel.Offset {
+			c.needsRerun = c.needsRerun || channel.HasUnknownOffset || offset > len(channel.Data)
+			// What a program leaves in a pipe depends on the timing of the writes.
+			channel.Offset, channel.HasUnknownOffset = offset, channel.Kind == shell.Buffer && offset < len(channel.Data)
+		}
+	}
+	if c.capture != nil && !c.needsRerun {
+		c.writeChannel(c.capture, c.stdout[c.captureStart:])
+		c.stdout = c.stdout[:c.captureStart]
+	}
+	return nil
+}
+
+func (c *stageConnections) getOffset(reader channelReader) (int, error) {
+	if reader.channel.Kind == shell.Buffer {
+		unreadSize, err := unix.IoctlGetUint32(reader.descriptor, unix.TIOCINQ)
+		return max(0, len(reader.channel.Data)-len(c.feeder.data)-int(unreadSize)), err
+	}
+	if !c.isInterpreted {
+		return reader.channel.Offset, nil // No other reader follows.
+	}
+	offset, err := unix.Seek(reader.descriptor, 0, io.SeekCurrent)
+	return int(offset), err
+}
+
+// writeChannel writes for a filter or for the interpreter. If it cannot, the execution is void.
+func (e *execution) writeChannel(channel *shell.Channel, data []byte) {
+	ok := true
+	switch channel.Kind {
+	case shell.TaskStdout:
+		e.stdout = append(e.stdout, data...)
+		ok = len(e.stdout) <= maxProvisionalOutputBytes
+	case shell.Buffer:
+		channel.Data = append(channel.Data, data...)
+		ok = len(channel.Data) <= maxProvisionalOutputBytes
+	case shell.TaskStderr:
+		if ok = len(e.stderr)+len(data) <= stderrLogBytes; ok {
+			e.stderr, e.stderrSize = append(e.stderr, data...), e.stderrSize+int64(len(data))
+		}
+	case shell.OpenFile:
+		count, _ := unix.Write(channel.Descriptor, data)
+		ok = count == len(data)
+	}
+	e.needsRerun = e.needsRerun || !ok
+}

@@ -1,0 +1,142 @@
+// Package filter computes what the commonest calls of GNU's text filters print in the C locale, for an input that is in memory.
+//
+// It reports no errors. It refuses every call and every input for which the program would print a message, fail, or depend on
+// its version, and the caller then runs the program. See journal/runner-filters.md.
+package filter
+
+import (
+	"bytes"
+	"strconv"
+	"strings"
+)
+
+// MaxOutputBytes bounds a filter's output.
+const MaxOutputBytes = 1 << 20
+
+// Call is one run of a filter.
+type Call struct {
+	Input []byte
+	// Name is the operand that names Input, if there is one.
+	Name string
+	// Output is empty at first, and never shares memory with Input.
+	Output []byte
+	Status int
+	// UnreadSize counts the bytes at the end of Input that the program does not need.
+	UnreadSize int
+}
+
+// Filter reports whether it has completed the call. It is not safe for concurrent use.
+type Filter func(call *Call) bool
+
+type program struct {
+	// marker is a text that only GNU's implementation contains.
+	marker string
+	// flags and valued are the letters of the options without and with a value.
+	flags, valued string
+	// compile returns nil if it refuses the options or the operands.
+	compile func(options optionValues, operands []string) Filter
+}
+
+const coreutilsMarker = "GNU coreutils"
+
+var programs = map[string]program{
+	"cat":       {coreutilsMarker, "", "", compileCat},
+	"cut":       {coreutilsMarker, "s", "bcdf", compileCut},
+	"grep":      {"bug-grep@gnu.org", "EFcoqv", "e", compileGrep},
+	"gzip":      {"bug-gzip@gnu.org", "cdfq", "", compileGzip},
+	"head":      {coreutilsMarker, "", "cn", compileHead},
+	"md5sum":    {coreutilsMarker, "", "", compileMD5},
+	"sha256sum": {coreutilsMarker, "", "", compileSHA256},
+	"sort":      {coreutilsMarker, "nru", "", compileSort},
+	"tail":      {coreutilsMarker, "", "n", compileTail},
+	"tr":        {coreutilsMarker, "cd", "", compileTr},
+	"uniq":      {coreutilsMarker, "cdu", "", compileUniq},
+	"wc":        {coreutilsMarker, "cl", "", compileWc},
+}
+
+// GetMarker returns a text that the program's file must contain for Compile to apply to it, or "" if it never applies.
+func GetMarker(name string) string { return programs[name].marker }
+
+// Compile returns nil unless it can reproduce the program with these arguments, which omit an operand that names the input.
+func Compile(name string, arguments []string) Filter {
+	found, isKnown := programs[name]
+	if !isKnown {
+		return nil
+	}
+	if (name == "head" || name == "tail") && len(arguments) == 1 && len(arguments[0]) > 1 && arguments[0][0] == '-' && isDigit(arguments[0][1]) {
+		arguments = []string{"-n", arguments[0][1:]}
+	}
+	options, operands := found.parseOptions(arguments)
+	if options == nil {
+		return nil
+	}
+	run := found.compile(options, operands)
+	if run == nil {
+		return nil
+	}
+	return func(call *Call) bool { return run(call) && len(call.Output) <= MaxOutputBytes }
+}
+
+// optionValues maps an option's letter to its value.
+type optionValues map[byte]string
+
+func (o optionValues) has(letter byte) bool {
+	_, isSet := o[letter]
+	return isSet
+}
+
+// parseOptions returns nil for a long or unknown option, a second value, and an option that follows an operand.
+func (p program) parseOptions(arguments []string) (options optionValues, operands []string) {
+	options = optionValues{}
+	for index := 0; index < len(arguments); index++ {
+		letters, isOption := strings.CutPrefix(arguments[index], "-")
+		if !isOption {
+			operands = append(operands, letters)
+			continue
+		}
+		if letters == "" || len(operands) > 0 {
+			return nil, nil
+		}
+		for letters != "" {
+			letter, value := letters[0], ""
+			letters = letters[1:]
+			switch takesValue := strings.IndexByte(p.valued, letter) >= 0; {
+			case takesValue && options.has(letter), !takesValue && strings.IndexByte(p.flags, letter) < 0:
+				return nil, nil
+			case !takesValue:
+			case letters != "":
+				value, letters = letters, ""
+			case index+1 < len(arguments):
+				index++
+				value = arguments[index]
+			default:
+				return nil, nil
+			}
+			options[letter] = value
+		}
+	}
+	return options, operands
+}
+
+func isDigit(character byte) bool { return '0' <= character && character <= '9' }
+
+// parseCount accepts a positive decimal number of up to nine digits.
+func parseCount(text string) (count int, ok bool) {
+	count, err := strconv.Atoi(text)
+	return count, err == nil && len(text) < 10 && text[0] != '0' && isDigit(text[0])
+}
+
+// hasWholeLines reports whether text is empty or ends in a newline.
+func hasWholeLines(text []byte) bool { return len(text) == 0 || text[len(text)-1] == '\n' }
+
+// cutLine returns the first line without its newline, and what follows that.
+func cutLine(text []byte) (line, rest []byte) {
+	if index := bytes.IndexByte(text, '\n'); index >= 0 {
+		return text[:index], text[index+1:]
+	}
+	return text, nil
+}
+
+func (c *Call) appendLine(line []byte) { c.Output = append(append(c.Output, line...), '\n') }
+
+func (c *Call) appendCount(count int) { c.Output = strconv.AppendInt(c.Output, int64(count), 10) }

@@ -1,0 +1,108 @@
+package filter
+
+import (
+	"bytes"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+var callCount = flag.Int("filter.calls", 150, "number of calls of each program in the differential test")
+
+// argumentChoices has, for each program, the choices for each position. "" is no argument, and ~ separates several.
+var argumentChoices = map[string][][]string{
+	"cat":       {{"", "", "-n", "-"}},
+	"md5sum":    {{"", "", "-b"}},
+	"sha256sum": {{"", "", "--tag"}},
+	"wc":        {{"-l", "-c", "-l", "-c", "-lc", "-w", ""}},
+	"head":      {{"", "-1", "-3", "-n~2", "-n7", "-c~5", "-c1", "-n~0", "-n~-1", "-n~+2", "-1c", "-n~1k", "-n1~-c1", "-n", "-02"}},
+	"tail":      {{"", "-1", "-3", "-n~2", "-n+1", "-n~+3", "-n~+0", "-n~-1", "-c~3", "+2", "-n~0", "-n~++2"}},
+	"uniq":      {{"", "-c", "-d", "-u", "-cd", "-du", "-c~-u", "-i"}},
+	"sort":      {{"", "-n", "-r", "-u", "-nr", "-r~-n", "-ru", "-nu", "-k2"}},
+	"cut": {
+		{"", "", "-d,", "-d~ ", "-dA", "-d~,,", "-s", "-sd,", "-d~\n"},
+		{"-f1", "-f2", "-f~1,3", "-f2-", "-f-2", "-f2-3,5-", "-f3,1", "-f1-2,2", "-f0", "-f-", "-f1,", "-f3-2", "-c1", "-c2-4", "-b~-3,5-", "-c1~-f1", "-c~~-f1"},
+	},
+	"tr": {
+		{"", "", "", "-d", "-cd", "-c", "-s"},
+		{"A", "AC", "ACA", "A-Z", "a-z0-9", `\n`, `\t,`, `\\n`, "[:upper:]", "[:lower:]", "[A]", "Z-A", "A-", "A-C-a", "\xff", `\n-A`},
+		{"", "", "x", "xyz", "a-z", `\n`, "[:lower:]", "[:upper:]", "[x*]"},
+	},
+	"grep": {
+		{"", "", "-c", "-v", "-cv", "-o", "-q", "-qc", "-qv", "-oc", "-oq", "-i"},
+		{"", "", "-F", "-E", "-e", "-EF"},
+		{"A", "AC", "AA", "^A", "C$", "^A$", "^$", "^", "$", "^^", "A.", "A*", "+", "^+$", "A|C", "a b", "\xff", "1\t", "A\nC", `\$`, "-1", "{", "(A)"},
+	},
+}
+
+func generateArguments(random *rand.Rand, name string) (arguments []string) {
+	for _, choices := range argumentChoices[name] {
+		if choice := choices[random.IntN(len(choices))]; choice != "" {
+			arguments = append(arguments, strings.Split(choice, "~")...)
+		}
+	}
+	return arguments
+}
+
+func generateInput(random *rand.Rand) (input []byte) {
+	alphabets := [][]string{
+		{"A", "A", "C", "\n", "\n", ",", "\t", " ", "a b", "+", "1", "^", "$", "\xff", "\r", "AAAAAAAA"},
+		{"\n1", "\n 2", "\n\t10 ", "\n007\tA", "0", "9", "\n2 A"},
+		{"\n1", "\n-1", "\n1.5", "\n1,000", "\n"},
+		{"A\n", "A\n", "C\n", "\n", "A\x00\n"},
+	}
+	alphabet := alphabets[random.IntN(2+random.IntN(3))]
+	for range random.IntN(1 << random.IntN(8)) {
+		input = append(input, alphabet[random.IntN(len(alphabet))]...)
+	}
+	if input = bytes.TrimPrefix(input, []byte("\n")); len(input) > 0 && random.IntN(4) > 0 {
+		input = append(input, '\n')
+	}
+	return input
+}
+
+// gzip is compared with its program in the sandbox's tests.
+func TestFiltersEqualThePrograms(t *testing.T) {
+	for name := range argumentChoices {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := "/usr/bin/" + name
+			if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte(GetMarker(name))) {
+				testenv.SkipUnlessRequired(t, "GNU %s is not installed", name)
+			}
+			directory, random, comparedCount := t.TempDir(), rand.New(rand.NewPCG(1, 2)), 0
+			for range *callCount {
+				arguments, call := generateArguments(random, name), Call{Input: generateInput(random)}
+				if random.IntN(4) == 0 {
+					call.Name = filepath.Join(directory, []string{"input", "two words", "é\t'", "a\\b", "a\nb"}[random.IntN(5)])
+				}
+				if run := Compile(name, arguments); run == nil || !run(&call) {
+					continue
+				}
+				command := exec.Command(path, arguments...)
+				if command.Env, command.Stdin = []string{"LC_ALL=C"}, bytes.NewReader(call.Input); call.Name != "" {
+					command.Args, command.Stdin = append(command.Args, call.Name), nil
+					require.NoError(t, os.WriteFile(call.Name, call.Input, 0o600))
+				}
+				expected, _ := command.CombinedOutput()
+				require.Equal(t, string(expected), string(call.Output), "%q on %q", command.Args, call.Input)
+				require.Equal(t, command.ProcessState.ExitCode(), call.Status, "%q on %q", command.Args, call.Input)
+				comparedCount++
+			}
+			require.Greater(t, comparedCount, *callCount/20)
+		})
+	}
+}
+
+func TestOutputIsBounded(t *testing.T) {
+	require.False(t, Compile("uniq", []string{"-c"})(&Call{Input: bytes.Repeat([]byte("a\nb\n"), MaxOutputBytes/8)}))
+	require.False(t, Compile("sort", nil)(&Call{Input: bytes.Repeat([]byte("\n"), maxSortedLineCount)}))
+}

@@ -1,0 +1,93 @@
+package filter
+
+import (
+	"bytes"
+	"strings"
+)
+
+// search is a call of grep whose one pattern is a literal, with or without anchors.
+type search struct {
+	literal                                       []byte
+	isAnchoredAtStart, isAnchoredAtEnd            bool
+	isInverted, printsCount, printsMatch, isQuiet bool
+}
+
+func compileGrep(options optionValues, operands []string) Filter {
+	if options.has('e') {
+		operands = append(operands, options['e'])
+	}
+	if len(operands) != 1 || options.has('E') && options.has('F') {
+		return nil
+	}
+	s := &search{isInverted: options.has('v'), printsCount: options.has('c'), printsMatch: options.has('o'), isQuiet: options.has('q')}
+	pattern, operators := operands[0], "\n"
+	if !options.has('F') {
+		pattern, s.isAnchoredAtStart = strings.CutPrefix(pattern, "^")
+		pattern, s.isAnchoredAtEnd = strings.CutSuffix(pattern, "$")
+		operators += `\.[]*^$`
+	}
+	if options.has('E') {
+		operators += "+?{}()|"
+	}
+	// grep may not read its input if the pattern matches every line.
+	matchesAllLines := pattern == "" && (!s.isAnchoredAtStart || !s.isAnchoredAtEnd)
+	if matchesAllLines || strings.ContainsAny(pattern, operators) ||
+		s.printsMatch && (s.isAnchoredAtStart || s.isAnchoredAtEnd || s.isInverted || s.printsCount) {
+		return nil
+	}
+	s.literal = []byte(pattern)
+	return s.run
+}
+
+func (s *search) run(call *Call) bool {
+	// A NUL byte makes the input binary.
+	if bytes.IndexByte(call.Input, 0) >= 0 {
+		return false
+	}
+	skipsLines := !s.isInverted && !s.isAnchoredAtStart
+	selectedCount := 0
+	for rest := call.Input; len(rest) > 0; {
+		if skipsLines {
+			index := bytes.Index(rest, s.literal)
+			if index < 0 {
+				break
+			}
+			rest = rest[bytes.LastIndexByte(rest[:index], '\n')+1:]
+		}
+		var line []byte
+		if line, rest = cutLine(rest); s.matchesLine(line) == s.isInverted {
+			continue
+		}
+		switch selectedCount++; {
+		case s.isQuiet:
+			call.UnreadSize = len(rest)
+			return true
+		case s.printsMatch:
+			for range bytes.Count(line, s.literal) {
+				call.appendLine(s.literal)
+			}
+		case !s.printsCount:
+			call.appendLine(line)
+		}
+	}
+	if s.printsCount && !s.isQuiet {
+		call.appendCount(selectedCount)
+		call.appendLine(nil)
+	}
+	if selectedCount == 0 {
+		call.Status = 1
+	}
+	return true
+}
+
+func (s *search) matchesLine(line []byte) bool {
+	switch {
+	case s.isAnchoredAtStart && s.isAnchoredAtEnd:
+		return bytes.Equal(line, s.literal)
+	case s.isAnchoredAtStart:
+		return bytes.HasPrefix(line, s.literal)
+	case s.isAnchoredAtEnd:
+		return bytes.HasSuffix(line, s.literal)
+	}
+	return bytes.Contains(line, s.literal)
+}

@@ -1,0 +1,218 @@
+package filter
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+)
+
+// maxSortedLineCount bounds the memory of a sort.
+const maxSortedLineCount = 32 << 10
+
+// skipLines returns what follows the first count lines.
+func skipLines(text []byte, count int) []byte {
+	for ; count > 0 && len(text) > 0; count-- {
+		_, text = cutLine(text)
+	}
+	return text
+}
+
+func compileHead(options optionValues, operands []string) Filter {
+	if len(options) == 0 {
+		options['n'] = "10"
+	}
+	count, ok := parseCount(options['c'] + options['n'])
+	if !ok || len(operands) > 0 || len(options) > 1 {
+		return nil
+	}
+	countsLines := options.has('n')
+	return func(call *Call) bool {
+		if call.UnreadSize = max(0, len(call.Input)-count); countsLines {
+			call.UnreadSize = len(skipLines(call.Input, count))
+		}
+		call.Output = append(call.Output, call.Input[:len(call.Input)-call.UnreadSize]...)
+		return true
+	}
+}
+
+func compileTail(options optionValues, operands []string) Filter {
+	if len(options) == 0 {
+		options['n'] = "10"
+	}
+	number, isFromStart := strings.CutPrefix(options['n'], "+")
+	count, ok := parseCount(number)
+	if !ok || len(operands) > 0 {
+		return nil
+	}
+	return func(call *Call) bool {
+		skippedCount := count - 1
+		if !isFromStart {
+			skippedCount = bytes.Count(call.Input, []byte{'\n'}) - count
+		}
+		call.Output = append(call.Output, skipLines(call.Input, skippedCount)...)
+		return hasWholeLines(call.Input)
+	}
+}
+
+// selection is a range of bytes or fields, counted from 0, that excludes end.
+type selection struct{ start, end int }
+
+// parseSelections returns nil unless the list's ranges ascend and do not overlap.
+func parseSelections(list string) (selections []selection) {
+	previousEnd := 0
+	for item := range strings.SplitSeq(list, ",") {
+		firstText, lastText, isRange := strings.Cut(item, "-")
+		first, isFirstValid := parseCount(cmp.Or(firstText, "1"))
+		last, isLastValid := parseCount(lastText)
+		if !isRange {
+			last, isLastValid = first, true
+		} else if lastText == "" {
+			last, isLastValid = math.MaxInt, true
+		}
+		if !isFirstValid || !isLastValid || firstText+lastText == "" || first <= previousEnd || last < first {
+			return nil
+		}
+		selections, previousEnd = append(selections, selection{first - 1, last}), last
+	}
+	return selections
+}
+
+func compileCut(options optionValues, operands []string) Filter {
+	selections, delimiter := parseSelections(options['b']+options['c']+options['f']), "\t"
+	cutsFields, skipsUndelimited := options.has('f'), options.has('s')
+	if options.has('d') {
+		delimiter = options['d']
+	}
+	if selections == nil || len(operands) > 0 || len(delimiter) != 1 || delimiter == "\n" ||
+		cutsFields && (options.has('b') || options.has('c')) || !cutsFields && len(options) > 1 {
+		return nil
+	}
+	return func(call *Call) bool {
+		for rest := call.Input; len(rest) > 0; {
+			var line []byte
+			switch line, rest = cutLine(rest); {
+			case !cutsFields:
+				for _, selected := range selections {
+					call.Output = append(call.Output, line[min(selected.start, len(line)):min(selected.end, len(line))]...)
+				}
+				call.appendLine(nil)
+			case bytes.IndexByte(line, delimiter[0]) >= 0:
+				call.appendFields(line, delimiter[0], selections)
+			case !skipsUndelimited:
+				call.appendLine(line)
+			}
+		}
+		return hasWholeLines(call.Input)
+	}
+}
+
+func (c *Call) appendFields(line []byte, delimiter byte, selections []selection) {
+	firstIndex := selections[0].start
+	for index, hasField := 0, true; hasField && len(selections) > 0; index++ {
+		var field []byte
+		field, line, hasField = bytes.Cut(line, []byte{delimiter})
+		if index < selections[0].start {
+			continue
+		}
+		if index > firstIndex {
+			c.Output = append(c.Output, delimiter)
+		}
+		if c.Output = append(c.Output, field...); index+1 == selections[0].end {
+			selections = selections[1:]
+		}
+	}
+	c.appendLine(nil)
+}
+
+func compileUniq(options optionValues, operands []string) Filter {
+	if len(operands) > 0 {
+		return nil
+	}
+	printsCount, skipsUnique, skipsRepeated := options.has('c'), options.has('d'), options.has('u')
+	return func(call *Call) bool {
+		for rest := call.Input; len(rest) > 0 && len(call.Output) <= MaxOutputBytes; {
+			line, _ := cutLine(rest)
+			count := 0
+			for ; len(rest) > 0; count++ {
+				next, afterNext := cutLine(rest)
+				if !bytes.Equal(next, line) {
+					break
+				}
+				rest = afterNext
+			}
+			if count == 1 && skipsUnique || count > 1 && skipsRepeated {
+				continue
+			}
+			if printsCount {
+				call.Output = fmt.Appendf(call.Output, "%7d ", count)
+			}
+			call.appendLine(line)
+		}
+		return true
+	}
+}
+
+// sortedLine is a line and a number that orders it before its text does.
+type sortedLine struct {
+	key        uint64
+	start, end int32
+}
+
+func compileSort(options optionValues, operands []string) Filter {
+	isNumeric, isReversed, isUnique := options.has('n'), options.has('r'), options.has('u')
+	if len(operands) > 0 || isNumeric && isUnique {
+		return nil
+	}
+	return func(call *Call) bool {
+		input := call.Input
+		lineCount := bytes.Count(input, []byte{'\n'}) + 1
+		if lineCount > maxSortedLineCount {
+			return false
+		}
+		lines := make([]sortedLine, 0, lineCount)
+		for start := 0; start < len(input); {
+			line, _ := cutLine(input[start:])
+			key, ok := getSortKey(line, isNumeric)
+			if !ok {
+				return false
+			}
+			lines, start = append(lines, sortedLine{key, int32(start), int32(start + len(line))}), start+len(line)+1
+		}
+		compareLines := func(first, second sortedLine) int {
+			if first.key != second.key {
+				return cmp.Compare(first.key, second.key)
+			}
+			return bytes.Compare(input[first.start:first.end], input[second.start:second.end])
+		}
+		if slices.SortFunc(lines, compareLines); isUnique {
+			lines = slices.CompactFunc(lines, func(first, second sortedLine) bool { return compareLines(first, second) == 0 })
+		}
+		if isReversed {
+			slices.Reverse(lines)
+		}
+		for _, line := range lines {
+			call.appendLine(input[line.start:line.end])
+		}
+		return true
+	}
+}
+
+// getSortKey returns the line's first eight bytes. With isNumeric it accepts only a line whose first word is an unsigned integer.
+func getSortKey(line []byte, isNumeric bool) (key uint64, ok bool) {
+	if !isNumeric {
+		for index, value := range line[:min(len(line), 8)] {
+			key |= uint64(value) << (56 - 8*index)
+		}
+		return key, true
+	}
+	const maxDigitCount = 18
+	line = bytes.TrimLeft(line, " \t")
+	digitCount := 0
+	for ; digitCount < len(line) && isDigit(line[digitCount]); digitCount++ {
+		key = 10*key + uint64(line[digitCount]-'0')
+	}
+	return key, digitCount > 0 && digitCount <= maxDigitCount && (digitCount == len(line) || line[digitCount] == ' ' || line[digitCount] == '\t')
+}

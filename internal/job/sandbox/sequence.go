@@ -1,0 +1,132 @@
+package sandbox
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/filter"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+// A pipeline over a small input runs as a sequence of steps that pass their output on in memory. A step is either a
+// filter, which the runner computes itself, or a group of concurrent processes. See journal/runner-filters.md.
+
+// identifyFilter returns the name of the program at path, if the system's packages installed it and package filter reproduces it.
+func identifyFilter(path string) string {
+	resolved, _ := filepath.EvalSymlinks(path)
+	directory, name := filepath.Split(resolved)
+	if marker := filter.GetMarker(name); marker != "" && (directory == "/usr/bin/" || directory == "/bin/") && name == filepath.Base(path) {
+		if content, _ := os.ReadFile(resolved); bytes.Contains(content, []byte(marker)) {
+			return name
+		}
+	}
+	return ""
+}
+
+// changesFilters reports whether the environment's NAME=VALUE may change what the program of a filter does.
+func changesFilters(assignment string) bool {
+	return assignment != "LC_ALL=C" && slices.ContainsFunc([]string{"LC_ALL=", "LD_", "GLIBC_", "GREP_", "GZIP=", "POSIX", "_POSIX"},
+		func(prefix string) bool { return strings.HasPrefix(assignment, prefix) })
+}
+
+// filterCache holds the filter for a stage's last arguments.
+type filterCache struct {
+	arguments  []string
+	compiled   filter.Filter
+	isCompiled bool
+}
+
+// getFilter returns the stage's filter or nil, and its last argument if that is inputFile or "-".
+func (c *filterCache) getFilter(name string, arguments []string, inputFile string) (_ filter.Filter, operand string) {
+	if last := len(arguments) - 1; last >= 0 && (arguments[last] == inputFile && inputFile != "" || arguments[last] == "-") {
+		arguments, operand = arguments[:last], arguments[last]
+	}
+	if !c.isCompiled || !slices.Equal(arguments, c.arguments) {
+		*c = filterCache{arguments: arguments, compiled: filter.Compile(name, arguments), isCompiled: true}
+	}
+	return c.compiled, operand
+}
+
+// runStages runs one pipeline, and sets e.stages and e.processes. With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
+func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
+	e.stages, e.processes = stages, e.processes[:0]
+	var input *shell.Channel
+	hasRunProcesses := false
+	for step := 0; len(e.processes) < len(stages) && err == nil && !e.needsRerun && e.limitFailure == nil; step++ {
+		remaining, output := stages[len(e.processes):], &e.links[step%2]
+		*output = shell.Channel{Kind: shell.Buffer, Data: output.Data[:0]}
+		isFiltered := e.runFilter(remaining[0], input, output)
+		if !isFiltered {
+			err = e.runProcesses(remaining[:e.prepareGroup(remaining)], input, output)
+		} else if e.isInterpreted && !time.Now().Before(e.watchdog.nextCheck) {
+			err = e.enforceLimits()
+		}
+		// SIGPIPE could have ended the earlier stages. For a filter, that changes only its status and how much it has read.
+		if input != nil && input.MayBlockWriter() {
+			e.needsRerun = e.needsRerun || hasRunProcesses || isStrict
+			if first := stages[0]; first.operand != e.variables.InputFile {
+				first.channels[0].HasUnknownOffset = true
+			}
+		}
+		input, hasRunProcesses = output, hasRunProcesses || !isFiltered
+	}
+	return err
+}
+
+// runFilter reports whether it has computed the stage. input and output stand for the stages before and after it.
+func (e *execution) runFilter(stage stage, input, output *shell.Channel) bool {
+	if stage.filter == nil || !e.allowsShortcuts() {
+		return false
+	}
+	channels := stage.channels.Resolve(input, output)
+	source, sink := channels[0], channels[1]
+	if stage.operand == e.variables.InputFile {
+		source = e.variables.OpenInput()
+	}
+	// grep reads less if its output is /dev/null.
+	if source.Kind != shell.InputFile && source.Kind != shell.Buffer || source.HasUnknownOffset || sink.Kind == shell.NullDevice {
+		return false
+	}
+	call := filter.Call{Input: source.Data[source.Offset:], Name: stage.operand, Output: output.Data}
+	ok := stage.filter(&call)
+	// A program that stops early may set a file's offset to the end of what it has used, for the command's next reader.
+	if output.Data = call.Output[:0]; !ok || call.UnreadSize > 0 && source == channels[0] && source.Kind == shell.InputFile && e.isInterpreted {
+		return false
+	}
+	source.Offset, source.HasUnknownOffset = len(source.Data)-call.UnreadSize, call.UnreadSize > 0
+	if sink == output {
+		output.Data = call.Output
+	} else {
+		e.writeChannel(sink, call.Output)
+	}
+	e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, int64(len(call.Input)+len(call.Output))+pageBytes)
+	e.processes = append(e.processes, process{status: call.Status})
+	return true
+}
+
+// prepareGroup returns how many of the stages run together as processes, and completes their calls.
+// The group ends before a filter only if it is all persistent: such programs are short, and have no effect but their output.
+func (e *execution) prepareGroup(stages []stage) (count int) {
+	environment, policy := e.planner.buildEnvironment(e.variables), &e.planner.current.sequencing
+	isPersistent := true
+	for index := range stages {
+		stage := &stages[index]
+		if index > 0 && isPersistent && stage.filter != nil && stage.channels[0].Kind == shell.AdjacentStage {
+			if policy.recordPlainRun(0); policy.isDue() {
+				policy.useCount++
+				e.isSequential, e.isProvisional = true, true
+				return index
+			}
+		}
+		stage.program.environment = append(applyAssignments(environment, stage.assignments), nil)
+		if e.allowsPersistence(*stage) {
+			e.pool.prepareStage(stage.history, stage.program)
+		}
+		isPersistent = isPersistent && e.allowsPersistence(*stage) && stage.history.acceptsCall(stage.program)
+	}
+	return len(stages)
+}
