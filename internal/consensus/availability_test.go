@@ -161,7 +161,9 @@ func TestIsolatedSiteRefusesReadsAndWrites(t *testing.T) {
 // With one replica of each data site down, only the witness can be elected.
 func TestWitnessConfirmsNoWriteWhileDataSitesAreApart(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
-	c.write("east-1", "key", AllSites)
+	// The witness wins only if it has every entry, so no transfer may follow, and it proposes the write itself.
+	c.waitForPreferredLeader(fiveVoters...)
+	count := c.write("witness-1", "key", AllSites)
 	c.crash("east-2", "west-2")
 	c.Partition([2]string{"east", "west"})
 	witness := c.nodes["witness-1"]
@@ -170,9 +172,9 @@ func TestWitnessConfirmsNoWriteWhileDataSitesAreApart(t *testing.T) {
 	defer cancel()
 	_, err := c.nodes["east-1"].increment(ctx, "unconfirmed", AllSites)
 	require.Error(t, err)
-	require.EqualValues(t, 1, c.read("west-1", "key"))
+	require.Equal(t, count, c.read("west-1", "key"))
 	c.Heal()
-	require.EqualValues(t, 2, c.write("west-1", "key", AllSites))
+	require.Equal(t, count+1, c.writeOnce("west-1", "key", AllSites))
 }
 
 func TestWitnessWithLongestLogLeadsAndHandsBack(t *testing.T) {
