@@ -15,19 +15,20 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-// coresPerCluster sets how many clusters one test binary runs at a time.
+// coresPerCluster sets how many clusters one test binary runs at a time. A cluster that runs no tasks counts as half.
 const coresPerCluster = 8
 
 var (
 	// Binary is the mobula executable that Main built.
-	Binary       string
-	clusterSlots = make(chan struct{}, max(runtime.NumCPU()/coresPerCluster, 1))
+	Binary string
+	cores  = semaphore.NewWeighted(int64(max(runtime.NumCPU(), coresPerCluster)))
 )
 
 // Main builds the binary and runs the tests. A package's TestMain calls it.
@@ -84,8 +85,12 @@ type Cluster struct {
 // StartCluster marks the test parallel and starts a cluster once the machine has room for it.
 func StartCluster(t *testing.T, options devcluster.Options) *Cluster {
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	coreCount := int64(coresPerCluster)
+	if slices.Contains(options.NodeArguments, "--no-tasks") {
+		coreCount /= 2
+	}
+	require.NoError(t, cores.Acquire(t.Context(), coreCount))
+	t.Cleanup(func() { cores.Release(coreCount) })
 	options.Directory, options.Attached = t.TempDir(), true
 	if options.Binary == "" {
 		options.Binary = Binary
