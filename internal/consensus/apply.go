@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,8 @@ const (
 type applyTask struct {
 	generation uint64
 	entries    []*raftpb.Entry
+	// isBackground is set if nobody waits for the entries.
+	isBackground bool
 	// round, unless nil, announces the report of the first entries.
 	round *applyRound
 	// snapshotIndex is the index of the incoming database. installed is closed when it has been handled.
@@ -68,13 +71,36 @@ func (a *applier) run() {
 			return
 		}
 		tasks = a.tasks.Drain(tasks)
-		if err := a.handleTasks(tasks, isCommitForced); err != nil {
+		release := a.waitForBackgroundSlot(&tasks)
+		err := a.handleTasks(tasks, isCommitForced)
+		if release(); err != nil {
 			a.group.logger.Error("replica is out of service until the node restarts", "error", err)
 			failure := rpc.Errorf(rpc.NotReady, "database of group %d on node %s failed: %w", a.group.config.ID, a.group.host.self.Name, err)
 			a.group.post(func(r *replica) { r.stop(failure) })
 			return
 		}
 	}
+}
+
+// waitForBackgroundSlot keeps the replicas that nobody waits for, which all receive their entries at the same tick, from
+// taking every core at once. It adds the tasks that arrive meanwhile. A slot's holder may stall, so the wait is bounded.
+func (a *applier) waitForBackgroundSlot(tasks *[]applyTask) (release func()) {
+	slots := a.group.host.backgroundSlots
+	var timeout <-chan time.Time
+	for len(*tasks) > 0 && !slices.ContainsFunc(*tasks, func(task applyTask) bool { return !task.isBackground }) {
+		if timeout == nil {
+			timeout = time.After(tickInterval)
+		}
+		select {
+		case slots <- struct{}{}:
+			return func() { <-slots }
+		case <-a.tasks.Ready:
+			*tasks = append(*tasks, a.tasks.Drain(nil)...)
+		case <-timeout:
+			return func() {}
+		}
+	}
+	return func() {}
 }
 
 // handleTasks returns an error only if the database can neither be used nor replaced.

@@ -20,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -68,11 +69,13 @@ type Host struct {
 	cache         *pebble.Cache
 	loop          *eventLoop
 	snapshots     *snapshotService
+	// backgroundSlots is the semaphore of the appliers that nobody waits for.
+	backgroundSlots chan struct{}
 	// backups maps a backupKey to its *backupSource.
 	backups sync.Map
 
 	// lifecycle serializes starting and stopping groups, and the flushes of a checkpoint.
-	lifecycle sync.Mutex
+	lifecycle wait.Mutex
 	closed    bool
 	// groups is written under both lifecycle and groupsMutex.
 	groupsMutex sync.Mutex
@@ -101,7 +104,7 @@ func OpenHost(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
-	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, groups: map[GroupID]*Group{}}
+	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, backgroundSlots: newSlots(), groups: map[GroupID]*Group{}}
 	h.loop = newEventLoop(h)
 	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {

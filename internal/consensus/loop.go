@@ -117,7 +117,7 @@ func (l *eventLoop) run() {
 		wait.ClearNotification(l.events.Ready)
 		events, pacedEvents = l.events.Drain(events), l.beginIteration(cause, pacedEvents)
 		events = append(events, pacedEvents...)
-		l.clock, l.dataSites = readBootClock(), l.host.config.DataSites()
+		l.clock, l.dataSites = wait.ReadBootClock(), l.host.config.DataSites()
 		for _, event := range events {
 			event()
 		}

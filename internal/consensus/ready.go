@@ -33,15 +33,16 @@ func (r *replica) handleReady() {
 // submitCommitted passes the committed entries to the applier. A replica that nobody waits for does so once in
 // a tick, so that under load three replicas of five apply large batches and wake up rarely.
 func (r *replica) submitCommitted() {
-	isAwaited := r.isLeader() || r.isHolder() || len(r.sent) > 0 || len(r.reads) > 0 || r.log.countBytesAfter(r.log.appliedIndex) >= applyBatchBytes
-	if len(r.committedEntries) > 0 && (isAwaited || r.loop.now >= r.nextApplyTime) {
-		task := applyTask{generation: r.generation, entries: r.committedEntries}
-		if isAwaited {
-			task.round = r.loop.joinApplyRound(r.loop.events.Ready)
-		}
-		r.group.applier.tasks.Push(task)
-		r.committedEntries, r.nextApplyTime = nil, r.loop.now+tickInterval
+	isAwaited := r.isLeader() || r.isHolder() || len(r.sent) > 0 || len(r.reads) > 0
+	if len(r.committedEntries) == 0 || !isAwaited && r.loop.now < r.nextApplyTime && r.log.countBytesAfter(r.log.appliedIndex) < applyBatchBytes {
+		return
 	}
+	task := applyTask{generation: r.generation, entries: r.committedEntries, isBackground: !isAwaited && !r.isLagging}
+	if isAwaited {
+		task.round = r.loop.joinApplyRound(r.loop.events.Ready)
+	}
+	r.group.applier.tasks.Push(task)
+	r.committedEntries, r.nextApplyTime = nil, r.loop.now+tickInterval
 }
 
 // appendToLog handles a MsgStorageAppend. A change of the commit index alone is not written.

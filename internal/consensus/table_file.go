@@ -16,8 +16,8 @@ import (
 const (
 	tableSuffix      = ".sst"
 	tableBufferBytes = 128 << 10
-	// coresPerTableSlot gives flushes and compactions each up to a quarter of the cores, and at least one.
-	coresPerTableSlot = 4
+	// coresPerSlot gives each kind of background work up to a quarter of the cores, and at least one.
+	coresPerSlot = 4
 	// flushCategory is the category in which Pebble creates the tables of a flush.
 	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
@@ -25,10 +25,10 @@ const (
 // tableSlots holds a semaphore for flushes and one for compactions.
 type tableSlots struct{ flushes, compactions chan struct{} }
 
-func newTableSlots() tableSlots {
-	count := max(runtime.GOMAXPROCS(0)/coresPerTableSlot, 1)
-	return tableSlots{flushes: make(chan struct{}, count), compactions: make(chan struct{}, count)}
-}
+func newTableSlots() tableSlots { return tableSlots{flushes: newSlots(), compactions: newSlots()} }
+
+// newSlots returns the semaphore of one kind of background work.
+func newSlots() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerSlot, 1)) }
 
 // createTable calls create once a slot is free. Closing the file frees it.
 func (s tableSlots) createTable(category vfs.DiskWriteCategory, create func() (vfs.File, error)) (vfs.File, error) {

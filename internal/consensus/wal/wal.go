@@ -42,6 +42,9 @@ const (
 	maxRetainedBufferBytes = 4 << 20
 )
 
+// zeros is never modified.
+var zeros [256 << 10]byte
+
 // Payload is a message that encodes itself, as vtprotobuf messages do.
 type Payload interface {
 	SizeVT() int
@@ -187,8 +190,8 @@ func (l *Log) writeFrame(payload Payload) error {
 // fillAhead writes zeros after a frame that extends the file to end, so that the next frames overwrite
 // blocks as in a recycled segment. That halves the time of their syncs; see journal/raft-log.md.
 func (l *Log) fillAhead(end int) {
-	if count := min(l.segmentBytes/zeroFillsPerSegment, l.segmentBytes-end); end > l.writtenBytes && count > 0 {
-		_, _ = l.file.WriteAt(make([]byte, count), int64(end)) // The frames do not depend on it.
+	if count := min(l.segmentBytes/zeroFillsPerSegment, len(zeros), l.segmentBytes-end); end > l.writtenBytes && count > 0 {
+		_, _ = l.file.WriteAt(zeros[:count], int64(end)) // The frames do not depend on it.
 		l.writtenBytes = end + count
 	}
 }
