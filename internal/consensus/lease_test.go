@@ -103,7 +103,8 @@ func TestRestartedOrRemovedHolderHasNoLease(t *testing.T) {
 	stopLoad := c.startLoad(fiveVoters)
 	holder = c.waitForHolder(site)
 	c.setReplicas(excludeNames(fiveVoters, holder.name)...)
-	c.waitUntil("the holder is removed", func() bool { return len(c.nodes["witness-1"].getStatus().Voters) == 4 })
+	// Until the leader has applied the removal, the holder receives the writes and may answer.
+	c.waitForVoters(excludeNames(fiveVoters, holder.name)...)
 	c.write("witness-1", "key", AllSites)
 	requireRefusedRead(t, holder)
 	c.waitUntil("the other replica of the site has the lease", func() bool { return c.waitForHolder(site) != holder })
