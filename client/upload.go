@@ -67,7 +67,8 @@ func (c *Client) Upload(ctx context.Context, bucket, key string, source io.Reade
 	if size <= PartSize {
 		return c.uploadSection(ctx, bucket, key, io.NewSectionReader(source, 0, size), options)
 	}
-	partSize := max(PartSize, (size+maxPartCount-1)/maxPartCount)
+	// A node writes parts of whole mebibytes at their final offsets.
+	partSize := max(PartSize, ((size-1)/maxPartCount>>20+1)<<20)
 	return c.runMultipartUpload(ctx, bucket, key, options, func(upload MultipartUpload, storedETags map[int]string) ([]Part, error) {
 		parts := make([]Part, (size+partSize-1)/partSize)
 		group, ctx := errgroup.WithContext(ctx)

@@ -111,7 +111,7 @@ func BenchmarkLargeTransfer(b *testing.B) {
 					b.ReportMetric(float64(blob.Size)/1e6/time.Since(startTime).Seconds(), unit)
 					startTime = time.Now()
 				}
-				writer := client.NewWriter(b.Context(), node.id, blob.Id, blob.Size)
+				writer := client.NewWriter(b.Context(), node.id, blob.Id, blob.Size, Part{})
 				for range chunkCount {
 					require.NoError(b, writer.WriteChunk(chunk))
 				}

@@ -28,7 +28,7 @@ func TestWriteAndReadRangesOnDisk(t *testing.T) {
 		client := []*Client{node.client, remoteClient}[sequence%2]
 		blob := describeBlob(sequence, data, node)
 		for _, sizeHint := range []int64{-1, blob.Size} {
-			writer := client.NewWriter(t.Context(), node.id, blob.Id, sizeHint)
+			writer := client.NewWriter(t.Context(), node.id, blob.Id, sizeHint, Part{})
 			require.NoError(t, writeChunks(writer, data))
 			require.NoError(t, writer.Commit(blob.Checksum, nil))
 			writer.Abort()
@@ -241,7 +241,7 @@ func TestUncommittedWritesAreRemoved(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, vfs.NewMem(), tuning)
 			c.client.renewalInterval = 20 * time.Millisecond
-			writer := c.client.NewWriter(t.Context(), c.west.id, makeID(1), -1)
+			writer := c.client.NewWriter(t.Context(), c.west.id, makeID(1), -1, Part{})
 			require.NoError(t, writeChunks(writer, data))
 			waitUntil(t, "the upload has files", func() bool { return len(listDataFiles(c.west.store)) == 2 })
 			endWrite(t, c, writer)

@@ -28,7 +28,7 @@ type composition struct {
 	label            []byte
 }
 
-// compose creates copy id from hard links to its large sources and a copy of its small ones.
+// compose creates copy id from the assembly of its sources, or else from hard links to the large ones and a copy of the small ones.
 func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blobpb.WriteID, sum uint64, label []byte) error {
 	if len(sources) > MaxComposeSources {
 		return rpc.Errorf(rpc.Invalid, "source count %d exceeds the limit of %d", len(sources), MaxComposeSources)
@@ -48,6 +48,9 @@ func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blob
 		return err
 	}
 	if p.size > p.packedSize {
+		if err := p.publishAssembly(ctx, k); !errors.Is(err, errNotAssembled) {
+			return classifyWriteError(err)
+		}
 		// A source at the file system's limit of hard links is copied instead.
 		if err := p.linkSources(k); !errors.Is(err, syscall.EMLINK) {
 			return classifyWriteError(err)

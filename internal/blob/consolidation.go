@@ -23,7 +23,7 @@ func (s *Store) consolidateNextCopy() bool {
 	if err == nil {
 		defer c.release()
 	}
-	for done := false; err == nil && !done && !c.deleted.Load(); {
+	for done := err == nil && c.isSlot(); err == nil && !done && !c.deleted.Load(); {
 		startTime := time.Now()
 		if done, err = c.advanceConsolidation(s.ctx); err == nil {
 			wait.Pause(s.ctx, time.Since(startTime))
@@ -56,6 +56,13 @@ func (c *largeCopy) isPlain() bool {
 	c.layoutMutex.RLock()
 	defer c.layoutMutex.RUnlock()
 	return !c.isComposed
+}
+
+// isSlot reports whether the copy is a part in an assembly, which no task reads.
+func (c *largeCopy) isSlot() bool {
+	c.layoutMutex.RLock()
+	defer c.layoutMutex.RUnlock()
+	return c.extents[0].part == slotPart
 }
 
 // advanceConsolidation does one step toward a plain file, and reports whether the copy is plain.

@@ -141,6 +141,15 @@ var workloads = map[string]func(*Store, *model) []error{
 			m.deleteCopies(store, 1),
 		}
 	},
+	"assembly": func(store *Store, m *model) []error {
+		return []error{
+			m.putPart(store, 2, 2, makeData(2, testPartSize)),
+			m.putPart(store, 1, 1, makeData(1, testPartSize)),
+			m.putCopy(store, 3, 5000),
+			m.composeCopy(store, 4, 1, 2, 3),
+			m.deleteCopies(store, 1, 2, 3),
+		}
+	},
 	"consolidation": func(store *Store, m *model) []error {
 		return []error{
 			m.putCopy(store, 1, chunkSize+100),

@@ -17,7 +17,7 @@
 //	large/ID-SIZE-NUMBER.label         the label of either kind of large copy (label.go)
 //	large/ID-SIZE-NUMBER.parts/        a composed copy: a manifest (manifest.go) and hard links to block files
 //	ballast                            preallocated; removed when compaction finds the disk full (reclaim.go)
-//	incoming/                          uncommitted files; emptied by OpenStore
+//	incoming/                          uncommitted files, and a link to each open assembly (assembly.go); emptied by OpenStore
 //
 // Integers are hexadecimal in names and little-endian in files.
 //

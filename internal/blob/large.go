@@ -130,6 +130,7 @@ func releaseAll(copies []*largeCopy) {
 }
 
 func (s *Store) removeLargeFiles(path string) {
+	s.forgetSlot(path)
 	s.removeBlockFile(path)
 	// The rename keeps a crash from leaving a composed copy that lacks some parts.
 	if renamed := s.makeIncomingPath(); s.fs.Rename(path+partsSuffix, renamed) == nil {

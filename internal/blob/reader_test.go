@@ -115,7 +115,7 @@ func TestWriterFailsOnAStalledDisk(t *testing.T) {
 	c, chunk := newTestCluster(t, disk, manualTuning), makeData(1, chunkSize)
 	c.client.progressTimeout = 200 * time.Millisecond
 	disk.isEnabled.Store(true)
-	writer := c.client.NewWriter(t.Context(), c.east.id, makeID(1), -1)
+	writer := c.client.NewWriter(t.Context(), c.east.id, makeID(1), -1, Part{})
 	for range maxWindowChunks {
 		require.NoError(t, writer.WriteChunk(chunk))
 	}
@@ -136,7 +136,7 @@ func TestLeasesOutliveSlowClients(t *testing.T) {
 	silentClient.renewalInterval = time.Hour
 	_, err = silentClient.OpenReader(t.Context(), blob, 0, blob.Size)
 	require.NoError(t, err)
-	slowWriter := c.client.NewWriter(t.Context(), c.east.id, makeID(2), -1)
+	slowWriter := c.client.NewWriter(t.Context(), c.east.id, makeID(2), -1, Part{})
 	require.NoError(t, writeChunks(slowWriter, data))
 	require.NoError(t, c.west.store.DeleteCopies(makeIDs(1)))
 

@@ -111,7 +111,9 @@ func (s *server) handleChunk(_ context.Context, _ rpc.NodeID, request *blobpb.Ch
 	if !s.uploads.renew(request.Lease, nil) && request.Established {
 		return nil, errUploadEnded
 	}
-	u, err := s.uploads.acquire(request.Lease, func() *upload { return s.store.newUpload(request.SizeHint) })
+	u, err := s.uploads.acquire(request.Lease, func() *upload {
+		return s.store.newPartUpload(request.SizeHint, Part{request.UploadId, request.PartNumber})
+	})
 	if err == nil {
 		err = u.writeChunk(request.Data, request.Offset)
 	}

@@ -73,6 +73,7 @@ type Store struct {
 	space             space
 	appender          *appender
 	diskQueue         *diskQueue
+	assemblies        *assemblyTable
 	corruptionHandler atomic.Pointer[func(*blobpb.WriteID)]
 	// lastNumber is the highest number of any segment or large copy.
 	lastNumber atomic.Uint32
@@ -106,6 +107,7 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 		incomingDirectory:  config.FS.PathJoin(config.Directory, "incoming"),
 		ballastPath:        config.FS.PathJoin(config.Directory, ballastName),
 		diskQueue:          newDiskQueue(),
+		assemblies:         newAssemblyTable(),
 		segments:           map[uint32]*segment{},
 		openCopies:         map[largeCopyID]*largeCopy{},
 		consolidationTimes: map[key]time.Time{},

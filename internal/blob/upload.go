@@ -26,6 +26,8 @@ type upload struct {
 	store    *Store
 	path     string
 	sizeHint int64
+	// slot, unless nil, takes the chunks. The upload then has exactly sizeHint bytes, and path is the assembly's.
+	slot *slot
 
 	// fileMutex is held for reading by writeChunk, and for writing by commit and release.
 	fileMutex sync.RWMutex
@@ -52,6 +54,23 @@ func (s *Store) newUpload(sizeHint int64) *upload {
 	return &upload{store: s, path: s.makeIncomingPath(), sizeHint: sizeHint, writtenChunks: map[int64]chunkSummary{}}
 }
 
+// newPartUpload is newUpload for a blob that may be a part of a multipart upload, whose sizeHint is exact or -1.
+func (s *Store) newPartUpload(sizeHint int64, part Part) *upload {
+	u := s.newUpload(sizeHint)
+	if u.slot = s.acquireSlot(part, sizeHint); u.slot != nil {
+		u.path = u.slot.path
+	}
+	return u
+}
+
+// getFileOffset returns the offset in the block file of the upload's first byte.
+func (u *upload) getFileOffset() int64 {
+	if u.slot == nil {
+		return 0
+	}
+	return u.slot.offset
+}
+
 func (u *upload) writeChunk(chunk []byte, offset int64) error {
 	u.fileMutex.RLock()
 	defer u.fileMutex.RUnlock()
@@ -60,7 +79,7 @@ func (u *upload) writeChunk(chunk []byte, offset int64) error {
 	err := u.prepareChunk(offset, summary.size)
 	u.mutex.Unlock()
 	if err == nil {
-		err = u.writer.writeChunk(chunk, offset)
+		err = u.writer.writeChunk(chunk, u.getFileOffset()+offset)
 	}
 
 	u.mutex.Lock()
@@ -87,6 +106,9 @@ func (u *upload) prepareChunk(offset, size int64) error {
 	if isDuplicate || size == 0 || size > chunkSize || offset%chunkSize != 0 || offset < u.size || offset > u.size+maxReorderBytes {
 		return rpc.Errorf(rpc.Invalid, "chunk with offset %d and size %d does not continue an upload of %d bytes", offset, size, u.size)
 	}
+	if u.slot != nil && (offset >= u.sizeHint || size != chunkSize) {
+		return rpc.Errorf(rpc.Invalid, "chunk with offset %d and size %d does not fit a part of %d bytes", offset, size, u.sizeHint)
+	}
 	if u.writer == nil {
 		writer, err := s.openBlockWriter(u.path)
 		if err != nil {
@@ -99,8 +121,8 @@ func (u *upload) prepareChunk(offset, size int64) error {
 		if u.sizeHint >= offset+size {
 			target = roundUp(min(u.sizeHint, end+uploadGrowthBytes), chunkSize)
 		}
-		_ = u.writer.data.Preallocate(u.allocatedSize, target-u.allocatedSize) // The write reports a full disk.
-		if err := truncateFile(u.writer.data, target); err != nil {
+		_ = u.writer.data.Preallocate(u.getFileOffset()+u.allocatedSize, target-u.allocatedSize) // The write reports a full disk.
+		if err := u.extendFile(target); err != nil {
 			return err
 		}
 		u.allocatedSize = target
@@ -108,6 +130,13 @@ func (u *upload) prepareChunk(offset, size int64) error {
 	u.acceptedBytes += size
 	s.space.addUsage(size)
 	return nil
+}
+
+func (u *upload) extendFile(size int64) error {
+	if u.slot != nil {
+		return u.slot.extendFile(u.writer, u.slot.offset+size)
+	}
+	return truncateFile(u.writer.data, size)
 }
 
 // writeFrom writes size bytes of source to an empty upload.
@@ -141,6 +170,12 @@ func (u *upload) commit(id *blobpb.WriteID, size int64, sum uint64, label []byte
 	if err := compareChecksums(k, u.checksum, sum); err != nil {
 		return err
 	}
+	if u.slot != nil {
+		if size != u.sizeHint {
+			return rpc.Errorf(rpc.Invalid, "part %v has %d bytes, expected %d", k, size, u.sizeHint)
+		}
+		return classifyWriteError(s.publishSlot(k, *u.slot, u.writer, sum, label))
+	}
 	if size <= MaxSmallSize {
 		data := make([]byte, size)
 		if size > 0 {
@@ -158,14 +193,18 @@ func (u *upload) commit(id *blobpb.WriteID, size int64, sum uint64, label []byte
 	}))
 }
 
-// release removes the upload's files unless they have been committed.
+// release removes the upload's files unless they have been committed. It is called once.
 func (u *upload) release() {
 	u.fileMutex.Lock()
 	defer u.fileMutex.Unlock()
+	if u.slot != nil {
+		u.store.releaseSlot(*u.slot, u.writer)
+	} else {
+		u.store.removeBlockFile(u.path)
+	}
 	if u.writer != nil {
 		u.writer.close()
 	}
-	u.store.removeBlockFile(u.path)
 	u.store.space.addUsage(-u.acceptedBytes)
 	u.writer, u.acceptedBytes, u.err = nil, 0, errUploadEnded
 }

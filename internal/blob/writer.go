@@ -27,6 +27,7 @@ type Writer struct {
 	cancel   context.CancelCauseFunc
 	id       *blobpb.WriteID
 	sizeHint int64
+	part     Part
 	lease    *heldLease
 
 	size int64
@@ -37,10 +38,10 @@ type Writer struct {
 	progressCount atomic.Int64
 }
 
-// NewWriter starts a copy. sizeHint is -1 if unknown. The end of ctx aborts the copy.
-func (c *Client) NewWriter(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, sizeHint int64) *Writer {
+// NewWriter starts a copy. sizeHint is -1 if unknown, and otherwise exact if part is set. The end of ctx aborts the copy.
+func (c *Client) NewWriter(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, sizeHint int64, part Part) *Writer {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &Writer{client: c, ctx: ctx, cancel: cancel, id: id, sizeHint: sizeHint, lease: c.holdLease(ctx, node, nil)}
+	return &Writer{client: c, ctx: ctx, cancel: cancel, id: id, sizeHint: sizeHint, part: part, lease: c.holdLease(ctx, node, nil)}
 }
 
 // WriteChunk queues the next MaxSmallSize bytes (fewer for the last chunk), and blocks while
@@ -58,7 +59,10 @@ func (w *Writer) WriteChunk(chunk []byte) error {
 	}
 	acknowledged := make(chan struct{})
 	w.acknowledgements = append(w.acknowledgements, acknowledged)
-	request := &blobpb.ChunkRequest{Lease: w.lease.request.Lease, Offset: w.size, SizeHint: w.sizeHint, Established: w.established.Load(), Data: chunk}
+	request := &blobpb.ChunkRequest{
+		Lease: w.lease.request.Lease, Offset: w.size, SizeHint: w.sizeHint, Established: w.established.Load(), Data: chunk,
+		UploadId: w.part.UploadID, PartNumber: w.part.Number,
+	}
 	w.size += size
 	w.client.writeWindowBytes.Add(size)
 	chunkMethod.Start(w.client.transport, w.lease.node, request, func(response *blobpb.ChunkResponse, err error) {

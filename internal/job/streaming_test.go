@@ -18,10 +18,10 @@ func (f *fixture) putMultipartObject(key string, parts ...string) {
 	upload, err := f.objects.CreateUpload(f.Context(), f.bucket, key, nil)
 	require.NoError(f, err)
 	for index, part := range parts {
-		writer := f.objects.NewPartWriter(f.Context(), f.bucket, upload, int64(len(part)))
+		writer := f.objects.NewPartWriter(f.Context(), f.bucket, upload, uint32(index+1), int64(len(part)))
 		_, err := io.WriteString(writer, part)
 		require.NoError(f, err)
-		_, err = writer.CommitPart(uint32(index+1), nil)
+		_, err = writer.CommitPart(nil)
 		writer.Close()
 		require.NoError(f, err)
 	}

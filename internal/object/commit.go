@@ -84,11 +84,10 @@ func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *meta
 }
 
 // CommitPart is CommitObject for a Writer from NewPartWriter.
-func (w *Writer) CommitPart(number uint32, checksum *metadatapb.ClientChecksum) (part *metadatapb.Part, err error) {
-	w.copies.partNumber = number
+func (w *Writer) CommitPart(checksum *metadatapb.ClientChecksum) (part *metadatapb.Part, err error) {
 	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) error {
-		part = &metadatapb.Part{Number: number, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Checksum: checksum}
-		return w.copies.service.Metadata.PutPart(ctx, w.copies.ticket, ref, w.copies.key, w.copies.uploadID, part)
+		part = &metadatapb.Part{Number: w.copies.part.Number, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Checksum: checksum}
+		return w.copies.service.Metadata.PutPart(ctx, w.copies.ticket, ref, w.copies.key, w.copies.part.UploadID, part)
 	})
 	if err != nil {
 		return nil, err

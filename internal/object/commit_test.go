@@ -41,11 +41,11 @@ func TestRepeatedCompletionWaitsForBothSites(t *testing.T) {
 	running, objects, bucket := startClusterWithBucket(t)
 	upload, err := objects.CreateUpload(t.Context(), bucket, "key", nil)
 	require.NoError(t, err)
-	writer := objects.NewPartWriter(t.Context(), bucket, upload, -1)
+	writer := objects.NewPartWriter(t.Context(), bucket, upload, 1, -1)
 	defer writer.Close()
 	_, err = writer.Write([]byte("part"))
 	require.NoError(t, err)
-	_, err = writer.CommitPart(1, nil)
+	_, err = writer.CommitPart(nil)
 	require.NoError(t, err)
 	completeUpload := func(timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -23,9 +24,8 @@ type copySet struct {
 	bucket  *clusterpb.Bucket
 	ticket  *metadata.Ticket
 	key     string
-	// uploadID and partNumber are set for a part.
-	uploadID   string
-	partNumber uint32
+	// part is set for a part of a multipart upload.
+	part blob.Part
 	// label is set by getLabel.
 	label []byte
 	// attempted nodes were sent bytes, durable ones have acknowledged them,
@@ -42,7 +42,7 @@ func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string) copySet {
 // getLabel returns the same encoded blobpb.Label for all copies. Its first call must not be concurrent.
 func (c *copySet) getLabel() []byte {
 	if c.label == nil {
-		label := blobpb.Label{Version: c.ticket.ID, UnixMs: time.Now().UnixMilli(), UploadId: c.uploadID, PartNumber: c.partNumber}
+		label := blobpb.Label{Version: c.ticket.ID, UnixMs: time.Now().UnixMilli(), UploadId: c.part.UploadID, PartNumber: c.part.Number}
 		if c.bucket.Id != cluster.IntermediateBucketID {
 			label.Bucket, label.Key = c.bucket.Name, c.key
 		}

@@ -25,7 +25,7 @@ func (c *copySet) startLargeStore(ctx context.Context, sizeHint int64, preferred
 	}
 	store := &largeStore{copySet: c, streams: map[rpc.NodeID]*blob.Writer{}}
 	for _, node := range append(nodes, preferred...) {
-		store.streams[node] = c.service.Blobs.NewWriter(ctx, node, c.ticket.ID, sizeHint)
+		store.streams[node] = c.service.Blobs.NewWriter(ctx, node, c.ticket.ID, sizeHint, c.part)
 	}
 	return store, nil
 }

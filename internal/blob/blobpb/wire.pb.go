@@ -200,8 +200,11 @@ type ChunkRequest struct {
 	Offset   int64  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	SizeHint int64  `protobuf:"varint,3,opt,name=size_hint,json=sizeHint,proto3" json:"size_hint,omitempty"`
 	// Whether the node has acknowledged a chunk, and therefore must know the lease.
-	Established   bool   `protobuf:"varint,4,opt,name=established,proto3" json:"established,omitempty"`
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Established bool   `protobuf:"varint,4,opt,name=established,proto3" json:"established,omitempty"`
+	Data        []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Set for a part of a multipart upload, whose size_hint is exact or -1.
+	UploadId      string `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartNumber    uint32 `protobuf:"varint,7,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +272,20 @@ func (x *ChunkRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *ChunkRequest) GetUploadId() string {
+	if x != nil {
+		return x.UploadId
+	}
+	return ""
+}
+
+func (x *ChunkRequest) GetPartNumber() uint32 {
+	if x != nil {
+		return x.PartNumber
+	}
+	return 0
 }
 
 type ChunkResponse struct {
@@ -1160,13 +1177,16 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x05label\x18\x0f \x01(\fR\x05label\"<\n" +
 	"\n" +
 	"PutRequest\x12.\n" +
-	"\x06copies\x18\x01 \x03(\v2\x16.mobula.blob.SmallCopyR\x06copies\"\x8f\x01\n" +
+	"\x06copies\x18\x01 \x03(\v2\x16.mobula.blob.SmallCopyR\x06copies\"\xcd\x01\n" +
 	"\fChunkRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1b\n" +
 	"\tsize_hint\x18\x03 \x01(\x03R\bsizeHint\x12 \n" +
 	"\vestablished\x18\x04 \x01(\bR\vestablished\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"-\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
+	"\tupload_id\x18\x06 \x01(\tR\buploadId\x12\x1f\n" +
+	"\vpart_number\x18\a \x01(\rR\n" +
+	"partNumber\"-\n" +
 	"\rChunkResponse\x12\x1c\n" +
 	"\tcongested\x18\x01 \x01(\bR\tcongested\"\x91\x01\n" +
 	"\rCommitRequest\x12\x14\n" +

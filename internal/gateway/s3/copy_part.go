@@ -48,13 +48,13 @@ func (e *exchange) uploadPartCopy() error {
 		if err := e.reserveQuota(length); err != nil {
 			return err
 		}
-		writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, length)
+		writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, number, length)
 		defer writer.Close()
 		partChecksum, err := transferBytes(writer, reader, length, getUploadAlgorithm(state.Upload))
 		if err != nil {
 			return err
 		}
-		part, err = writer.CommitPart(number, partChecksum)
+		part, err = writer.CommitPart(partChecksum)
 		return err
 	})
 	if err != nil {

@@ -123,13 +123,13 @@ func (e *exchange) uploadPart() error {
 	if err := e.reserveUpload(); err != nil {
 		return err
 	}
-	writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, e.body.payload.Size)
+	writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, number, e.body.payload.Size)
 	defer writer.Close()
 	partChecksum, err := e.receiveUpload(writer, check)
 	if err != nil {
 		return err
 	}
-	part, err := writer.CommitPart(number, partChecksum)
+	part, err := writer.CommitPart(partChecksum)
 	if err != nil {
 		return err
 	}
