@@ -116,14 +116,18 @@ func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bo
 	})
 }
 
+func (s *inputSet) createLocalFile(directory string, number int) (*os.File, error) {
+	path := filepath.Join(directory, s.getKey(number))
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	return os.Create(path)
+}
+
 // writeLocalFiles writes the inputs under directory.
 func (s *inputSet) writeLocalFiles(ctx context.Context, directory string) error {
 	return forEachIndex(ctx, s.Count, runtime.NumCPU(), func(_ context.Context, number int) error {
-		path := filepath.Join(directory, s.getKey(number))
-		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-			return err
-		}
-		file, err := os.Create(path)
+		file, err := s.createLocalFile(directory, number)
 		if err != nil {
 			return err
 		}

@@ -16,23 +16,24 @@ import (
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
-// A command that only reads stdin gets a large input through a pipe. It then waits for no consolidation of a multipart object's
-// parts, and the read bypasses the page cache. $MOBULA_INPUT_FILE is a sparse placeholder of the right size, and a write lease
-// blocks any open of it. The attempt is then void, and the job's later ones get the real file. See journal/compose.md.
+// A pipe costs a task most of a core-second for each gigabyte, so a command that only reads stdin gets one in two cases: it would wait
+// for the consolidation of a multipart object's parts, or it may stop early, and all of a file would have to be verified. $MOBULA_INPUT_FILE
+// is then a sparse placeholder of the right size, and a write lease blocks any open of it. That makes the attempt void, and the job's
+// later ones get the real file. See journal/large-inputs.md.
 
 const (
 	leasePollInterval = 50 * time.Millisecond
-	// minStreamedBytes is the size from which a plain file that is not cached is streamed too.
+	// minStreamedBytes is the size from which a plain file may be streamed.
 	minStreamedBytes = 16 << 20
 )
 
 // streamInput sets the task's input, unless the task needs a file or is better served by one.
 func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
-	j, pinned := e.attempt.job, e.attempt.task.Input
+	j, pinned, command := e.attempt.job, e.attempt.task.Input, e.plan.Stages[0].Commands[0]
 	source := pinned.Object.Blob
 	id := e.agent.findLocalCopy(source)
 	if source.GetSize() <= blob.MaxSmallSize || id == nil || e.attempt.isRemote || j.shell != nil || j.opensInputFile.Load() ||
-		!shell.ReadsStdinOnce(e.plan.Stages[0].Commands[0]) {
+		!shell.ReadsStdinOnce(command) {
 		return false
 	}
 	stream, err := e.agent.config.Store.OpenStream(id)
@@ -40,7 +41,7 @@ func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
 		return false // openPinned meets and reports it.
 	}
 	e.cleanups = append(e.cleanups, stream.Close)
-	if path := stream.GetPlainPath(); path != "" && (source.Size < minStreamedBytes || isMostlyCached(path, source.Size)) {
+	if path := stream.GetPlainPath(); path != "" && (source.Size < minStreamedBytes || !shell.MayStopEarly(command) || isMostlyCached(path, source.Size)) {
 		return false
 	}
 	placeholder, err := e.createPlaceholder(source.Size)

@@ -25,6 +25,14 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 	return spec
 }
 
+// sortLargestFirst orders new tasks by whole mebibytes. The first ones go to their nodes at once, and bypass every sizeQueue.
+func sortLargestFirst(specs []taskSpec) {
+	compare := func(first, second taskSpec) int { return cmp.Compare(second.size>>20, first.size>>20) }
+	if !slices.IsSortedFunc(specs, compare) {
+		slices.SortStableFunc(specs, compare)
+	}
+}
+
 type fifo []*task
 
 func (q *fifo) push(t *task) { *q = append(*q, t) }

@@ -241,6 +241,7 @@ func (r *runner) addInputTasks(finished map[string]struct{}) error {
 			}
 			specs = append(specs, newTaskSpec(task))
 		}
+		sortLargestFirst(specs)
 		unfinishedCount, err := queryLoop(r, func() int {
 			r.inputCount += int64(len(tasks))
 			for _, spec := range specs {

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"mvdan.cc/sh/v3/syntax"
 )
@@ -17,6 +18,9 @@ var (
 	// other readers of stdin, grep -T, which pads by the file's size, and any that names stdin twice.
 	fileDependentPattern = regexp.MustCompile(`(?s)^\w?awk\s.*(system|\|&?\s*getline|@include)|^\w?awk\s(.*\s)?(-[fiE]|--[fie])|` +
 		`^\w?grep\s(.*\s)?(-\w*T|--ini)|\s-\s(.*\s)?-(\s|$)`)
+	// earlyEndPattern matches the common ways to stop reading, and wholeReaderPattern the programs that print nothing before the end of their input.
+	earlyEndPattern    = regexp.MustCompile(`\b(head|exit|nextfile)\b|grep\s([^|]*\s)?(-\w*[qlLm]|--(quiet|silent|max-count|files-with))|\bsed\s[^|]*[qQ]\b`)
+	wholeReaderPattern = regexp.MustCompile(`\b(sort|tac|tail|wc)\b`)
 	// nonReaders leave stdin alone.
 	nonReaders = strings.Fields(`echo printf true false : test [ set exit pwd
 		date sleep basename dirname hostname uname nproc id printenv seq expr ls stat mkdir touch`)
@@ -53,6 +57,14 @@ func ReadsStdinOnce(command string) bool {
 	}
 	syntax.Walk(file, visit)
 	return isUnderstood && readerCount <= 1
+}
+
+// MayStopEarly guesses whether a command for which ReadsStdinOnce holds leaves part of its input unread. A wrong guess costs only time.
+func MayStopEarly(command string) bool {
+	hasReader := slices.ContainsFunc(strings.FieldsFunc(command, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }), func(word string) bool {
+		return word == "wc" || slices.Contains(sequentialReaders, word)
+	})
+	return !hasReader || earlyEndPattern.MatchString(wholeReaderPattern.Split(command, 2)[0])
 }
 
 func isSequentialReader(words []*syntax.Word) bool {

@@ -36,3 +36,20 @@ func TestReadsStdinOnce(t *testing.T) {
 		require.Equal(t, expected, ReadsStdinOnce(command), command)
 	}
 }
+
+func TestMayStopEarly(t *testing.T) {
+	for command, expected := range map[string]bool{
+		"zcat | head -4":                   true,
+		"if grep -iq X; then echo yes; fi": true,
+		"grep -m 1 X":                      true,
+		"awk 'NR > 9 {exit} 1' | sort":     true,
+		"sed -n '5{p;q}'":                  true,
+		`echo "$MOBULA_INPUT"`:             true,
+		"grep -c X":                        false,
+		"zcat | grep X | wc -l":            false,
+		"cut -f1 | sort | uniq -c | head":  false,
+		"n=$(md5sum)":                      false,
+	} {
+		require.Equal(t, expected, MayStopEarly(command), command)
+	}
+}
