@@ -19,8 +19,9 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 	task.Failure = nil
 	payload, _ := task.MarshalVT() // A Task has no field whose encoding can fail.
 	spec := taskSpec{payload: payload, size: source.GetSize(), shard: task.Shard, failure: failure, holders: make([]rpc.NodeID, len(source.GetCopies()))}
+	// The checksum selects the first holder, which is preferred for a large input. A repeated job then finds it in that node's page cache.
 	for index, stored := range source.GetCopies() {
-		spec.holders[index] = rpc.NodeID(stored.Node)
+		spec.holders[(uint64(index)+source.Checksum>>1)%uint64(len(spec.holders))] = rpc.NodeID(stored.Node)
 	}
 	return spec
 }
@@ -43,12 +44,17 @@ func (q *fifo) pop() *task {
 	return t
 }
 
-// sizeQueue holds one FIFO for each power of two of the input size from 1 MiB. Starting
-// the largest inputs first keeps one of them from running alone at the end of a stage.
+// sizeQueue holds one FIFO for small inputs, and two for each power of two of the size from 1 MiB: the second is for those that prefer
+// this node. Starting the largest inputs first keeps one of them from running alone at the end of a stage.
 type sizeQueue struct{ classes []fifo }
 
-func (q *sizeQueue) push(t *task) {
-	class := bits.Len64(uint64(t.size) >> 20)
+func (t *task) isLarge() bool { return t.size>>20 > 0 }
+
+func (q *sizeQueue) push(t *task, isFirstHolder bool) {
+	class := 2 * bits.Len64(uint64(t.size)>>20)
+	if t.isLarge() && !isFirstHolder {
+		class--
+	}
 	for len(q.classes) <= class {
 		q.classes = append(q.classes, nil)
 	}
@@ -81,9 +87,13 @@ func (q *sizeQueue) forEach(visit func(*task)) {
 	}
 }
 
+func compareLoadShares(first, second *node) int {
+	return cmp.Compare(len(first.attempts)*second.slotCount, len(second.attempts)*first.slotCount)
+}
+
 // compareLoads orders nodes by their load for their size, and then the near ones first.
 func compareLoads(first, second *node) int {
-	order := cmp.Compare(len(first.attempts)*second.slotCount, len(second.attempts)*first.slotCount)
+	order := compareLoadShares(first, second)
 	switch {
 	case order != 0 || first.isNear == second.isNear:
 		return order
@@ -106,7 +116,7 @@ func (m *machine) placeTask(t *task) {
 	t.state = taskAssigned
 	var chosen *node
 	for _, id := range t.holders {
-		if n := m.getNode(id); n.lacksWork() && n.isPreferable(chosen) {
+		if n := m.getNode(id); n.lacksWork() && n.isPreferable(chosen) && (chosen == nil || !t.isLarge() || compareLoadShares(n, chosen) < 0) {
 			chosen = n
 		}
 	}
@@ -115,9 +125,9 @@ func (m *machine) placeTask(t *task) {
 		return
 	}
 	t.state = taskPending
-	for _, id := range t.holders {
+	for index, id := range t.holders {
 		n := m.getNode(id)
-		n.queue.push(t)
+		n.queue.push(t, index == 0)
 		n.pendingCount++
 	}
 	if !m.hasUsableHolder(t) {
