@@ -78,7 +78,7 @@ type Store struct {
 	// lastNumber is the highest number of any segment or large copy.
 	lastNumber atomic.Uint32
 	// compactionMutex serializes index file writes, compaction and segment removal. It precedes mutex.
-	compactionMutex sync.Mutex
+	compactionMutex wait.Mutex
 	ballastPath     string
 	// hasBallast is guarded by compactionMutex.
 	hasBallast bool

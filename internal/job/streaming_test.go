@@ -35,10 +35,19 @@ func (f *fixture) putMultipartObject(key string, parts ...string) {
 }
 
 // Each job starts before the store consolidates its input, unless the machine is very slow. The results must be the same either way.
-func TestJobsOverFreshMultipartObject(t *testing.T) {
+func TestJobsOverUnevenParts(t *testing.T) {
 	t.Parallel()
+	runJobsOverParts(t, strings.Repeat("first\n", 600_001), strings.Repeat("second\n", 400_003), "third\n")
+}
+
+func TestJobsOverEqualParts(t *testing.T) {
+	t.Parallel()
+	const partSize = 9 << 20
+	runJobsOverParts(t, strings.Repeat("first\n", partSize/6), strings.Repeat("second.\n", partSize/8), "third\n")
+}
+
+func runJobsOverParts(t *testing.T, parts ...string) {
 	running := startCluster(t, 1)
-	parts := []string{strings.Repeat("first\n", 600_001), strings.Repeat("second\n", 400_003), "third\n"}
 	content := strings.Join(parts, "")
 	digest := fmt.Sprintf("%x  -\n", md5.Sum([]byte(content)))
 	for command, expected := range map[string]string{

@@ -207,12 +207,22 @@ func TestRepeatedSystemFaultsFailTheTask(t *testing.T) {
 func TestLargestInputsStartFirst(t *testing.T) {
 	var queue sizeQueue
 	for _, size := range []int64{10, 1 << 30, 20, 64 << 20} {
-		queue.push(&task{taskSpec: taskSpec{size: size}})
+		queue.push(&task{taskSpec: taskSpec{size: size}}, true)
 	}
 	for _, expected := range []int64{1 << 30, 64 << 20, 10, 20} {
 		require.Equal(t, expected, queue.pop().size)
 	}
 	require.Nil(t, queue.pop())
+}
+
+func TestLargeInputsOfFirstHolderPrecedeOthersOfTheirSize(t *testing.T) {
+	var queue sizeQueue
+	for index, size := range []int64{10, 20, 64 << 20, 65 << 20, 200 << 20} {
+		queue.push(&task{taskSpec: taskSpec{size: size}}, index%2 == 1)
+	}
+	for _, expected := range []int64{200 << 20, 65 << 20, 64 << 20, 10, 20} {
+		require.Equal(t, expected, queue.pop().size)
+	}
 }
 
 func TestMissingRowFailsTheJob(t *testing.T) {
