@@ -28,9 +28,9 @@ func (f *fixture) waitWithoutCommitRetries(id string) {
 
 func TestOutputOfExpiredWriterIsProducedAgain(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
+	f := newGatedFixture(t)
 	numbers := f.putNumbers(1)
-	id := f.submitJob(f.newSpec(mapPhase("head -c 2000000 /dev/zero; sleep 3; cat")))
+	id := f.submitJob(f.newSpec(mapPhase("head -c 2000000 /dev/zero; " + f.gateCommand + "; cat")))
 	records := f.objects.Metadata
 	shardID := records.ComputeShard(f.bucket.Id, "out/"+id+"/"+f.bucket.Name+"/in/000")
 	f.waitUntil("the attempt's writer is expired", func() (isExpired bool) {
@@ -44,6 +44,7 @@ func TestOutputOfExpiredWriterIsProducedAgain(t *testing.T) {
 		}
 		return isExpired
 	})
+	f.openGate()
 	f.waitWithoutCommitRetries(id)
 	require.Equal(t, numbers, f.readOutputs(id)[2000000:])
 }
@@ -88,14 +89,16 @@ func TestOutputThatFitsOnNoNodeFailsItsTask(t *testing.T) {
 // While no write can be confirmed, finished attempts wait and none is repeated.
 func TestMetadataOutageExpiresNoTask(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
+	f := newGatedFixture(t)
 	numbers := f.putNumbers(40)
-	id := f.submitJob(f.newSpec(mapPhase(randomOutput)))
+	// The last input keeps the job from ending before the outage.
+	id := f.submitJob(f.newSpec(mapPhase(randomOutput + "; if [ $n = 039 ]; then " + f.gateCommand + "; fi")))
 	f.waitForStatus(id, isUnderWay)
 	replicas := []string{"west-metadata-1", "west-metadata-2"}
 	for _, name := range replicas {
 		f.cluster.KillNode(name)
 	}
+	f.openGate()
 	f.waitForStatus(id, func(status *api.JobStatus) bool { return strings.Contains(status.Waiting, "cannot commit an output") })
 	for _, name := range replicas {
 		f.cluster.StartNode(name)
@@ -127,16 +130,17 @@ func TestRepeatedCancellationWaitsForBothSites(t *testing.T) {
 // The scheduler dies while it cannot commit, and its successor collects the result that the node has retained.
 func TestLongTaskIsNotRepeatedForASuccessor(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
+	f := newGatedFixture(t)
 	f.putNumbers(1)
 	// Only the east's node can run the task.
 	f.cluster.KillNode("west-storage-1")
-	id := f.submitJob(f.newSpec(mapPhase("sleep 2; date +%s%N")))
+	id := f.submitJob(f.newSpec(mapPhase(f.gateCommand + "; date +%s%N")))
 	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RunningCount == 1 })
 	replicas := []string{"west-metadata-1", "west-metadata-2"}
 	for _, name := range replicas {
 		f.cluster.KillNode(name)
 	}
+	f.openGate()
 	f.waitForStatus(id, func(status *api.JobStatus) bool { return strings.Contains(status.Waiting, "cannot commit an output") })
 	f.cluster.KillNode("east-gateway-1")
 	killedAt := time.Now()
