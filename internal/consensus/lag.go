@@ -17,7 +17,6 @@ const (
 	maxApplyLag       = time.Second
 	recoveredApplyLag = 400 * time.Millisecond
 	// The hold-down is the time after a lag or a stall of the log in which a replica takes leadership or a lease only from an unfit one.
-	// It grows each time that the replica is slow again within maxHoldDown of its end.
 	minHoldDown    = 4 * time.Second
 	maxHoldDown    = 2 * time.Minute
 	holdDownFactor = 4
@@ -33,9 +32,27 @@ const (
 
 // applyLag times one committed entry at a time.
 type applyLag struct {
-	sampleIndex                       uint64
-	sampleTime, holdDown, holdDownEnd time.Duration
-	isLagging                         bool
+	sampleIndex uint64
+	sampleTime  time.Duration
+	lagHoldDown holdDown
+	isLagging   bool
+}
+
+// holdDown is a period after a fault. It grows by holdDownFactor each time that the fault recurs within its maximum after its end.
+type holdDown struct{ duration, end time.Duration }
+
+func (h *holdDown) isActive(now time.Duration) bool { return now < h.end }
+
+// extend makes the period count from now, and reports whether it is a new one.
+func (h *holdDown) extend(now, minimum, maximum time.Duration) (isNew bool) {
+	if isNew = !h.isActive(now); isNew {
+		if now > h.end+maximum {
+			h.duration = 0
+		}
+		h.duration = min(max(holdDownFactor*h.duration, minimum), maximum)
+	}
+	h.end = now + h.duration
+	return isNew
 }
 
 func (r *replica) tickApplyLag() {
@@ -46,19 +63,12 @@ func (r *replica) tickApplyLag() {
 	} else if age > maxApplyLag {
 		r.isLagging = true
 	}
-	if r.isLagging || r.loop.isDiskStalled() {
-		if !r.hasRecentlyLagged() {
-			if now > r.holdDownEnd+maxHoldDown {
-				r.holdDown = 0
-			}
-			r.holdDown = min(max(holdDownFactor*r.holdDown, minHoldDown), maxHoldDown)
-			r.group.logger.Warn("replica is too slow to lead", "disk_stalled", r.loop.isDiskStalled(), "unapplied_bytes", r.countBacklogBytes())
-		}
-		r.holdDownEnd = now + r.holdDown
+	if (r.isLagging || r.loop.isDiskStalled()) && r.lagHoldDown.extend(now, minHoldDown, maxHoldDown) {
+		r.group.logger.Warn("replica is too slow to lead", "disk_stalled", r.loop.isDiskStalled(), "unapplied_bytes", r.countBacklogBytes())
 	}
 }
 
-func (r *replica) hasRecentlyLagged() bool { return r.loop.now < r.holdDownEnd }
+func (r *replica) hasRecentlyLagged() bool { return r.lagHoldDown.isActive(r.loop.now) }
 
 // checkApplyLag returns the error for a new request. Those that were already accepted continue.
 // It is Overloaded, which keeps a router from trying the others, unless this replica knows of one that keeps up.

@@ -82,7 +82,7 @@ func TestOverloadOfAllDataReplicasKeepsTheLeader(t *testing.T) {
 	}
 	// The hold-down excludes the tick in which only the leader has noticed its lag.
 	follower := c.nodes[excludeNames(dataNodes, leader.name)[0]]
-	follower.inspect(func(r *replica) { r.holdDown, r.holdDownEnd = minHoldDown, r.loop.now+minHoldDown })
+	follower.inspect(func(r *replica) { r.lagHoldDown.extend(r.loop.now, minHoldDown, maxHoldDown) })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	var writers sync.WaitGroup

@@ -221,7 +221,9 @@ func (r *replica) rankVoters() []rpc.NodeID {
 	}
 	position := slices.Index(sameSite, preferred[first])
 	holder := position % max(len(otherSite), 1)
-	return slices.Concat(sameSite[position:position+1], otherSite[holder:], otherSite[:holder], sameSite[position+1:], sameSite[:position], others, leaving)
+	preferred = slices.Concat(sameSite[position:position+1], otherSite[holder:], otherSite[:holder], sameSite[position+1:], sameSite[:position])
+	r.demoteSlowHosts(preferred)
+	return slices.Concat(preferred, others, leaving)
 }
 
 // balanceLeadership transfers leadership to a preferred replica, or to any if this one is unfit.

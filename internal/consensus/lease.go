@@ -271,6 +271,10 @@ func (r *replica) chooseHolder(site string) (chosen *peer) {
 		switch {
 		case !p.isLive() || p.requestClock == 0 || p.acknowledgedIndex < r.recentLastIndexes[0]:
 			p.lastUnfitTime = r.loop.now
+		case chosen != nil && r.loop.isHostSlow(p.id) != r.loop.isHostSlow(chosen.id):
+			if r.loop.isHostSlow(chosen.id) {
+				chosen = p
+			}
 		case chosen == nil, p.isHolder && r.loop.now-chosen.lastUnfitTime < rebalanceDelay:
 			chosen = p
 		}

@@ -41,6 +41,7 @@ type eventLoop struct {
 	outboxes             map[rpc.NodeID]*outbox
 	logWriter
 	loopPacer
+	hostHealth
 }
 
 // outbox is the packet under construction for one node.
@@ -68,6 +69,7 @@ func newEventLoop(host *Host) *eventLoop {
 	return &eventLoop{
 		host: host, events: wait.NewQueue[func()](), stopping: make(chan struct{}), loopPacer: newLoopPacer(host.config.PacedByteRate),
 		replicas: map[GroupID]*replica{}, logs: map[GroupID]*memoryLog{}, outboxes: map[rpc.NodeID]*outbox{},
+		hostHealth: hostHealth{peerHealth: map[rpc.NodeID]peerHealth{}},
 	}
 }
 
@@ -109,8 +111,9 @@ func (l *eventLoop) run() {
 			cause = triggerCycleEnd
 		case <-l.synced:
 			cause = triggerSync
-		case <-ticker.C:
+		case dueTime := <-ticker.C:
 			cause = triggerTick
+			l.tickHealth(dueTime)
 		case <-l.stopping:
 			return
 		}
@@ -185,6 +188,7 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 	l.queuedPackets.Add(1)
 	l.pacedEvents.Push(func() {
 		l.queuedPackets.Add(-1)
+		l.receiveHealth(from, packet)
 		for _, envelope := range packet.Envelopes {
 			if r := l.replicas[GroupID(envelope.Group)]; r != nil && r.admitEnvelope(from, envelope) {
 				r.receiveEnvelope(from, envelope)
@@ -221,6 +225,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.sealEnvelope()
 	}
 	box.packet.SpareCreditRate = l.host.config.Budget.GetSpareRate()
+	box.packet.LateTickCount, box.packet.IsSlow = l.countLateTicks(), l.isHostSlow(l.host.self.ID)
 	// Raft, proposals, reads and probes all recover from a lost packet.
 	packetCount.Add(1)
 	_ = packetMethod.Send(l.host.config.Transport, node, &box.packet)

@@ -107,7 +107,9 @@ func (l *eventLoop) runLogWriter() {
 		var err error
 		if len(frame.Records) > 0 {
 			logFrameCount.Add(1)
+			l.syncStartTime.Store(new(time.Now()))
 			segment, err = l.wal.Append(&frame)
+			l.syncStartTime.Store(nil)
 		}
 		clear(frame.Records)
 		frame.Records = frame.Records[:0]

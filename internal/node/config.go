@@ -100,6 +100,9 @@ type Config struct {
 	// Listener, HTTPListener and Dial replace the corresponding addresses, for nodes that share a process.
 	Listener, HTTPListener net.Listener
 	Dial                   func(ctx context.Context, peer rpc.Peer) (net.Conn, error)
+
+	// ownsProcess is set by Run.
+	ownsProcess bool
 }
 
 func (c *Config) hasRole(role clusterpb.Role) bool { return slices.Contains(c.Roles, role) }

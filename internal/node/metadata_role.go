@@ -114,7 +114,7 @@ func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 	role.host, err = consensus.OpenHost(consensus.Config{
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true,
-		Budget: n.budget, StateHashInterval: n.config.StateHashInterval,
+		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, DetectsSlowHost: n.config.ownsProcess,
 		CacheBytes: int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),
 	})
 	if err != nil {

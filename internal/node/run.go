@@ -35,6 +35,7 @@ func Run(ctx context.Context, config Config) error {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() <= smallMachineCores {
 		runtime.GOMAXPROCS(runtime.NumCPU() + config.countSyncingRoles())
 	}
+	config.ownsProcess = true
 	n, err := Start(config)
 	if err != nil {
 		return err

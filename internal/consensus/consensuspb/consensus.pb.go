@@ -29,8 +29,11 @@ type Packet struct {
 	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// The sender's credit.Budget.GetSpareRate.
 	SpareCreditRate int32 `protobuf:"zigzag32,50,opt,name=spare_credit_rate,json=spareCreditRate,proto3" json:"spare_credit_rate,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's recent ticks that were late, and its verdict on them. See slow_host.go.
+	LateTickCount uint32 `protobuf:"varint,12,opt,name=late_tick_count,json=lateTickCount,proto3" json:"late_tick_count,omitempty"`
+	IsSlow        bool   `protobuf:"varint,13,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Packet) Reset() {
@@ -75,6 +78,20 @@ func (x *Packet) GetSpareCreditRate() int32 {
 		return x.SpareCreditRate
 	}
 	return 0
+}
+
+func (x *Packet) GetLateTickCount() uint32 {
+	if x != nil {
+		return x.LateTickCount
+	}
+	return 0
+}
+
+func (x *Packet) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
 }
 
 // Envelope goes from one replica to another replica of the same group.
@@ -1971,10 +1988,12 @@ var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescrip
 
 const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"n\n" +
+	".internal/consensus/consensuspb/consensus.proto\x12\x10mobula.consensus\"\xaf\x01\n" +
 	"\x06Packet\x128\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
-	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\"\x91\b\n" +
+	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\x12&\n" +
+	"\x0flate_tick_count\x18\f \x01(\rR\rlateTickCount\x12\x17\n" +
+	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\x91\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
