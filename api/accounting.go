@@ -16,9 +16,7 @@ type AuditRecord struct {
 	Bucket    string    `json:"bucket,omitempty"`
 	Key       string    `json:"key,omitempty"`
 	Status    int       `json:"status"`
-	// Size and Checksum are those of a written object. Detail is a version ID, or the path and body of a call of this API.
-	Size      int64  `json:"size,omitempty"`
-	Checksum  string `json:"checksum,omitempty"`
+	// Detail is a version ID, or the path and body of a call of this API.
 	Detail    string `json:"detail,omitempty"`
 	RequestID string `json:"request_id"`
 	Address   string `json:"address"`

@@ -49,13 +49,11 @@ type RestorePlan struct {
 	Uploads []BackupGroup `json:"uploads"`
 }
 
-// SalvageRequest copies one page of a node's kept copies into Bucket. Cursor is empty, or the Next of a report.
+// SalvageRequest copies one page of a node's kept copies into Bucket, which must be absent or an administrator's. Cursor is empty, or the Next of a report.
 type SalvageRequest struct {
 	Bucket string `json:"bucket"`
 	Node   string `json:"node"`
 	Cursor string `json:"cursor,omitempty"`
-	// SinceMilliseconds is the Unix time from which the audit logs are searched for names.
-	SinceMilliseconds int64 `json:"since_ms,omitempty"`
 }
 
 // SalvageReport describes one page. Next is empty after the node's last one.
@@ -64,6 +62,4 @@ type SalvageReport struct {
 	CreatedCount int64  `json:"created_count"`
 	DamagedCount int64  `json:"damaged_count"`
 	Next         string `json:"next,omitempty"`
-	// Warnings say why names may be missing.
-	Warnings []string `json:"warnings,omitempty"`
 }

@@ -1071,9 +1071,7 @@ components:
         bucket: {type: string}
         key: {type: string}
         status: {type: integer}
-        size: {type: integer}
         detail: {type: string}
-        checksum: {type: string}
         request_id: {type: string}
         address: {type: string}
         gateway: {type: string}
@@ -1110,10 +1108,9 @@ components:
     SalvageRequest:
       type: object
       properties:
-        bucket: {type: string}
+        bucket: {type: string, description: It must belong to an administrator or be absent.}
         node: {type: string}
         cursor: {type: string, description: The field next of the previous report.}
-        since_ms: {type: integer, description: The Unix time from which the audit logs are searched for names.}
     SalvageReport:
       type: object
       properties:
@@ -1121,4 +1118,3 @@ components:
         created_count: {type: integer}
         damaged_count: {type: integer}
         next: {type: string, description: Absent after the node's last page.}
-        warnings: {type: array, items: {type: string}}

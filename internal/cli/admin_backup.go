@@ -32,7 +32,7 @@ func newAdminBackupCommand() *cobra.Command {
 }
 
 func newAdminRestoreCommand() *cobra.Command {
-	var isDryRun, acceptDataLoss bool
+	var isDryRun, acceptDataLoss, skipsSalvage, needsSalvage bool
 	command := newChangeCommand("restore [DIRECTORY]", "Continue after metadata was lost or rolled back, and delete nothing",
 		"continue although replicas that may be intact do not answer",
 		func(c *client.Client, ctx context.Context, directory string, request api.ChangeRequest) (*api.ChangePlan, error) {
@@ -41,10 +41,20 @@ func newAdminRestoreCommand() *cobra.Command {
 			}
 			// Only stopped groups change, so naming the backup is consent. Replacing a group that serves needs --yes.
 			request.Apply, request.AcceptDataLoss = request.Apply || !isDryRun && !acceptDataLoss, acceptDataLoss
-			return c.RestoreBackup(ctx, directory, request)
+			plan, err := c.RestoreBackup(ctx, directory, request)
+			needsSalvage = err == nil && plan.Applied && !skipsSalvage
+			return plan, err
 		})
 	command.Long = command.Short + ".\n\nWith DIRECTORY, each group that has lost metadata continues at once from that backup, or from a replica\n" +
-		"that is newer. Without it, each continues from what its replicas have, which needs --yes."
+		"that is newer, and the objects that were written since are copied to s3://" + defaultSalvageBucket + "/lost+found/.\n" +
+		"Without it, each continues from what its replicas have, which needs --yes."
+	command.Flags().BoolVar(&skipsSalvage, "no-salvage", false, "leave the objects that are newer than the backup to 'mobula admin salvage'")
+	command.PostRunE = runWithClient(func(in *invocation) error {
+		if needsSalvage {
+			salvageAfterRestore(in)
+		}
+		return nil
+	})
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only print what would happen")
 	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "with DIRECTORY and --yes, also return the groups that are intact to the backup")
 	command.Args = cobra.MaximumNArgs(1)

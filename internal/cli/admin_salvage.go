@@ -3,56 +3,105 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	defaultSalvageBucket       = "lost-found"
+	maxConcurrentSalvagedNodes = 8
+	// After a restore, salvage waits this long for the live nodes to rebuild their replicas.
+	salvageReadinessTimeout = 10 * time.Minute
+	salvagePollInterval     = 500 * time.Millisecond
 )
 
 func newAdminSalvageCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "salvage s3://BUCKET", Short: "After a restore, copy the bytes of the undone writes to lost+found/ in a bucket",
-		Example: "  mobula mb s3://salvage\n  mobula admin salvage s3://salvage --since 2027-01-31", Args: validateURLs(cobra.ExactArgs(1), parseBucketURL),
+		Use: "salvage [s3://BUCKET]", Short: "After a restore, copy the bytes of the undone writes to lost+found/ in a bucket",
+		Long:    "Copy the bytes that no record references to lost+found/BUCKET/KEY~TIME in an administrator's bucket,\nby default s3://" + defaultSalvageBucket + ". Nothing is deleted or replaced, so the command can be repeated.",
+		Example: "  mobula admin salvage\n  mobula ls -r s3://lost-found/lost+found/runs/", Args: validateURLs(cobra.MaximumNArgs(1), parseBucketURL),
 	}
-	var since time.Time
-	addSinceFlag(command, &since, "search the audit logs for names")
 	command.RunE = runWithClient(func(in *invocation) error {
-		status, err := in.client.GetClusterStatus(in.ctx)
-		if err != nil {
-			return err
+		bucket := defaultSalvageBucket
+		if len(in.arguments) > 0 {
+			bucket = in.getNames()[0].bucket
 		}
-		var errs []error
-		for _, node := range status.Nodes {
-			switch request := (api.SalvageRequest{Bucket: in.getNames()[0].bucket, Node: node.Name, SinceMilliseconds: max(since.UnixMilli(), 0)}); {
-			case !slices.Contains(node.Roles, "storage") || node.State == api.StateRemoved:
-			case !node.Live:
-				errs = append(errs, fmt.Errorf("node %s is down, and was skipped", node.Name))
-			default:
-				if err := salvageNode(in, request); err != nil {
-					return prefixError(node.Name, err)
-				}
-			}
-		}
-		return errors.Join(errs...)
+		return salvageNodes(in, in.stdout, bucket)
 	})
 	return command
 }
 
-func salvageNode(in *invocation, request api.SalvageRequest) error {
+// salvageAfterRestore only warns, because the restore has succeeded and the copies stay.
+func salvageAfterRestore(in *invocation) {
+	fmt.Fprintln(in.stderr, "Salvaging the writes that are newer than the backup. This can be interrupted, and continued with 'mobula admin salvage'.")
+	for deadline := time.Now().Add(salvageReadinessTimeout); time.Now().Before(deadline); {
+		if status, err := in.client.GetClusterStatus(in.ctx); err == nil && isReadyForSalvage(status) || wait.Sleep(in.ctx, salvagePollInterval) != nil {
+			break
+		}
+	}
+	if err := salvageNodes(in, in.stderr, defaultSalvageBucket); err != nil {
+		fmt.Fprintf(in.stderr, "warning: the metadata is restored, but the salvage is incomplete; run 'mobula admin salvage': %s\n", escapeText(err.Error()))
+	}
+}
+
+func isReadyForSalvage(status *api.ClusterStatus) bool {
+	isRebuilding := func(replica api.ReplicaStatus) bool {
+		return replica.State != api.ReplicaVoter && slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return node.Name == replica.Node && node.Live })
+	}
+	return !slices.ContainsFunc(status.Groups, func(group api.GroupStatus) bool {
+		return group.Leader == "" || slices.ContainsFunc(group.Replicas, isRebuilding)
+	})
+}
+
+// salvageNodes takes one site after the other, so that an object's second copy finds the first one salvaged.
+func salvageNodes(in *invocation, output io.Writer, bucket string) error {
+	status, err := in.client.GetClusterStatus(in.ctx)
+	if err != nil {
+		return err
+	}
+	nodesBySite := map[string][]string{}
+	for _, node := range status.Nodes {
+		if slices.Contains(node.Roles, "storage") && node.State != api.StateRemoved {
+			nodesBySite[node.Site] = append(nodesBySite[node.Site], node.Name)
+		}
+	}
+	var mutex sync.Mutex
 	var total api.SalvageReport
-	for isFirst := true; isFirst || request.Cursor != ""; isFirst = false {
-		report, err := in.client.SalvageCopies(in.ctx, request)
-		if err != nil {
+	var errs []error
+	for _, site := range slices.Sorted(maps.Keys(nodesBySite)) {
+		var salvages errgroup.Group
+		salvages.SetLimit(maxConcurrentSalvagedNodes)
+		for _, node := range nodesBySite[site] {
+			salvages.Go(func() error {
+				for request := (api.SalvageRequest{Bucket: bucket, Node: node}); ; {
+					report, err := in.client.SalvageCopies(in.ctx, request)
+					mutex.Lock()
+					if err != nil {
+						errs = append(errs, prefixError(node, err))
+					} else {
+						total.CopyCount, total.CreatedCount, total.DamagedCount = total.CopyCount+report.CopyCount, total.CreatedCount+report.CreatedCount, total.DamagedCount+report.DamagedCount
+					}
+					mutex.Unlock()
+					if err != nil || report.Next == "" {
+						return in.ctx.Err()
+					}
+					request.Cursor = report.Next
+				}
+			})
+		}
+		if err := salvages.Wait(); err != nil {
 			return err
 		}
-		for _, warning := range report.Warnings {
-			fmt.Fprintln(in.stderr, "warning: names may be missing:", escapeText(warning))
-		}
-		total.CopyCount, total.CreatedCount, total.DamagedCount = total.CopyCount+report.CopyCount, total.CreatedCount+report.CreatedCount, total.DamagedCount+report.DamagedCount
-		request.Cursor = report.Next
 	}
-	_, err := fmt.Fprintf(in.stdout, "%s: %d copies without a record, %d of them damaged; %d new objects\n", request.Node, total.CopyCount, total.DamagedCount, total.CreatedCount)
-	return err
+	_, err = fmt.Fprintf(output, "%d copies have no record, and %d of them are damaged; %d new objects in s3://%s/lost+found/.\n", total.CopyCount, total.DamagedCount, total.CreatedCount, bucket)
+	return errors.Join(append(errs, err)...)
 }

@@ -5,6 +5,10 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -21,6 +25,14 @@ const (
 	maxKeptPageCount     = 2048
 	maxKeptPageBytes     = 4 << 30
 	maxKeptExaminedCount = 1 << 18
+)
+
+const (
+	salvagePrefix       = "lost+found/"
+	salvageTimeFormat   = "20060102T150405.000Z"
+	maxSalvagedKeyBytes = 1024
+	// originalKeyHeader holds the percent-encoded key of a salvaged object whose name is too long for it.
+	originalKeyHeader = "x-amz-meta-original-key"
 )
 
 // ListKeptMethod returns a page of a storage node's kept copies that no record references.
@@ -50,12 +62,17 @@ func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *
 		}
 		for index, info := range stored {
 			if after, examinedCount = info.ID, examinedCount+1; statuses[index] != metadatapb.CopyStatus_COPY_STATUS_REFERENCED && w.marks.isKept(info.ID) {
-				switch checksum, _, err := w.store.ReadHeader(info.ID); {
+				switch checksum, encoded, err := w.store.ReadHeader(info.ID); {
 				case blob.IsDamage(err):
 					page.DamagedCount++
 				case err != nil:
 					return nil, err
 				default:
+					label := &blobpb.Label{}
+					if label.UnmarshalVT(encoded) != nil {
+						label = &blobpb.Label{}
+					}
+					page.Labels = append(page.Labels, label)
 					page.Blobs, size = append(page.Blobs, &blobpb.Blob{Id: info.ID, Size: info.Size, Checksum: checksum, Copies: copies[index : index+1]}), size+info.Size
 				}
 			}
@@ -68,18 +85,59 @@ func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *
 	return page, nil
 }
 
-// HasContent reports whether the current version of key has the size and checksum of content.
-func HasContent(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, content *blobpb.Blob) (bool, error) {
+// hasContent reports whether the current version of key has the size and checksum of content, and a copy that its node confirms.
+func hasContent(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, content *blobpb.Blob) (bool, error) {
 	current, err := objects.GetObject(ctx, bucket, key)
 	if errors.Is(err, metadata.ErrNoSuchKey) {
 		return false, nil
 	}
-	return err == nil && current.Blob.Size == content.Size && current.Blob.Checksum == content.Checksum, err
+	return err == nil && current.Blob.GetSize() == content.Size && current.Blob.GetChecksum() == content.Checksum &&
+		len(objects.ListConfirmedCopies(ctx, bucket, current)) > 0, err
 }
 
-// SalvageBlob stores the verified bytes of a kept blob under key, unless they are there already. It replaces no object.
-func SalvageBlob(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, kept *blobpb.Blob) (isNew bool, err error) {
-	if exists, err := HasContent(ctx, objects, bucket, key, kept); exists || err != nil {
+// formatSalvageKey returns the same key for all copies of a version. The keys of one object sort by time.
+func formatSalvageKey(target *clusterpb.Bucket, kept *blobpb.Blob, label *blobpb.Label) (key string, isTruncated bool) {
+	if label.Version == nil {
+		return fmt.Sprintf("%s_unnamed/%016x-%d", salvagePrefix, kept.Checksum, kept.Size), false
+	}
+	if label.Bucket == target.Name && strings.HasPrefix(label.Key, salvagePrefix) {
+		return label.Key, false // A later restore has undone an earlier salvage.
+	}
+	suffix := fmt.Sprintf("~%s-%08x", time.UnixMilli(label.UnixMs).UTC().Format(salvageTimeFormat), uint32(kept.Checksum))
+	if label.UploadId != "" {
+		suffix = fmt.Sprintf("~upload-%s/part-%05d%s", label.UploadId, label.PartNumber, suffix)
+	}
+	name := salvagePrefix + label.Bucket + "/" + label.Key
+	if limit := maxSalvagedKeyBytes - len(suffix); len(name) > limit {
+		return strings.ToValidUTF8(name[:limit], "") + suffix, true
+	}
+	return name + suffix, false
+}
+
+// SalvageBlob stores the verified bytes of a kept blob in target, unless they are there already or readable under their
+// own key. It replaces no object, and skips a job's intermediate data.
+func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb.Bucket, kept *blobpb.Blob, label *blobpb.Label) (isNew bool, err error) {
+	if label.Version != nil && label.Bucket == "" {
+		return false, nil
+	}
+	if original := objects.Member.GetMap().GetBucket(label.Bucket); original != nil && label.UploadId == "" {
+		if exists, err := hasContent(ctx, objects, original, label.Key, kept); exists || err != nil {
+			return false, err
+		}
+	}
+	key, isTruncated := formatSalvageKey(target, kept, label)
+	attributes := &metadatapb.Attributes{}
+	if isTruncated {
+		attributes.Headers = []*metadatapb.Pair{{Name: originalKeyHeader, Value: url.PathEscape(label.Key)}}
+	}
+	if isNew, err = copyKeptBlob(ctx, objects, target, key, attributes, kept); err != nil {
+		return false, fmt.Errorf("store %q: %w", key, err)
+	}
+	return isNew, nil
+}
+
+func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, attributes *metadatapb.Attributes, kept *blobpb.Blob) (isNew bool, err error) {
+	if exists, err := hasContent(ctx, objects, bucket, key, kept); exists || err != nil {
 		return false, err
 	}
 	writer := objects.NewWriter(ctx, bucket, key, object.WriteOptions{SizeHint: kept.Size})
@@ -94,9 +152,9 @@ func SalvageBlob(ctx context.Context, objects *object.Service, bucket *clusterpb
 			return false, err
 		}
 	}
-	_, err = writer.CommitObject(&metadatapb.Attributes{}, &metadatapb.Condition{MustNotExist: true})
+	_, err = writer.CommitObject(attributes, &metadatapb.Condition{MustNotExist: true})
 	if errors.Is(err, metadata.ErrPreconditionFailed) {
-		if exists, _ := HasContent(ctx, objects, bucket, key, kept); exists { // After an error, the first one stands.
+		if exists, _ := hasContent(ctx, objects, bucket, key, kept); exists { // After an error, the first one stands.
 			return false, nil
 		}
 	}

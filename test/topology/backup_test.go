@@ -126,46 +126,113 @@ func TestRestoreVerifiesTheBackupAndReplacesIntactGroupsOnlyWithConsent(t *testi
 	require.ErrorContains(t, err, "NoSuchKey")
 }
 
-func TestSalvageRecoversTheWritesAfterTheBackup(t *testing.T) {
+// readSalvagedObjects maps each key below lost+found/, less its time and checksum, to its content.
+func (f *topologyFixture) readSalvagedObjects(bucket string) map[string][]byte {
+	salvaged := map[string][]byte{}
+	for entry, err := range f.East.ListObjects(f.t.Context(), bucket, client.ListOptions{}) {
+		require.NoError(f.t, err)
+		name := strings.TrimPrefix(entry.Key[:strings.LastIndex(entry.Key, "~")], "lost+found/")
+		require.NotContains(f.t, salvaged, name)
+		salvaged[name], _, err = f.West.GetObject(f.t.Context(), bucket, entry.Key)
+		require.NoError(f.t, err)
+	}
+	return salvaged
+}
+
+// writeEveryKindOfCopy returns the contents by their names in lost+found/.
+func (f *topologyFixture) writeEveryKindOfCopy(bucket string) map[string][]byte {
+	t, ctx := f.t, f.t.Context()
+	expected := map[string][]byte{}
+	for key, size := range map[string]int{"empty": 0, "small": 5000, "nested/large": 3 << 20, strings.Repeat("é", 512): 100} {
+		content := harness.GenerateBytes(size, size)
+		_, err := f.East.PutObject(ctx, bucket, key, content, client.PutOptions{})
+		require.NoError(t, err)
+		const maxNameSize = 1024 - len("lost+found/~20270131T120000.000Z-01234567")
+		name := bucket + "/" + key
+		expected[strings.ToValidUTF8(name[:min(len(name), maxNameSize)], "")] = content
+	}
+	for _, key := range []string{"small", "nested/large"} {
+		require.NoError(t, f.West.CopyObject(ctx, bucket, key, bucket, key+".copy"))
+		expected[bucket+"/"+key+".copy"] = expected[bucket+"/"+key]
+	}
+	for _, key := range []string{"completed", "unfinished"} {
+		upload, err := f.West.CreateMultipartUpload(ctx, bucket, key, client.PutOptions{})
+		require.NoError(t, err)
+		content := harness.GenerateBytes(len(key), 2<<20)
+		part, err := f.West.UploadPart(ctx, upload, 7, content)
+		require.NoError(t, err)
+		if key == "unfinished" {
+			key += "~upload-" + upload.ID + "/part-00007"
+		} else {
+			_, err = f.West.CompleteMultipartUpload(ctx, upload, []client.Part{part}, client.PutOptions{})
+			require.NoError(t, err)
+		}
+		expected[bucket+"/"+key] = content
+	}
+	return expected
+}
+
+func TestRestoreSalvagesLaterWritesByName(t *testing.T) {
+	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
+	directory := t.TempDir()
+	credentials, err := f.East.CreateUser(ctx, api.User{Name: "alice"})
+	require.NoError(t, err)
+	alice := f.NewClient(client.Config{Endpoints: f.Status.Endpoints[west], AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
+	require.NoError(t, alice.CreateBucket(ctx, "alice-runs"))
+	f.runAdmin("backup", directory)
+	require.NoError(t, f.East.CreateBucket(ctx, "later"))
+	expected := f.writeEveryKindOfCopy("later")
+	expected[topologyBucket+"/object-3"] = []byte("replaced")
+	harness.PutObjects(t, f.East, map[string][]byte{"object-3": []byte("replaced")})
+	_, err = f.East.CollectGarbage(ctx)
+	require.NoError(t, err)
+
+	// The gateways' disks are lost too, and with them the audit logs.
+	gateways := []string{"east-gateway-1", "east-gateway-2", "west-gateway-1", "west-gateway-2"}
+	require.NoError(t, f.Kill(ctx, gateways...))
+	for _, name := range gateways {
+		require.NoError(t, os.RemoveAll(f.GetDataDirectory(name)))
+	}
+	require.NoError(t, f.Start(ctx, gateways...))
+	f.destroyMetadata(false)
+	f.runAdmin("restore", directory)
+	salvaged := f.readSalvagedObjects("lost-found")
+	// The part of the completed upload stays if the collection did not reach it.
+	maps.DeleteFunc(salvaged, func(name string, _ []byte) bool { return strings.HasPrefix(name, "later/completed~upload-") })
+	require.True(t, maps.EqualFunc(expected, salvaged, bytes.Equal), "salvaged %q", slices.Sorted(maps.Keys(salvaged)))
+
+	require.Contains(t, f.runAdmin("salvage"), "; 0 new objects")
+	f.requireRefusal("does not belong to an administrator", "salvage", "s3://alice-runs")
+	_, err = f.East.DeleteKeptCopies(ctx)
+	require.NoError(t, err)
+	require.Equal(t, expected["later/nested/large"], f.readSalvagedObjects("lost-found")["later/nested/large"])
+}
+
+func TestRestoreSalvagesObjectsWhoseCopiesHaveAllMoved(t *testing.T) {
 	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
 	directory := t.TempDir()
 	f.runAdmin("backup", directory)
-	named := map[string][]byte{"small": harness.GenerateBytes(101, 5000), "nested/large": harness.GenerateBytes(102, 3<<20), "object-3": []byte("replaced")}
-	harness.PutObjects(t, f.East, named)
-	// The records of this write are lost with the gateways' disks.
-	unnamed := harness.GenerateBytes(103, 7000)
-	harness.PutObjects(t, f.West, map[string][]byte{"forgotten": unnamed})
-	westGateways := []string{"west-gateway-1", "west-gateway-2"}
-	require.NoError(t, f.Kill(ctx, westGateways...))
-	for _, name := range westGateways {
-		require.NoError(t, os.RemoveAll(f.GetDataDirectory(name)))
+	stored, err := f.East.StatObject(ctx, topologyBucket, "object-3")
+	require.NoError(t, err)
+	require.Len(t, stored.Copies, 2)
+	content, _, err := f.East.GetObject(ctx, topologyBucket, "object-3")
+	require.NoError(t, err)
+	for _, holder := range stored.Copies {
+		f.runAdmin("node", "drain", holder.Node, "--yes")
 	}
-	require.NoError(t, f.Start(ctx, westGateways...))
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		moved, err := f.East.StatObject(ctx, topologyBucket, "object-3")
+		require.NoError(t, err)
+		require.Len(t, moved.Copies, 2)
+		for _, holder := range stored.Copies {
+			assert.NotContains(t, moved.Copies, holder)
+		}
+	})
+	_, err = f.East.CollectGarbage(ctx)
+	require.NoError(t, err)
 	f.destroyMetadata(false)
 	f.runAdmin("restore", directory)
-	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
-		assertFiveVoters(t, status)
-		assert.False(t, slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return !node.Live }))
-	})
-
-	require.NoError(t, f.East.CreateBucket(ctx, "salvage"))
-	f.runAdmin("salvage", "s3://salvage")
-	require.NotRegexp(t, "[1-9] new objects", f.runAdmin("salvage", "s3://salvage"))
-	_, err := f.East.DeleteKeptCopies(ctx)
-	require.NoError(t, err)
-	salvaged := map[string][]byte{}
-	for entry, err := range f.East.ListObjects(ctx, "salvage", client.ListOptions{}) {
-		require.NoError(t, err)
-		name, _, _ := strings.Cut(strings.TrimPrefix(entry.Key, "lost+found/"+topologyBucket+"/"), "~")
-		if strings.HasPrefix(name, "lost+found/_unnamed/") {
-			name = "unnamed"
-		}
-		require.NotContains(t, salvaged, name)
-		salvaged[name], _, err = f.West.GetObject(ctx, "salvage", entry.Key)
-		require.NoError(t, err)
-	}
-	named["unnamed"] = unnamed
-	require.True(t, maps.EqualFunc(named, salvaged, bytes.Equal), "salvaged %q", slices.Sorted(maps.Keys(salvaged)))
+	require.Equal(t, content, f.readSalvagedObjects("lost-found")[topologyBucket+"/object-3"])
 }
 
 func TestBackupRestoresTwiceAlthoughReplicasHaveMoved(t *testing.T) {

@@ -23,7 +23,7 @@ func openLog(t testing.TB, directory string, capacityBytes int64) *Log {
 func newWrite(index int) *auditpb.Record {
 	return &auditpb.Record{
 		UnixMs: 1_800_000_000_000 + int64(index), User: "alice", Operation: "PutObject", Bucket: "runs", Key: fmt.Sprintf("lane/sample-%08d.vcf", index),
-		Status: 200, RequestId: fmt.Sprintf("%016x", rand.Uint64()), Address: "10.0.0.9:41234", Size: 4096, Checksum: rand.Uint64(),
+		Status: 200, RequestId: fmt.Sprintf("%016x", rand.Uint64()), Address: "10.0.0.9:41234",
 	}
 }
 

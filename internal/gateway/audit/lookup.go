@@ -41,9 +41,6 @@ func isMatch(query *auditpb.Query, record *auditpb.Record) bool {
 	switch {
 	case record.UnixMs < query.SinceUnixMs:
 		return false
-	case len(query.Checksums) > 0:
-		_, isListed := slices.BinarySearch(query.Checksums, record.Checksum)
-		return isListed && record.Size > 0
 	case query.Bucket == "":
 		return record.Key == ""
 	default:
@@ -64,7 +61,7 @@ func (l *Log) FindRecords(ctx context.Context, query *auditpb.Query) (*auditpb.M
 		matches.Warnings = append(matches.Warnings, fmt.Sprint("its latest records are not written: ", err))
 	}
 	streams := []*stream{&l.changes}
-	if query.Bucket != "" || len(query.Checksums) > 0 {
+	if query.Bucket != "" {
 		streams = append(streams, &l.writes)
 	}
 	for _, s := range streams {
@@ -152,13 +149,9 @@ func FetchRecords(ctx context.Context, member *cluster.Member, query *auditpb.Qu
 			}
 			report.Truncated = report.Truncated || matches.IsTruncated
 			for _, record := range matches.Records {
-				var checksum string
-				if record.Size > 0 {
-					checksum = api.FormatChecksum(record.Checksum)
-				}
 				report.Records = append(report.Records, api.AuditRecord{
 					Time: time.UnixMilli(record.UnixMs).UTC(), User: record.User, Operation: record.Operation, Bucket: record.Bucket, Key: record.Key,
-					Status: int(record.Status), Size: record.Size, Checksum: checksum, Detail: record.Detail, RequestID: record.RequestId, Address: record.Address, Gateway: gateway.Name,
+					Status: int(record.Status), Detail: record.Detail, RequestID: record.RequestId, Address: record.Address, Gateway: gateway.Name,
 				})
 			}
 		})

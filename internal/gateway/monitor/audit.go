@@ -11,8 +11,6 @@ import (
 // Change is what a request changes, for the audit log. Its fields are those of auditpb.Record.
 type Change struct {
 	Bucket, Key, Detail string
-	Size                int64
-	Checksum            uint64
 	// IsWrite marks a new version of an object.
 	IsWrite bool
 }
@@ -36,7 +34,7 @@ func (m *Monitor) auditRequest(request *Request, incoming *http.Request, status 
 	for _, change := range request.changes {
 		m.auditLog.Append(&auditpb.Record{
 			UnixMs: end.UnixMilli(), User: request.User, Operation: request.Operation, Status: uint32(status), RequestId: request.ID, Address: incoming.RemoteAddr,
-			Bucket: change.Bucket, Key: change.Key, Detail: truncateText(change.Detail), Size: change.Size, Checksum: change.Checksum,
+			Bucket: change.Bucket, Key: change.Key, Detail: truncateText(change.Detail),
 		}, change.IsWrite)
 	}
 }

@@ -20,7 +20,7 @@ func (e *exchange) auditOperation(selected *operation) {
 		}
 		change.Detail = describeVersion(e.query.Get("versionId"))
 	}
-	e.change = e.monitored.AddChange(change)
+	e.monitored.AddChange(change)
 }
 
 func describeVersion(versionID string) string {

@@ -60,11 +60,9 @@ type exchange struct {
 	request   *http.Request
 	response  http.ResponseWriter
 	monitored *monitor.Request
-	// change is nil unless the operation has one audit record.
-	change *monitor.Change
-	query  auth.Query
-	body   requestBody
-	user   *clusterpb.User
+	query     auth.Query
+	body      requestBody
+	user      *clusterpb.User
 	// attempt is set for a write. admissionTimer is set once that may take long.
 	attempt        invocation.Attempt
 	admissionTimer *time.Timer

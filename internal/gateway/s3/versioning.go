@@ -103,9 +103,6 @@ func (e *exchange) setVersionHeader(name string, bucket *clusterpb.Bucket, versi
 
 // setNewVersionHeader names the version that the request has written, unless it is the null version.
 func (e *exchange) setNewVersionHeader(version *metadatapb.Object) {
-	if e.change != nil {
-		e.change.Size, e.change.Checksum = version.GetBlob().GetSize(), version.GetBlob().GetChecksum()
-	}
 	if version.VersionId != "" {
 		e.setHeader(versionIDHeader, version.VersionId)
 	}

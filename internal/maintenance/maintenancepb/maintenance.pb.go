@@ -342,7 +342,9 @@ type KeptPage struct {
 	Blobs        []*blobpb.Blob         `protobuf:"bytes,1,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	DamagedCount int64                  `protobuf:"varint,2,opt,name=damaged_count,json=damagedCount,proto3" json:"damaged_count,omitempty"`
 	// The request for the next page, if there is one.
-	Next          *blobpb.WriteID `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Next *blobpb.WriteID `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// The label of each blob. It is empty for a copy that has none.
+	Labels        []*blobpb.Label `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *KeptPage) GetNext() *blobpb.WriteID {
 	return nil
 }
 
+func (x *KeptPage) GetLabels() []*blobpb.Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 var File_internal_maintenance_maintenancepb_maintenance_proto protoreflect.FileDescriptor
 
 const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
@@ -422,11 +431,12 @@ const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"kept_count\x18\x02 \x01(\x03R\tkeptCount\" \n" +
 	"\x05Clock\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\x82\x01\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\xae\x01\n" +
 	"\bKeptPage\x12'\n" +
 	"\x05blobs\x18\x01 \x03(\v2\x11.mobula.blob.BlobR\x05blobs\x12#\n" +
 	"\rdamaged_count\x18\x02 \x01(\x03R\fdamagedCount\x12(\n" +
-	"\x04next\x18\x03 \x01(\v2\x14.mobula.blob.WriteIDR\x04nextBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
+	"\x04next\x18\x03 \x01(\v2\x14.mobula.blob.WriteIDR\x04next\x12*\n" +
+	"\x06labels\x18\x04 \x03(\v2\x12.mobula.blob.LabelR\x06labelsBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
 
 var (
 	file_internal_maintenance_maintenancepb_maintenance_proto_rawDescOnce sync.Once
@@ -452,18 +462,20 @@ var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
 	(*consensuspb.Mark)(nil), // 7: mobula.consensus.Mark
 	(*blobpb.WriteID)(nil),   // 8: mobula.blob.WriteID
 	(*blobpb.Blob)(nil),      // 9: mobula.blob.Blob
+	(*blobpb.Label)(nil),     // 10: mobula.blob.Label
 }
 var file_internal_maintenance_maintenancepb_maintenance_proto_depIdxs = []int32{
-	7, // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
-	8, // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
-	8, // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
-	9, // 3: mobula.maintenance.KeptPage.blobs:type_name -> mobula.blob.Blob
-	8, // 4: mobula.maintenance.KeptPage.next:type_name -> mobula.blob.WriteID
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
+	8,  // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
+	8,  // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
+	9,  // 3: mobula.maintenance.KeptPage.blobs:type_name -> mobula.blob.Blob
+	8,  // 4: mobula.maintenance.KeptPage.next:type_name -> mobula.blob.WriteID
+	10, // 5: mobula.maintenance.KeptPage.labels:type_name -> mobula.blob.Label
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_maintenancepb_maintenance_proto_init() }

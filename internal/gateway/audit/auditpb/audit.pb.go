@@ -37,10 +37,7 @@ type Record struct {
 	RequestId string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Address   string `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`
 	// The version ID of a deletion, or the path, query and body of a call of the JSON API.
-	Detail string `protobuf:"bytes,9,opt,name=detail,proto3" json:"detail,omitempty"`
-	// Of the written object. The checksum is its CRC-64/NVME.
-	Size          int64  `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint64 `protobuf:"fixed64,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Detail        string `protobuf:"bytes,9,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,30 +135,14 @@ func (x *Record) GetDetail() string {
 	return ""
 }
 
-func (x *Record) GetSize() int64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *Record) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
 // Query selects the records of one key or prefix. Without a bucket, it selects those that have no key.
 type Query struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Bucket      string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key         string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	IsPrefix    bool                   `protobuf:"varint,3,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
-	SinceUnixMs int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	Limit       uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	// If set, the query selects the writes with one of these checksums instead. Sorted.
-	Checksums     []uint64 `protobuf:"fixed64,6,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	IsPrefix      bool                   `protobuf:"varint,3,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
+	SinceUnixMs   int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,13 +212,6 @@ func (x *Query) GetLimit() uint32 {
 	return 0
 }
 
-func (x *Query) GetChecksums() []uint64 {
-	if x != nil {
-		return x.Checksums
-	}
-	return nil
-}
-
 type Matches struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest records, oldest first.
@@ -304,7 +278,7 @@ var File_internal_gateway_audit_auditpb_audit_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_audit_auditpb_audit_proto_rawDesc = "" +
 	"\n" +
-	"*internal/gateway/audit/auditpb/audit.proto\x12\fmobula.audit\"\x96\x02\n" +
+	"*internal/gateway/audit/auditpb/audit.proto\x12\fmobula.audit\"\xe6\x01\n" +
 	"\x06Record\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1c\n" +
@@ -315,17 +289,13 @@ const file_internal_gateway_audit_auditpb_audit_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\tR\trequestId\x12\x18\n" +
 	"\aaddress\x18\b \x01(\tR\aaddress\x12\x16\n" +
-	"\x06detail\x18\t \x01(\tR\x06detail\x12\x12\n" +
-	"\x04size\x18\n" +
-	" \x01(\x03R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\x06R\bchecksum\"\xa6\x01\n" +
+	"\x06detail\x18\t \x01(\tR\x06detail\"\x88\x01\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tis_prefix\x18\x03 \x01(\bR\bisPrefix\x12\"\n" +
 	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1c\n" +
-	"\tchecksums\x18\x06 \x03(\x06R\tchecksums\"x\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"x\n" +
 	"\aMatches\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.mobula.audit.RecordR\arecords\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12\x1a\n" +
