@@ -69,6 +69,8 @@ type Usage struct {
 	// PartBytes are the parts of open uploads.
 	PartBytes   int64 `json:"part_bytes"`
 	ObjectCount int64 `json:"object_count"`
+	// IntermediateBytes are the hidden outputs of the user's jobs. Those of ended jobs stay only while the quota has room for them.
+	IntermediateBytes int64 `json:"intermediate_bytes"`
 }
 
 // UsageList lists usages by user.

@@ -672,6 +672,7 @@ components:
         retained_bytes: {type: integer, description: Versions that are no longer current.}
         part_bytes: {type: integer, description: Parts of open uploads.}
         object_count: {type: integer}
+        intermediate_bytes: {type: integer, description: Hidden outputs of the user's jobs. Those of ended jobs stay only while the quota has room for them.}
     UsageList:
       type: object
       properties:

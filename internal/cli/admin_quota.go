@@ -68,7 +68,7 @@ func newUsageCommand() *cobra.Command {
 		}, usageHeader, formatUsage)
 }
 
-var usageHeader = []any{"USER", "USED", "STORAGE QUOTA", "OBJECTS", "CURRENT", "OLD VERSIONS", "OPEN UPLOADS", "TASK QUOTA"}
+var usageHeader = []any{"USER", "USED", "STORAGE QUOTA", "OBJECTS", "CURRENT", "OLD VERSIONS", "OPEN UPLOADS", "INTERMEDIATE", "TASK QUOTA"}
 
 func formatUsage(usage api.Usage) []any {
 	var storageQuota, taskQuota any = unlimitedText, unlimitedText
@@ -79,5 +79,5 @@ func formatUsage(usage api.Usage) []any {
 		taskQuota = *limit
 	}
 	return []any{usage.User, formatBytes(usage.TotalBytes), storageQuota, usage.ObjectCount,
-		formatBytes(usage.ObjectBytes), formatBytes(usage.RetainedBytes), formatBytes(usage.PartBytes), taskQuota}
+		formatBytes(usage.ObjectBytes), formatBytes(usage.RetainedBytes), formatBytes(usage.PartBytes), formatBytes(usage.IntermediateBytes), taskQuota}
 }

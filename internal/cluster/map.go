@@ -21,12 +21,6 @@ func GetShard(group consensus.GroupID) (shard uint32, isShard bool) {
 	return uint32(group) - 1, group != ControlGroup
 }
 
-// IntermediateBucketID is the bucket of jobs' intermediate outputs. No user can name it.
-// It is in every Map, with generation 1. User buckets have larger IDs.
-const IntermediateBucketID = 1
-
-var intermediateBucket = &clusterpb.Bucket{Id: IntermediateBucketID, Name: "_intermediate", Generation: 1, CopiesPerSite: 1}
-
 // Map is an immutable version of the control group's rows. Getters return nil for an
 // absent row, and callers must not modify a result. Users, keys, grants and quotas are
 // present on gateways and schedulers only.
@@ -82,10 +76,10 @@ func (m *Map) ListNodes(role clusterpb.Role) []*clusterpb.Node { return m.nodesB
 // GetBucket returns a user's bucket.
 func (m *Map) GetBucket(name string) *clusterpb.Bucket { return m.bucketsByName[name] }
 
-// GetBucketByID returns a user's bucket or the intermediate bucket.
+// GetBucketByID returns a user's bucket or an intermediate bucket.
 func (m *Map) GetBucketByID(id uint64) *clusterpb.Bucket {
-	if id == IntermediateBucketID {
-		return intermediateBucket
+	if IsIntermediateBucket(id) {
+		return NewIntermediateBucket(id)
 	}
 	return m.buckets[id]
 }

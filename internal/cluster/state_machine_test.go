@@ -209,7 +209,7 @@ func TestUsersAndPermissions(t *testing.T) {
 	require.False(t, m.IsAllowed(bob, bucket, "", PermissionRead))
 	require.False(t, m.IsAllowed(nil, bucket, "", PermissionRead))
 	require.False(t, m.IsAllowed(alice, m.GetBucketByID(IntermediateBucketID), "", PermissionRead))
-	require.Nil(t, m.GetBucket(intermediateBucket.Name))
+	require.Nil(t, m.GetBucket(NewIntermediateBucket(IntermediateBucketID).Name))
 
 	r.expect(rpc.Conflict, buildDeleteUser(alice.Id))
 	r.expect(rpc.Conflict, buildDeleteUser(AdministratorID))

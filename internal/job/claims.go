@@ -52,7 +52,7 @@ func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
 		if !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey) {
 			return err
 		}
-		claim, err := findObject(ctx, p.objects, fileLocation{intermediateBucket, getClaimKey(target)})
+		claim, err := findObject(ctx, p.objects, fileLocation{sharedBucket, getClaimKey(target)})
 		holderID := string(claim.GetBlob().GetData())
 		if err != nil || holderID == p.plan.Id {
 			return err
@@ -73,11 +73,11 @@ func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
 
 func (p *Publication) putClaim(ctx context.Context, key string, condition *metadatapb.Condition) error {
 	records, data := p.objects.Metadata, []byte(p.plan.Id)
-	ticket := records.OpenTicket(records.ComputeShard(intermediateBucket.Id, key))
+	ticket := records.OpenTicket(records.ComputeShard(sharedBucket.Id, key))
 	defer ticket.Close()
 	digest := md5.Sum(data)
 	claim := &metadatapb.Object{Key: key, Md5: digest[:], Blob: &blobpb.Blob{Id: ticket.ID, Size: int64(len(data)), Checksum: checksum.Compute(data), Data: data}}
-	return p.objects.WithBucket(ctx, intermediateBucket, func(ctx context.Context, bucket *metadatapb.BucketRef) error {
+	return p.objects.WithBucket(ctx, sharedBucket, func(ctx context.Context, bucket *metadatapb.BucketRef) error {
 		return records.PutObject(ctx, ticket, bucket, claim, condition)
 	})
 }
@@ -96,11 +96,11 @@ func (p *Publication) releaseClaims(ctx context.Context) error {
 			return nil
 		}
 		// A successor repeats this for every earlier result, and a read costs far less than a delete.
-		claim, err := findObject(ctx, p.objects, fileLocation{intermediateBucket, getClaimKey(target)})
+		claim, err := findObject(ctx, p.objects, fileLocation{sharedBucket, getClaimKey(target)})
 		if string(claim.GetBlob().GetData()) != p.plan.Id {
 			return err
 		}
-		err = p.objects.DeleteObject(ctx, intermediateBucket, getClaimKey(target), p.newCondition(hex.EncodeToString(digest[:])))
+		err = p.objects.DeleteObject(ctx, sharedBucket, getClaimKey(target), p.newCondition(hex.EncodeToString(digest[:])))
 		if errors.Is(err, metadata.ErrPreconditionFailed) || errors.Is(err, metadata.ErrNoSuchKey) {
 			return nil
 		}

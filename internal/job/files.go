@@ -16,6 +16,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -37,14 +38,14 @@ type fileLocation struct {
 }
 
 func (l fileLocation) String() string {
-	if l.bucket.Id == intermediateBucket.Id {
+	if cluster.IsIntermediateBucket(l.bucket.Id) {
 		return "intermediate file " + l.key
 	}
 	return location{l.bucket.Name, l.key}.String()
 }
 
 func getStagedLocation(plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) fileLocation {
-	return fileLocation{intermediateBucket, getStageRoot(plan, stage) + "files/" + file.StagedId}
+	return fileLocation{getIntermediateBucket(plan), getStageRoot(plan, stage) + "files/" + file.StagedId}
 }
 
 func getStageRoot(plan *jobpb.Plan, stage uint32) string {
@@ -93,7 +94,7 @@ func CheckFileNames(plan *jobpb.Plan, task *jobpb.Task, names []string) *jobpb.F
 // StageFile stores content in both sites as a hidden object, which no other attempt names.
 func StageFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, name string, content io.Reader, size int64) (*jobpb.OutputFile, error) {
 	file := &jobpb.OutputFile{Name: name, StagedId: rand.Text()[:stagedIDLength]}
-	writer := objects.NewWriter(ctx, intermediateBucket, getStagedLocation(plan, stage, file).key, object.WriteOptions{SizeHint: size, LocalCopy: true})
+	writer := objects.NewWriter(ctx, getIntermediateBucket(plan), getStagedLocation(plan, stage, file).key, object.WriteOptions{SizeHint: size, LocalCopy: true})
 	defer writer.Close()
 	if _, err := writer.ReadFrom(content); err != nil {
 		return nil, err
@@ -106,7 +107,7 @@ func StageFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, s
 
 // DeleteStagedFile deletes a file that no committed result needs any more.
 func DeleteStagedFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) error {
-	return objects.DeleteObject(ctx, intermediateBucket, getStagedLocation(plan, stage, file).key, nil)
+	return objects.DeleteObject(ctx, getIntermediateBucket(plan), getStagedLocation(plan, stage, file).key, nil)
 }
 
 // CopyStagedFile writes the bytes of a staged file to output.

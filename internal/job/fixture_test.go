@@ -189,7 +189,7 @@ func (f *fixture) runJob(spec api.JobSpec) string {
 }
 
 func (f *fixture) hasIntermediates(id string) bool {
-	return len(f.listKeys(f.objects.Member.GetMap().GetBucketByID(cluster.IntermediateBucketID), id)) > 0
+	return len(f.listKeys(f.objects.Member.GetMap().GetBucketByID(cluster.GetIntermediateBucketID(f.user.Id)), id)) > 0
 }
 
 // isPinned reports whether the snapshot of record can still be scanned at its indexes. Any replica that has reached

@@ -1,17 +1,28 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 )
 
 const sweepPageSize = 1000
+
+var sharedBucket = cluster.NewIntermediateBucket(cluster.IntermediateBucketID)
+
+func getIntermediateBucket(plan *jobpb.Plan) *clusterpb.Bucket {
+	return cmp.Or(plan.IntermediateBucket, sharedBucket)
+}
 
 // keepsMapOutputs reports whether a succeeded job keeps the hidden outputs of its leading maps, for a job that reuses them.
 func keepsMapOutputs(record *jobpb.Record, now time.Time) bool {
@@ -24,21 +35,20 @@ func keepsMapOutputs(record *jobpb.Record, now time.Time) bool {
 func deleteIntermediates(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) (err error) {
 	plan := record.Plan
 	if !keepsMapOutputs(record, now) && len(plan.Stages) > 1 {
-		return records.DeletePrefix(ctx, intermediateBucket.Id, getIntermediateRoot(plan))
+		return records.DeletePrefix(ctx, getIntermediateBucket(plan).Id, getIntermediateRoot(plan))
 	}
 	for stage := 1; stage < len(plan.Stages)-1 && err == nil; stage++ {
-		err = records.DeletePrefix(ctx, intermediateBucket.Id, getStageRoot(plan, uint32(stage)))
+		err = records.DeletePrefix(ctx, getIntermediateBucket(plan).Id, getStageRoot(plan, uint32(stage)))
 	}
 	return err
 }
 
-// SweepIntermediates deletes the hidden objects of ended jobs that no longer keep them, among the jobs that isSelected accepts.
-// Those are outputs whose retention has ended, and files that an attempt staged too late or in vain.
-func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(jobID string) bool) error {
+// listEndedJobs returns the ended jobs that have objects in an intermediate bucket, among those that isSelected accepts.
+func listEndedJobs(ctx context.Context, records *metadata.Client, bucketID uint64, isSelected func(jobID string) bool) (ended []*jobpb.Record, err error) {
 	for options := (metadata.ListOptions{Delimiter: "/", Limit: sweepPageSize}); ; {
-		listing, err := records.ListObjects(ctx, metadatapb.NewBucketRef(intermediateBucket), options)
+		listing, err := records.ListObjects(ctx, metadatapb.NewBucketRef(cluster.NewIntermediateBucket(bucketID)), options)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, prefix := range listing.CommonPrefixes {
 			jobID := strings.TrimSuffix(prefix, "/")
@@ -46,15 +56,71 @@ func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.
 				continue
 			}
 			record, err := GetRecord(ctx, records, jobID)
-			if err == nil && HasEnded(record) && (record.IntermediatesDeleted || record.Removed) && !keepsMapOutputs(record, now) {
-				err = records.DeletePrefix(ctx, intermediateBucket.Id, prefix)
-			}
-			if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
-				return err
+			if err == nil && HasEnded(record) {
+				ended = append(ended, record)
+			} else if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
+				return nil, err
 			}
 		}
 		if options.StartAfter = listing.NextStartAfter; !listing.Truncated {
-			return nil
+			return ended, nil
 		}
 	}
+}
+
+// SweepIntermediates deletes the hidden objects of ended jobs that no longer keep them, among the jobs that isSelected accepts.
+// Those are outputs whose retention has ended, and files that an attempt staged too late or in vain.
+func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(jobID string) bool) error {
+	byBucket, _, err := records.GetUsage(ctx)
+	for bucketID, usage := range byBucket {
+		if !cluster.IsIntermediateBucket(bucketID) || usage.ObjectCount == 0 {
+			continue
+		}
+		ended, err := listEndedJobs(ctx, records, bucketID, isSelected)
+		for _, record := range ended {
+			if err == nil && (record.IntermediatesDeleted || record.Removed) && !keepsMapOutputs(record, now) {
+				err = records.DeletePrefix(ctx, bucketID, getIntermediateRoot(record.Plan))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// EvictIntermediates deletes what ended jobs keep for a reuse or a retry, oldest job first, until it fits in the unused part of their
+// submitter's storage quota. Those tasks then run again. It considers the users that isSelected accepts.
+func EvictIntermediates(ctx context.Context, objects *object.Service, isSelected func(userID uint64) bool) error {
+	clusterMap := objects.Member.GetMap()
+	if !clusterMap.HasQuotas() {
+		return nil
+	}
+	byOwner, err := objects.GetUsageByOwner(ctx)
+	for userID, usage := range byOwner {
+		limit, isLimited := clusterMap.GetStorageQuota(userID)
+		fitsQuota := func(usage object.OwnerUsage) bool {
+			return usage.IntermediateBytes <= max(0, limit-usage.GetTotalBytes())
+		}
+		if !isLimited || fitsQuota(usage) || !isSelected(userID) {
+			continue
+		}
+		bucketID := cluster.GetIntermediateBucketID(userID)
+		ended, err := listEndedJobs(ctx, objects.Metadata, bucketID, func(string) bool { return true })
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(ended, func(a, b *jobpb.Record) int { return cmp.Compare(a.EndedUnixMs, b.EndedUnixMs) })
+		for ; len(ended) > 0 && !fitsQuota(usage); ended = ended[1:] {
+			if err := objects.Metadata.DeletePrefix(ctx, bucketID, getIntermediateRoot(ended[0].Plan)); err != nil {
+				return err
+			}
+			current, err := objects.GetUsageByOwner(ctx)
+			if err != nil {
+				return err
+			}
+			usage = current[userID]
+		}
+	}
+	return err
 }

@@ -49,7 +49,7 @@ func (s outputSource) String() string {
 	switch {
 	case s.row.OutputBlobId == nil:
 		return fmt.Sprintf("intermediate output of task %q", s.row.Task)
-	case s.row.OutputBucketId == intermediateBucket.Id:
+	case s.row.OutputBucketId == getIntermediateBucket(s.plan).Id:
 		return "intermediate output " + s.row.OutputKey
 	}
 	return "output " + location{s.plan.OutputBucket.Name, s.row.OutputKey}.String()
@@ -61,8 +61,8 @@ func (s outputSource) newChangedError() error {
 
 func (s outputSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
 	bucket := s.plan.OutputBucket
-	if s.row.OutputBucketId == intermediateBucket.Id {
-		bucket = intermediateBucket
+	if s.row.OutputBucketId == getIntermediateBucket(s.plan).Id {
+		bucket = getIntermediateBucket(s.plan)
 	}
 	current, err := objects.GetObject(ctx, bucket, s.row.OutputKey)
 	if errors.Is(err, metadata.ErrNoSuchKey) || IsBucketDeleted(err) || err == nil && !blobpb.IsSameWrite(current.Blob.GetId(), s.row.OutputBlobId) {

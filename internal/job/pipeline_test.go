@@ -72,6 +72,7 @@ func TestPipelines(t *testing.T) {
 		"files below the output key": testFilesBelowOutputKey, "publish": testPublish, "conflicts": testConflicts, "competing jobs": testCompetingJobs,
 		"reduce files": testReduceFiles, "reuse": testReuse, "reuse with files": testReuseWithFiles, "asset directory": testAssetDirectory,
 		"split": testSplit, "split failures": testSplitFailures, "logs": testLogs, "refusals": testPipelineRefusals,
+		"intermediates within the quota": testIntermediatesStayWithinTheQuota,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

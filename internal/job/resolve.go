@@ -91,6 +91,7 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	}
 	plan := parsed.plan
 	plan.Id, plan.OwnerId = id, user.Id
+	plan.IntermediateBucket = cluster.NewIntermediateBucket(cluster.GetIntermediateBucketID(user.Id))
 	if err := s.checkLimits(plan.Limits); err != nil {
 		return nil, err
 	}

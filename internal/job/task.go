@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -19,8 +18,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
-
-var intermediateBucket = &clusterpb.Bucket{Id: cluster.IntermediateBucketID, Generation: 1, CopiesPerSite: 1}
 
 // NewFailure returns a failure with a formatted message.
 func NewFailure(code api.TaskErrorCode, format string, arguments ...any) *jobpb.Failure {
@@ -113,7 +110,7 @@ func GetOutputLocation(plan *jobpb.Plan, task *jobpb.Task) (*clusterpb.Bucket, s
 			return plan.OutputBucket, key
 		}
 	}
-	return intermediateBucket, getIntermediateRoot(plan) + getIntermediateName(plan, task)
+	return getIntermediateBucket(plan), getIntermediateRoot(plan) + getIntermediateName(plan, task)
 }
 
 func getIntermediateName(plan *jobpb.Plan, task *jobpb.Task) string {
@@ -148,8 +145,8 @@ func (n *TaskNumbering) NumberTask(task *jobpb.Task) {
 func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.ResultBatch, *clusterpb.Bucket) {
 	batch := &metadatapb.ResultBatch{JobId: plan.Id, Phase: stage, Epoch: epoch}
 	if !IsFinalStage(plan, stage) {
-		batch.Naming = &metadatapb.OutputNaming{BucketId: intermediateBucket.Id, KeyPrefix: getIntermediateRoot(plan)}
-		return batch, intermediateBucket
+		batch.Naming = &metadatapb.OutputNaming{BucketId: getIntermediateBucket(plan).Id, KeyPrefix: getIntermediateRoot(plan)}
+		return batch, getIntermediateBucket(plan)
 	}
 	batch.Naming = &metadatapb.OutputNaming{BucketId: plan.OutputBucket.Id, KeyPrefix: getOutputRoot(plan), KeySuffix: plan.OutputSuffix}
 	batch.Provenance = &metadatapb.Provenance{JobId: plan.Id, Phase: getLastPhase(plan, stage), SubmitterId: plan.OwnerId}

@@ -43,7 +43,7 @@ func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string) copySet {
 func (c *copySet) getLabel() []byte {
 	if c.label == nil {
 		label := blobpb.Label{Version: c.ticket.ID, UnixMs: time.Now().UnixMilli(), UploadId: c.part.UploadID, PartNumber: c.part.Number}
-		if c.bucket.Id != cluster.IntermediateBucketID {
+		if !cluster.IsIntermediateBucket(c.bucket.Id) {
 			label.Bucket, label.Key = c.bucket.Name, c.key
 		}
 		c.label, _ = label.MarshalVT() // Encoding cannot fail.

@@ -47,18 +47,27 @@ func (t *usageTracker) getUsedBytes(ownerID uint64) int64 {
 	return t.storedBytes[ownerID] + t.reservedBytes[ownerID] + t.finishedBytes[ownerID] + t.unreadBytes[ownerID]
 }
 
+// OwnerUsage is what one user stores.
+type OwnerUsage struct {
+	metadata.Usage
+	// IntermediateBytes are the hidden objects of the user's jobs. They never make a write fail; see job.EvictIntermediates.
+	IntermediateBytes int64
+}
+
 // GetUsageByOwner reads the shards' counters, and sums them over the buckets of each user.
-func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]metadata.Usage, error) {
+func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]OwnerUsage, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	byBucket, _, err := s.Metadata.GetUsage(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the storage usage: %w", err)
 	}
-	clusterMap, byOwner := s.Member.GetMap(), map[uint64]metadata.Usage{}
+	clusterMap, byOwner := s.Member.GetMap(), map[uint64]OwnerUsage{}
 	for id, usage := range byBucket {
-		if ownerID := clusterMap.GetBucketByID(id).GetOwnerId(); ownerID != 0 {
-			byOwner[ownerID] = byOwner[ownerID].Add(usage)
+		if userID := cluster.GetIntermediateUser(id); userID != 0 {
+			byOwner[userID] = OwnerUsage{byOwner[userID].Usage, usage.GetTotalBytes()}
+		} else if ownerID := clusterMap.GetBucketByID(id).GetOwnerId(); ownerID != 0 {
+			byOwner[ownerID] = OwnerUsage{byOwner[ownerID].Add(usage), byOwner[ownerID].IntermediateBytes}
 		}
 	}
 	return byOwner, nil

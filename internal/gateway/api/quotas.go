@@ -27,7 +27,7 @@ func (h *handler) describeUsages(c *call, d *directory, users ...*clusterpb.User
 		usages = append(usages, api.Usage{
 			User: user.Name, Quota: describeQuota(d.Map, user.Id), ObjectCount: usage.ObjectCount,
 			TotalBytes: usage.GetTotalBytes(), ObjectBytes: usage.ObjectBytes, PartBytes: usage.PartBytes,
-			RetainedBytes: usage.GetTotalBytes() - usage.ObjectBytes - usage.PartBytes,
+			RetainedBytes: usage.GetTotalBytes() - usage.ObjectBytes - usage.PartBytes, IntermediateBytes: usage.IntermediateBytes,
 		})
 	}
 	return usages, err

@@ -504,8 +504,10 @@ type Plan struct {
 	// The first inputs as they were submitted, for display, and the number of the others.
 	ShownInputs       []string `protobuf:"bytes,60,rep,name=shown_inputs,json=shownInputs,proto3" json:"shown_inputs,omitempty"`
 	OmittedInputCount int64    `protobuf:"varint,61,opt,name=omitted_input_count,json=omittedInputCount,proto3" json:"omitted_input_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unset in format version 1, whose jobs share one.
+	IntermediateBucket *clusterpb.Bucket `protobuf:"bytes,62,opt,name=intermediate_bucket,json=intermediateBucket,proto3" json:"intermediate_bucket,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -732,6 +734,13 @@ func (x *Plan) GetOmittedInputCount() int64 {
 		return x.OmittedInputCount
 	}
 	return 0
+}
+
+func (x *Plan) GetIntermediateBucket() *clusterpb.Bucket {
+	if x != nil {
+		return x.IntermediateBucket
+	}
+	return nil
 }
 
 // AssetSummary describes an object or a directory that the user named as an asset.
@@ -3073,7 +3082,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xf4\b\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xbd\t\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3111,7 +3120,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"piece_size\x180 \x01(\x03R\tpieceSize\x12*\n" +
 	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\x12!\n" +
 	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
-	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\"f\n" +
+	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
+	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\"f\n" +
 	"\fAssetSummary\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3404,39 +3414,40 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
 	8,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
 	35, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	10, // 9: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	11, // 10: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	7,  // 11: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 12: mobula.job.Record.state:type_name -> mobula.job.State
-	9,  // 13: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	13, // 14: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	15, // 15: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	36, // 16: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	14, // 17: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	35, // 18: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	37, // 19: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	37, // 20: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	16, // 21: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	13, // 22: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 23: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	18, // 24: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 25: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	1,  // 26: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	17, // 27: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	20, // 28: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 29: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	17, // 30: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	13, // 31: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 32: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	31, // 33: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	37, // 34: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	14, // 35: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	15, // 36: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	35, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	10, // 10: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	11, // 11: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	7,  // 12: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 13: mobula.job.Record.state:type_name -> mobula.job.State
+	9,  // 14: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	13, // 15: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	15, // 16: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	36, // 17: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	14, // 18: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	35, // 19: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	37, // 20: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	37, // 21: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	16, // 22: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	13, // 23: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 24: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	18, // 25: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 26: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	1,  // 27: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	17, // 28: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	20, // 29: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 30: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	17, // 31: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	13, // 32: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 33: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	31, // 34: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	37, // 35: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	14, // 36: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	15, // 37: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }

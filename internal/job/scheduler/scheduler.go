@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -257,6 +258,11 @@ func (s *Scheduler) scanJobs() error {
 			})
 		})
 	}
+	group.Go(func() error {
+		return job.EvictIntermediates(ctx, s.objects, func(userID uint64) bool {
+			return job.ChooseScheduler(s.objects.Member, strconv.FormatUint(userID, 10), "") == s.self
+		})
+	})
 	if time.Since(s.lastSweep) > sweepInterval {
 		s.lastSweep = time.Now()
 		group.Go(func() error {
