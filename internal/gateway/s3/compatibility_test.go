@@ -50,3 +50,9 @@ func testListingAndHeadAgreeOnTheTime(t *testing.T, f *fixture) {
 		require.Equal(t, f.requireObject(*entry.Key, nil).LastModified.UnixMilli(), entry.LastModified.UnixMilli())
 	}
 }
+
+func testEchoedPrefix(t *testing.T, f *fixture) {
+	for query, expected := range map[string]string{"prefix=a%20b": "a b", "prefix=a%2Bb": "a%2Bb", "prefix=a%01": "a%01", "prefix=a%20b&list-type=2": "a%20b"} {
+		require.Contains(t, f.requireStatus(200, "GET", "?encoding-type=url&"+query, "").body, "<Prefix>"+expected+"</Prefix>")
+	}
+}

@@ -208,6 +208,7 @@ func TestAPI(t *testing.T) {
 		"failed condition":       testFailedConditionIsNamed,
 		"composite copy":         testCopyOfCompositeChecksum,
 		"modification time":      testListingAndHeadAgreeOnTheTime,
+		"echoed prefix":          testEchoedPrefix,
 		"virtual hosts":          testVirtualHosts,
 		"unimplemented features": testUnimplementedFeatures,
 		"presigned URLs":         testPresignedURLs,

@@ -98,7 +98,7 @@ func (d *download) selectRange(version *metadatapb.Object) (err error) {
 	}
 	var exists bool
 	if d.selected, exists = findPartRange(version, number); !exists {
-		return auth.Errorf(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "partNumber is %d; the object has %d parts", number, max(version.PartCount, 1))
+		return newBadRequest("InvalidPart", "partNumber is %d; the object has %d parts", number, max(version.PartCount, 1))
 	}
 	return nil
 }

@@ -39,6 +39,8 @@ func parseLimit(name, text string, maximum int) (int, error) {
 type listRequest struct {
 	metadata.ListOptions
 	encodeKeys bool
+	// keepsPrefix exempts the echoed prefix from encodeKeys.
+	keepsPrefix bool
 }
 
 func (e *exchange) parseListRequest(limitName, startAfter string) (request listRequest, err error) {
@@ -62,8 +64,9 @@ func (e *exchange) parseListRequest(limitName, startAfter string) (request listR
 // newListDocument starts a listing with the parameters that it echoes.
 func newListDocument(root string, request listRequest) *document {
 	result := newDocument(root)
-	result.encodeKeys = request.encodeKeys
+	result.encodeKeys = request.encodeKeys && !request.keepsPrefix
 	result.addKey("Prefix", request.Prefix)
+	result.encodeKeys = request.encodeKeys
 	result.addOptionalKey("Delimiter", request.Delimiter)
 	if request.encodeKeys {
 		result.addText("EncodingType", "url")
@@ -87,6 +90,9 @@ func (e *exchange) listPage(root, startAfter string, list func(context.Context, 
 	if request.Limit == 0 {
 		listing = new(metadata.Listing)
 	}
+	// Some clients decode the prefix of ListObjects and boto3 does not, so it stays as it is unless decoding would change it.
+	isVersion1 := !e.query.Has("list-type") && !e.query.Has("versions")
+	request.keepsPrefix = isVersion1 && !strings.ContainsAny(request.Prefix, "%+") && replaceInvalidXML(request.Prefix) == request.Prefix
 	result := newListDocument(root, request)
 	result.addText("Name", e.bucketName)
 	result.addInteger("MaxKeys", int64(request.Limit))

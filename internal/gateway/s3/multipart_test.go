@@ -53,7 +53,7 @@ func testMultipartChecksums(t *testing.T, f *fixture) {
 	require.Equal(t, "3", second.header.Get("X-Amz-Mp-Parts-Count"))
 	partDigest := sha256.Sum256(parts[1])
 	require.Equal(t, base64.StdEncoding.EncodeToString(partDigest[:]), second.header.Get("X-Amz-Checksum-Sha256"))
-	f.requireStatus(416, "GET", "/key?partNumber=4", "")
+	f.requireStatus(400, "GET", "/key?partNumber=4", "")
 
 	attributes, err := f.west.GetObjectAttributes(f.ctx, &awss3.GetObjectAttributesInput{Bucket: f.bucket, Key: aws.String("key"),
 		ObjectAttributes: types.ObjectAttributesEtag.Values(), PartNumberMarker: aws.String("2")})

@@ -112,6 +112,9 @@ func (e *exchange) setNewVersionHeader(version *metadatapb.Object) {
 func (e *exchange) describeDeleteMarker(err error) error {
 	found, isMarker := errors.AsType[*metadata.DeleteMarkerError](err)
 	if !isMarker {
+		if errors.Is(err, metadata.ErrNoSuchKey) && (e.request.Method == http.MethodGet || e.request.Method == http.MethodHead) {
+			e.setHeader(deleteMarkerHeader, "false")
+		}
 		return err
 	}
 	e.setHeader(deleteMarkerHeader, "true")

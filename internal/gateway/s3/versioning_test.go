@@ -69,6 +69,7 @@ func testVersions(t *testing.T, f *fixture) {
 
 	marker := f.requireStatus(204, "DELETE", "/key", "").header.Get(versionIDHeader)
 	require.Equal(t, "true", f.requireStatus(404, "HEAD", "/key", "").header.Get("X-Amz-Delete-Marker"))
+	require.Equal(t, "false", f.requireStatus(404, "HEAD", "/never-written", "").header.Get("X-Amz-Delete-Marker"))
 	f.requireStatus(405, "GET", "/key?versionId="+marker, "")
 	f.requireStatus(405, "DELETE", "/key?tagging&versionId="+marker, "")
 	f.requireStatus(400, "PUT", "/copy", "", "X-Amz-Copy-Source", *f.bucket+"/key?versionId="+marker)
