@@ -28,7 +28,26 @@ Resuming results "by count" is wrong for a running job: a row that is committed 
 ones, so one result would repeat and another would be lost. The client asks for one result again and compares it
 with the last that it saw. Rows are only added, so an unchanged index proves an unchanged prefix.
 
-## What remains
+## A server with all roles stops
 
-An abandoned PUT can sit in a paused gateway's socket buffer and be applied after it wakes, later than a newer write
-by the same client. S3 has the same hazard. Closing it needs an idempotency token that the shards remember.
+On six such servers at 15,000 writes a second, pausing one stalled its own site for 3.3 s and the other for 1.0 s. The first guess was the client's failover.
+A trace of the slowest writes on one machine showed that it accounts for 1.0 s, which the elections need anyway. The rest came from the resent write meeting
+its own first attempt: the paused gateway had staged it, with a copy on the paused store.
+
+| Step | Before | Now |
+| --- | --- | --- |
+| The client gives the gateway up | 1.0 s | 1.0 s |
+| The retry waits for the staged write's writer | 0.25 s | None, if that write is already as old |
+| The resolver probes the paused store | 0.75 s | 0.3 s, if the transport suspects the store |
+| The copy is replaced, and the retry commits | 0.3 s | 0.3 s |
+
+A suspect node still gets 0.3 s, because a relay in the third site may reach it. Two changes in the client reduce the number of writes that take this path:
+
+- A failed health check applies to every attempt that was waiting. Before, an attempt that was sent just before the verdict ran a check of its own, for another second.
+- With `RoundRobin`, a gateway that has owed a reply for 100 ms loses its turns, and the others share them. Choosing the gateway with the fewest requests in flight
+  was rejected: during an election every gateway holds a third of its requests, so a paused one would keep about half of its share.
+
+Six processes with all roles on eight cores, 6,000 PUT/s, one paused for 5 s, all changes together: the longest stall fell from 2.28 and 2.47 s to 1.81 and 1.80 s, and the
+p99 of the 13 s from 852 and 875 ms to 518 and 530 ms.
+
+An abandoned PUT can sit in a paused gateway's socket buffer until it wakes; [resent-writes.md](resent-writes.md) covers that.

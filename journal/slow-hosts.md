@@ -1,0 +1,46 @@
+# A metadata host that is slow, but not failing
+
+## Problem
+
+On shared machines the hypervisor took 20 to 46% of some metadata hosts' busy time, and the write p99 without any job was 73 to 243 ms
+([medium-layout.md](medium-layout.md)). Such a host stops for tens of milliseconds at a time. It never lags by the second after which a replica
+[sheds work](sustained-writes.md), so it kept its leaderships and leases.
+
+Reading the commit path shows what waits for one host. Of eight hosts and 16 shards, each leads two shards, holds the lease of two, and is the leader's neighbour in two.
+
+| Its part in a shard | What waits for it |
+| --- | --- |
+| Leader | Every write |
+| Lease holder | Every write, since nothing commits without a holder |
+| The leader's neighbour | Writes from the other site, until the standbys replace it a round trip later |
+| Standby | Nothing |
+
+So one host is on the path of about a third of all writes, and sets the p99 if it is stopped for 3% of the time.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Hedge the proposal to another replica sooner | Not built. It reaches the same leader and waits for the same holder. |
+| Judge a peer by its acknowledgement times | Not built. They mix the link, the disk and the pacing of standbys, and nobody judges the leader. |
+| Read `steal` from `/proc/stat` | Not built. It misses a slow disk, a cgroup's throttling and a busy neighbour process. |
+| Lower the lag threshold | Not built. A lagging replica refuses requests, and in a general overload all of them would. |
+| **Count the Raft loop's late ticks, and compare with the peers** | Below |
+
+The 50 ms tick is a sample of the loop's delay at a random instant, and costs nothing. A tick counts as late after 10 ms, or if the log's sync is that old.
+The mean delay was rejected, because stalls of 30 ms in 5% of the time move it by less than a timer's error. The comparison with the median of the peers keeps a general
+overload from moving anything. The verdict only reorders two existing preferences, so it needs no model: a shard is led from the site without a slow replica, and
+the lease goes to the slow replica's neighbour.
+
+## Measured
+
+A local cluster with 16 shards on eight cores, data on tmpfs, 2,500 PUT/s of 4 KB. One metadata process received SIGSTOP and SIGCONT, for stops of 15 ms after
+runs of 40 ms (exponential, with these means). One run of each; the p99 is that of 2 s intervals.
+
+| | Before | After |
+| --- | --- | --- |
+| p99 in the first 6 s, ms | 89 to 93 | 68 to 84 |
+| p99 later, ms | 60 to 99 | 46 to 53 |
+
+Detection took about 4 s. The cost is that the other hosts lead more shards. The thresholds were chosen by reasoning; `raft_late_ticks` in the counters shows how
+often real machines reach them.
