@@ -24,10 +24,11 @@ const (
 	recoveryInterval = 3 * time.Second
 )
 
-var clockOrigin = time.Now()
+// clockOrigin lies a century back, so that it also precedes the clock of testing/synctest.
+var clockOrigin = time.Now().Add(-100 * 365 * 24 * time.Hour)
 
 // readClock returns a positive monotonic time in nanoseconds, for storage in atomics.
-func readClock() int64 { return int64(time.Since(clockOrigin)) + 1 }
+func readClock() int64 { return int64(time.Since(clockOrigin)) }
 
 func measureAge(timestamp int64) time.Duration { return time.Duration(readClock() - timestamp) }
 
