@@ -49,5 +49,5 @@ job ends before the test has killed the replicas. The cause remains unknown, and
 - A rollback of the previous release's metadata has no marks against it, so the lost keys answer 404.
 - A scheduler learns of a restore from its next mark or reply. A job that ends before that keeps its state, and `job cat` and `job results` then report the missing results.
 - A new leader that has just restarted continues the shard's time from its last entry, which may be 2 minutes behind a gateway's estimate. Until that gateway's next reply, its deadlines are that much later.
-- A storage node's certificate can report a forged mark, which halts a group until a restore. It can already delete any copy.
+- A storage node's certificate can report a forged mark, which halts a group until a restore. It can already delete any copy. Closed later: see `lost-metadata.md`.
 - An unconditional write can still be applied twice before its client has an answer. It is the one exception in `docs/guarantees.md` that a design could remove, at the cost above.

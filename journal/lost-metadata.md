@@ -66,9 +66,38 @@ an outage, so it could follow a restore that began after the last check.
 The count also runs between stages. The resent final record has no test. A shard that is rolled back alone after the count
 is the same as one rolled back after the end: reading the results then fails with both counts.
 
+## Marks across an election
+
+A reply raised a gateway's mark only within the mark's term. So the writes that it confirmed between an election and its next renewal, up to 0.5 s later, had no
+mark, and a rollback to the end of the previous term went unnoticed although that gateway still ran.
+
+| Option | Result |
+| --- | --- |
+| Replace the mark with the confirmed entry | Unsound: the entry may be from a history that a rollback has already cut. `BUG_LATER_REPLACES_MARK` then deletes a covered copy |
+| Delay the client's reply until a renewal | Adds a round trip to each failover, and a coupling of writes to maintenance |
+| Keep the entry beside the mark, and require both (chosen) | Each reply carries the term's nonce, 9 bytes. One history that has both orders them, and the renewal returns one mark again |
+
+The model found a mistake in the first version: a node without any mark kept the entry beside an empty one, so a new epoch looked continuous and its copies were not kept. Such a node now takes the entry as its mark.
+
+## Forged marks
+
+All storage nodes share one certificate and run users' code. With it, one report of an invented entry halted a group until a restore, or blocked its election after a restart.
+
+| Option | Result |
+| --- | --- |
+| Require the marks of several nodes | A node's name is not authenticated |
+| Let only gateways and schedulers stop a group | Loses the evidence of the nodes that hold the bytes, when the gateways are replaced too |
+| Sign marks with the control certificate | About 500 bytes for each mark, and the certificate expires |
+| A key in the control group | It is lost in the very accident that marks detect |
+| A MAC under `control.key` (chosen) | 16 bytes, and no new file. That key now derives from the CA's, so two copies of the directory issue the same |
+
+A mark without a valid tag is still compared, so its holder deletes nothing; it only cannot halt the group, and counts as the lowest mark in an election. That is also what happens
+to every saved mark when the CA is replaced. The cost is that a node with only the storage role no longer raises its mark from its own replies.
+A holder of `node.key` can still replay a real mark of a history that a forced recovery has abandoned; that halts a group only if the mark's epoch is not older.
+
 ## Evidence
 
-`test/model/marks.pml` passes with 3 entries (0.45 million states) and 4 (5.7 million), and fails with each of seven seeded bugs. It has three replicas, one storage node, one rollback and one promotion,
+`test/model/marks.pml` passes with 3 entries (0.56 million states), and fails with each of nine seeded bugs. Before it had the entry beside the mark, it also passed with 4 (5.7 million). It has three replicas, one storage node, one rollback and one promotion,
 and takes elections and replication as single steps. A version with two storage nodes passed 8 million states and was not run to its end.
 
 ## Not covered

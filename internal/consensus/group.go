@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -145,6 +146,8 @@ type Group struct {
 	proposalBytes, proposalCount int
 	// confirmedEntry is that of the last AllSites proposal that has succeeded.
 	confirmedEntry entryID
+	// appliedTerm holds the term and the nonce of the last applied entry that has one.
+	appliedTerm atomic.Pointer[termNonce]
 }
 
 func startGroup(host *Host, config GroupConfig) (*Group, error) {

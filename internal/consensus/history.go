@@ -37,6 +37,8 @@ type history struct {
 	haltReason string
 }
 
+type termNonce struct{ term, nonce uint64 }
+
 func makeNonceKey(nonce uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{ReservedKeyPrefix, 'n'}, nonce)
 }
@@ -55,6 +57,9 @@ func (a *applier) advanceHistory(batch *pebble.Batch, state *appliedState, entry
 		state.nonce, state.nonceIndex = 0, 0
 	}
 	state.entryID = entryID{term: entry.GetTerm(), index: entry.GetIndex()}
+	if known := a.group.appliedTerm.Load(); state.nonce != 0 && (known == nil || known.nonce != state.nonce) {
+		a.group.appliedTerm.Store(&termNonce{state.term, state.nonce})
+	}
 	if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
 		return false, nil
 	}
@@ -79,8 +84,18 @@ func (a *applier) advanceHistory(batch *pebble.Batch, state *appliedState, entry
 // GetEpoch returns the recovery epoch of term. It is 0 until the first forced recovery.
 func GetEpoch(term uint64) uint64 { return term >> electionBits }
 
+// findMissingMark returns mark or mark.Later if admitsMark fails for it, and otherwise nil.
+func (state *appliedState) findMissingMark(reader pebble.Reader, mark *consensuspb.Mark) (*consensuspb.Mark, error) {
+	for _, candidate := range []*consensuspb.Mark{mark, mark.Later} {
+		if isAdmitted, err := state.admitsMark(reader, candidate); err != nil || !isAdmitted {
+			return candidate, err
+		}
+	}
+	return nil, nil
+}
+
 // admitsMark reports whether the history in reader, whose applied state is state, has the
-// entry of mark, or belongs to an epoch that an operator has started since.
+// entry of mark, or belongs to an epoch that an operator has started since. It admits nil.
 func (state *appliedState) admitsMark(reader pebble.Reader, mark *consensuspb.Mark) (bool, error) {
 	generation, _ := SplitTerm(state.term)
 	switch markGeneration, _ := SplitTerm(mark.GetTerm()); {

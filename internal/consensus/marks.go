@@ -10,10 +10,16 @@ package consensus
 //   - A mark that arrives after the election is compared with the history, after a linearizable read. If the entry is
 //     missing, the group halts. A node deletes copies only after such a comparison.
 //
+// A storage node runs users' code, so its mark stops a group only with the tag of the metadata node that issued it. A mark
+// without a valid tag, as after a change of the CA, still stops its holder's deletions.
+//
 // test/model/marks.pml models this file.
 
 import (
+	"cmp"
 	"context"
+	"crypto/hmac"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -36,10 +42,41 @@ func NewLowestMark(group GroupID) *consensuspb.Mark {
 }
 
 // GetConfirmedEntry returns the last entry that this replica has confirmed to a proposer as durable in every data site.
-func (g *Group) GetConfirmedEntry() (term, index uint64) {
+// nonce is that of term, or 0 if the replica has applied a later term since.
+func (g *Group) GetConfirmedEntry() (term, nonce, index uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.confirmedEntry.term, g.confirmedEntry.index
+	if applied := g.appliedTerm.Load(); applied != nil && applied.term == g.confirmedEntry.term {
+		nonce = applied.nonce
+	}
+	return g.confirmedEntry.term, nonce, g.confirmedEntry.index
+}
+
+func (h *Host) computeTag(mark *consensuspb.Mark) []byte {
+	message := []byte("mark")
+	for _, field := range []uint64{uint64(mark.Group), mark.Term, mark.Nonce, mark.Index} {
+		message = binary.BigEndian.AppendUint64(message, field)
+	}
+	return h.config.Transport.ComputeTag(message)
+}
+
+// isAuthentic reports whether mark, from the caller of the handler that received ctx, is no forgery. The
+// control plane is trusted, because gateways and schedulers raise their marks to the entries that they confirm.
+func (h *Host) isAuthentic(ctx context.Context, mark *consensuspb.Mark) bool {
+	return rpc.IsControlPlaneCaller(ctx) || hmac.Equal(mark.Tag, h.computeTag(mark))
+}
+
+// getHighestEntry returns the entry that no log may be behind. A mark that is not authentic counts as the lowest one.
+func (h *Host) getHighestEntry(ctx context.Context, mark *consensuspb.Mark) entryID {
+	if mark.Later != nil {
+		mark = mark.Later
+	} else if mark.Index != 0 && !h.isAuthentic(ctx, mark) {
+		mark = NewLowestMark(GroupID(mark.Group))
+	}
+	if mark.Index == 0 {
+		return entryID{}
+	}
+	return entryID{term: mark.Term, index: mark.Index}
 }
 
 // markCollection is what a replica has heard from other nodes between its start and its first leader.
@@ -113,8 +150,12 @@ func (h *Host) serveMarks(ctx context.Context, _ rpc.NodeID, report *consensuspb
 	// A removed site may have continued a history of its own, which is no loss of this one.
 	isBinding := slices.Contains(h.config.DataSites(), report.Site)
 	for _, mark := range report.Marks {
+		if !rpc.IsControlPlaneCaller(ctx) {
+			mark.Later = nil
+		}
 		if g := h.getGroup(GroupID(mark.Group)); g != nil && isBinding && g.GetStatus().Leader == 0 {
-			g.post(func(r *replica) { r.receiveMarkReport(report, entryID{term: mark.Term, index: mark.Index}) })
+			entry := h.getHighestEntry(ctx, mark)
+			g.post(func(r *replica) { r.receiveMarkReport(report, entry) })
 		}
 	}
 	if !report.Linearizable {
@@ -155,10 +196,10 @@ func (g *Group) waitForMark(ctx context.Context, mark *consensuspb.Mark) (applie
 // checkMark returns the successor of mark. Applied entries are committed, so only a refusal needs a linearizable read.
 func (g *Group) checkMark(ctx context.Context, report *consensuspb.MarkReport, mark *consensuspb.Mark, isBinding bool) (*consensuspb.Mark, error) {
 	var state appliedState
-	var isAdmitted bool
+	missing := mark
 	view := func(database *pebble.DB) (err error) {
 		if state, err = g.store.readAppliedState(database); err == nil {
-			isAdmitted, err = state.admitsMark(database, mark)
+			missing, err = state.findMissingMark(database, mark)
 		}
 		return err
 	}
@@ -170,24 +211,27 @@ func (g *Group) checkMark(ctx context.Context, report *consensuspb.MarkReport, m
 			return nil, err
 		}
 	}
-	if !isAdmitted {
+	if missing != nil {
 		if err := g.Read(ctx, view); err != nil {
 			return nil, err
 		}
 	}
-	if !isAdmitted {
-		reason := describeLoss(report.Holder, entryID{term: mark.Term, index: mark.Index})
-		if isBinding {
+	if missing != nil {
+		reason := describeLoss(report.Holder, entryID{term: missing.Term, index: missing.Index})
+		if isBinding && g.host.isAuthentic(ctx, missing) {
 			g.post(func(r *replica) {
-				r.status.MarkTerm = max(r.status.MarkTerm, mark.Term)
+				r.status.MarkTerm = max(r.status.MarkTerm, missing.Term)
 				r.requestHalt(reason)
 			})
 		}
 		return nil, rpc.Errorf(rpc.NotReady, "%s, which the history of group %d lacks", reason, g.config.ID)
 	}
+	// One history has both, so the later entry follows the other.
+	mark = cmp.Or(mark.Later, mark)
 	successor := &consensuspb.Mark{Group: mark.Group, Term: state.term, Nonce: state.nonce, Index: min(state.index, g.GetStatus().SiteIndex)}
 	switch isSameEpoch := GetEpoch(state.term) == GetEpoch(mark.Term); {
 	case state.nonce != 0 && successor.Index >= state.nonceIndex && (successor.Index > mark.Index || !isSameEpoch):
+		successor.Tag = g.host.computeTag(successor)
 		return successor, nil
 	case isSameEpoch || mark.Index == 0:
 		return mark, nil

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,7 +25,7 @@ func startMarkedCluster(t *testing.T) markedCluster {
 	t.Parallel()
 	c := markedCluster{testCluster: newTestCluster(t, fiveVoters)}
 	c.adjustConfig = func(_ *testNode, config *Config) { config.RequireMarks = true }
-	c.storage = c.AddNode("east-storage", "east")
+	c.storage = c.AddStorageNode("east-storage", "east")
 	c.start(fiveVoters...)
 	c.reportMark(&consensuspb.Mark{Group: uint32(testGroup)}, fiveVoters...)
 	c.waitForLeader(fiveVoters...)
@@ -31,7 +33,7 @@ func startMarkedCluster(t *testing.T) markedCluster {
 }
 
 func (c markedCluster) sendReport(name, site string, mark *consensuspb.Mark, isLinearizable bool) (*consensuspb.MarkList, error) {
-	report := &consensuspb.MarkReport{Holder: "east-storage", Site: site, Marks: []*consensuspb.Mark{mark}, Linearizable: isLinearizable}
+	report := &consensuspb.MarkReport{Holder: c.storage.Self().Name, Site: site, Marks: []*consensuspb.Mark{mark}, Linearizable: isLinearizable}
 	return MarksMethod.Call(c.t.Context(), c.storage, c.nodes[name].id, report)
 }
 
@@ -187,4 +189,58 @@ func TestViewOfAnIndexThatARestoreHasLostDoesNotWaitForIt(t *testing.T) {
 	c := startTestCluster(t, threeVoters, false)
 	c.write("east-1", "key", AllSites)
 	require.NoError(t, c.nodes["east-1"].group.Load().View(t.Context(), 1<<20, func(*pebble.DB) error { return nil }))
+}
+
+func TestForgedMarkStopsNoGroup(t *testing.T) {
+	c := startMarkedCluster(t)
+	mark := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+	raised := &consensuspb.Mark{Group: mark.Group, Term: mark.Term, Nonce: mark.Nonce, Index: mark.Index + 1000, Tag: mark.Tag}
+	c.waitUntil("the mark is refused", func() bool {
+		_, err := c.sendReport("east-1", "east", raised, true)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "lacks")
+	})
+	c.write("east-1", "key", AllSites)
+
+	c.crash(fiveVoters...)
+	c.start(fiveVoters...)
+	raised.Term, raised.Later = mark.Term+1000, &consensuspb.Mark{Group: mark.Group, Term: mark.Term + 2000, Nonce: 1, Index: 1000}
+	c.reportMark(raised, fiveVoters...)
+	c.write("east-1", "key", AllSites)
+}
+
+func TestConfirmedEntryOfALaterTermStopsARolledBackGroup(t *testing.T) {
+	for _, isBeforeElection := range []bool{true, false} {
+		t.Run(fmt.Sprint("before-election-", isBeforeElection), func(t *testing.T) {
+			c := startMarkedCluster(t)
+			mark := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+			c.crash(fiveVoters...)
+			c.start(fiveVoters...)
+			c.reportMark(mark, fiveVoters...)
+			c.write("east-1", "key", AllSites)
+			disks, later := c.copyDisks(), &consensuspb.Mark{Group: mark.Group}
+			c.waitUntil("a write has a nonce", func() bool {
+				c.write("east-1", "key", AllSites)
+				later.Term, later.Nonce, later.Index = c.nodes["east-1"].group.Load().GetConfirmedEntry()
+				return later.Nonce != 0
+			})
+			storage, gateway := c, markedCluster{c.testCluster, c.AddNode("east-gateway", "east")}
+			both := &consensuspb.Mark{Group: mark.Group, Term: mark.Term, Nonce: mark.Nonce, Index: mark.Index, Later: later}
+			require.GreaterOrEqual(t, gateway.writeAndRenew(both).Term, later.Term, "an intact group takes both entries")
+
+			c.restartOn(disks, fiveVoters...)
+			if isBeforeElection {
+				gateway.reportMark(both, fiveVoters...)
+				c.requireRefusal("west-1", "metadata was lost or rolled back")
+				return
+			}
+			storage.reportMark(mark, fiveVoters...)
+			c.write("east-1", "key", AllSites)
+			c.waitUntil("the group has halted", func() bool {
+				_, err := gateway.sendReport("west-1", "east", both, true)
+				require.Error(t, err)
+				return c.nodes["east-1"].getStatus().HaltReason != ""
+			})
+		})
+	}
 }

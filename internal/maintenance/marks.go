@@ -151,18 +151,27 @@ func (k *markKeeper) reportMarks(isRenewalDue bool) {
 	}
 }
 
-// advanceToConfirmedEntry makes a shard's mark cover this node's own writes. Only an entry of the
-// mark's term is known to follow the mark. It runs under the mutex.
+// advanceToConfirmedEntry makes a shard's mark cover the writes that this node has confirmed. Only an entry of the mark's
+// term is known to follow the mark, so one of a later term is kept beside it. The result has no tag. It runs under the mutex.
 func (k *markKeeper) advanceToConfirmedEntry(group consensus.GroupID) {
 	shardID, isShard := cluster.GetShard(group)
-	if !isShard {
+	if !isShard || !k.config.ConfirmsWrites {
 		return
 	}
-	mark := k.marks[group]
-	if term, index := k.objects.Metadata.GetConfirmedEntry(shardID); mark.Nonce != 0 && term == mark.Term && index > mark.Index {
-		k.marks[group] = &consensuspb.Mark{Group: mark.Group, Term: term, Nonce: mark.Nonce, Index: index}
-		wait.Notify(k.changed)
+	mark, confirmed := k.marks[group], &consensuspb.Mark{Group: uint32(group)}
+	confirmed.Term, confirmed.Nonce, confirmed.Index = k.objects.Metadata.GetConfirmedEntry(shardID)
+	switch {
+	case mark.Nonce != 0 && confirmed.Term == mark.Term && confirmed.Index > mark.Index:
+		confirmed.Nonce, confirmed.Later = mark.Nonce, mark.Later
+		k.marks[group] = confirmed
+	case confirmed.Nonce != 0 && mark.Index == 0:
+		k.marks[group] = confirmed
+	case confirmed.Nonce != 0 && confirmed.Term > mark.Term && (confirmed.Term > mark.Later.GetTerm() || confirmed.Term == mark.Later.Term && confirmed.Index > mark.Later.Index):
+		k.marks[group] = &consensuspb.Mark{Group: mark.Group, Term: mark.Term, Nonce: mark.Nonce, Index: mark.Index, Later: confirmed}
+	default:
+		return
 	}
+	wait.Notify(k.changed)
 }
 
 func (k *markKeeper) newReport() *consensuspb.MarkReport {
@@ -187,7 +196,7 @@ func (k *markKeeper) acceptSuccessors(report *consensuspb.MarkReport, reply *con
 			continue
 		}
 		if shardID, isShard := cluster.GetShard(group); isShard {
-			k.objects.Metadata.RecordConfirmedEntry(shardID, successor.Term, successor.Index)
+			k.objects.Metadata.RecordConfirmedEntry(shardID, successor.Term, successor.Nonce, successor.Index)
 			if k.store != nil && !isContinuous(previous, successor) {
 				k.keepCopies(shardID)
 			}

@@ -126,9 +126,9 @@ func TestGatewaysStopAClusterWhoseOtherNodesWereAllRolledBack(t *testing.T) {
 	lostBucket := f.objects.Member.GetMap().GetBucket("lost")
 	status, err := f.client.GetClusterStatus(f.ctx)
 	require.NoError(t, err)
-	previousTerm, previousIndex := f.objects.Metadata.GetConfirmedEntry(0)
+	previousTerm, _, previousIndex := f.objects.Metadata.GetConfirmedEntry(0)
 	f.putObject("after", []byte("after"))
-	term, index := f.objects.Metadata.GetConfirmedEntry(0)
+	term, _, index := f.objects.Metadata.GetConfirmedEntry(0)
 	require.True(t, term > previousTerm || index > previousIndex, "the reply names the write's entry")
 	f.waitUntil(func(c *assert.CollectT) {
 		marks := maintenance.ReadSavedMarks(f.GetConfig(f.objects.Member.GetTransport().Self().Name).DataDirectory)
@@ -188,4 +188,17 @@ func TestShardsKeepTheBucketsOfAnEmptiedControlGroup(t *testing.T) {
 	require.Nil(t, f.objects.Member.GetMap().GetBucket(bucketName))
 	f.collectGarbage()
 	require.EqualValues(t, 2, f.countStoredCopies())
+}
+
+// The gateway is told that it has confirmed an entry in a term that the shard lacks, as after a rollback across an election.
+func TestGatewayReportsAnEntryOfATermWithoutAMark(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.putObject("key", []byte("data"))
+	term, _, index := f.objects.Metadata.GetConfirmedEntry(0)
+	f.objects.Metadata.RecordConfirmedEntry(0, term+1000, 1, index+1)
+	f.waitUntil(func(c *assert.CollectT) {
+		status, err := f.client.GetClusterStatus(f.ctx)
+		require.NoError(c, err)
+		assert.True(c, status.Groups[1].MetadataLost)
+	})
 }

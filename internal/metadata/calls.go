@@ -100,6 +100,6 @@ func (c *Client) finishProposal(request *metadatapb.ProposeRequest, response *me
 	}
 	state.writer.recordReply(command, reply)
 	state.clock.recordTime(response.TimeMs)
-	c.RecordConfirmedEntry(request.Shard, response.ConfirmedTerm, response.ConfirmedIndex)
+	c.RecordConfirmedEntry(request.Shard, response.ConfirmedTerm, response.ConfirmedNonce, response.ConfirmedIndex)
 	return reply, nil
 }

@@ -8,12 +8,12 @@ import (
 
 // confirmedEntry is the latest entry of a shard that is known to be durable in both sites.
 type confirmedEntry struct {
-	mutex       sync.Mutex
-	term, index uint64
+	mutex              sync.Mutex
+	term, nonce, index uint64
 }
 
-// RecordConfirmedEntry takes note of an entry of the shard that is durable in both sites.
-func (c *Client) RecordConfirmedEntry(shardID uint32, term, index uint64) {
+// RecordConfirmedEntry takes note of an entry of the shard that is durable in both sites. nonce is that of term, or 0 if it is unknown.
+func (c *Client) RecordConfirmedEntry(shardID uint32, term, nonce, index uint64) {
 	entry := &c.shards[shardID].confirmed
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
@@ -21,17 +21,20 @@ func (c *Client) RecordConfirmedEntry(shardID uint32, term, index uint64) {
 		c.recoveryCount.Add(1)
 	}
 	if term > entry.term || term == entry.term && index > entry.index {
+		if term != entry.term || nonce != 0 {
+			entry.nonce = nonce
+		}
 		entry.term, entry.index = term, index
 	}
 }
 
 // GetConfirmedEntry returns an entry of the shard that is durable in both sites, and
 // that no write which this client has confirmed follows. It is zero before the first.
-func (c *Client) GetConfirmedEntry(shardID uint32) (term, index uint64) {
+func (c *Client) GetConfirmedEntry(shardID uint32) (term, nonce, index uint64) {
 	entry := &c.shards[shardID].confirmed
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
-	return entry.term, entry.index
+	return entry.term, entry.nonce, entry.index
 }
 
 // GetRecoveryCount grows when the client learns of a shard's restore or forced recovery, which may have lost its confirmed writes.

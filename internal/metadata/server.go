@@ -207,7 +207,7 @@ func (r *replica) startProposal(request *metadatapb.ProposeRequest, reply func(*
 	}
 	return r.group.StartProposal(encoded, durability, func(result []byte, err error) {
 		response := &metadatapb.ProposeResponse{Reply: result, LeaseHolder: uint32(r.group.GetStatus().LeaseHolder), TimeMs: r.machine.readClock()}
-		response.ConfirmedTerm, response.ConfirmedIndex = r.group.GetConfirmedEntry()
+		response.ConfirmedTerm, response.ConfirmedNonce, response.ConfirmedIndex = r.group.GetConfirmedEntry()
 		reply(response, err)
 	})
 }

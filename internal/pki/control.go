@@ -7,7 +7,11 @@ package pki
 import (
 	"crypto/ecdh"
 	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/hmac"
 	"crypto/hpke"
+	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
@@ -29,6 +33,7 @@ const (
 	// controlScheme is the scheme of the URI in a control certificate. The rest is the sealing key in hexadecimal.
 	controlScheme    = "mobula-control"
 	secretsBlockType = "MOBULA SECRETS KEY"
+	tagSize          = 16
 )
 
 var (
@@ -48,7 +53,7 @@ func findControlURI(certificate *x509.Certificate) *url.URL {
 func IsControlPlane(certificate *x509.Certificate) bool { return findControlURI(certificate) != nil }
 
 // IssueControl writes control.crt, control.key and secrets.key, unless they exist. Several processes may call it at once.
-// The secrets key derives from the CA's, so every copy of the directory gets the same, and a lost one can be written again.
+// Both keys derive from the CA's, so every copy of the directory gets the same, and a lost one can be written again.
 func IssueControl(directory string) error {
 	paths := []string{Control.GetCertificatePath(directory), Control.GetKeyPath(directory), Secrets.GetKeyPath(directory)}
 	isAbsent := func(path string) bool {
@@ -79,7 +84,8 @@ func IssueControl(directory string) error {
 	return issueFromAuthority(directory, Control, template)
 }
 
-func deriveSecretsKey(directory string) (hpke.PrivateKey, error) {
+// readAuthorityScalar returns the CA's private key.
+func readAuthorityScalar(directory string) ([]byte, error) {
 	authority, err := Authority.loadPair(directory)
 	if err != nil {
 		return nil, err
@@ -88,11 +94,39 @@ func deriveSecretsKey(directory string) (hpke.PrivateKey, error) {
 	if !isECDSA {
 		return nil, fmt.Errorf("ca.key holds a %T, expected an ECDSA key", authority.PrivateKey)
 	}
-	scalar, err := key.Bytes()
+	return key.Bytes()
+}
+
+func deriveSecretsKey(directory string) (hpke.PrivateKey, error) {
+	scalar, err := readAuthorityScalar(directory)
 	if err != nil {
 		return nil, err
 	}
 	return sealingKEM.DeriveKeyPair(append([]byte(secretsBlockType), scalar...))
+}
+
+// deriveControlKey returns the same key in every copy of directory, so that all its holders compute the same tags.
+func deriveControlKey(directory string) (*ecdsa.PrivateKey, error) {
+	scalar, err := readAuthorityScalar(directory)
+	if err != nil {
+		return nil, err
+	}
+	derived, err := hpke.DHKEM(ecdh.P256()).DeriveKeyPair(append([]byte(controlScheme), scalar...))
+	if err != nil {
+		return nil, err
+	}
+	if scalar, err = derived.Bytes(); err != nil {
+		return nil, err
+	}
+	return ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar)
+}
+
+// ComputeTag returns a MAC of message under the private key of pair, which this package has issued.
+func ComputeTag(pair *tls.Certificate, message []byte) []byte {
+	scalar, _ := pair.PrivateKey.(*ecdsa.PrivateKey).Bytes() // It fails only for a key that does not load.
+	mac := hmac.New(sha256.New, scalar)
+	mac.Write(message)
+	return mac.Sum(nil)[:tagSize]
 }
 
 // Keyring seals secrets with HPKE (RFC 9180), and opens them if it has the private keys. It is safe for concurrent use.

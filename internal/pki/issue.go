@@ -198,6 +198,9 @@ func issueCertificate(directory string, name Name, issuer *tls.Certificate, temp
 		return err
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if name == Control {
+		key, err = deriveControlKey(directory)
+	}
 	if err != nil {
 		return err
 	}

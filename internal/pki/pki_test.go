@@ -126,3 +126,19 @@ func TestSecretsOpenOnlyWithTheirKeyAndID(t *testing.T) {
 	require.NoError(t, os.WriteFile(Secrets.GetKeyPath(replaced), append(newKey, oldKey...), 0o600))
 	requireOpens(replaced)
 }
+
+func TestOnlyTheControlPlaneOfOneAuthoritySharesTags(t *testing.T) {
+	computeTag := func(directory string, name Name) []byte {
+		pair, err := name.loadPair(directory)
+		require.NoError(t, err)
+		return ComputeTag(pair, []byte("message"))
+	}
+	directory, _ := createCluster(t)
+	tag := computeTag(directory, Control)
+	require.NotEqual(t, tag, computeTag(directory, Node))
+	other, _ := createCluster(t)
+	require.NotEqual(t, tag, computeTag(other, Control))
+
+	require.NoError(t, errors.Join(os.Remove(Control.GetKeyPath(directory)), os.Remove(Control.GetCertificatePath(directory)), IssueControl(directory)))
+	require.Equal(t, tag, computeTag(directory, Control))
+}

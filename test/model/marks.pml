@@ -1,14 +1,14 @@
 /*
  * Marks (internal/consensus/marks.go, history.go, internal/maintenance/marks.go).
  *
- * Replica 0 is in one data site, 1 in the other and 2 is the witness. A storage node holds a copy for each entry.
+ * Replica 0 is in one data site, 1 in the other and 2 is the witness. A storage node holds a copy for each entry,
+ * and is also a gateway, which may confirm an entry of a term for which it has no mark yet.
  * Elections and replication are single steps; restarts.pml has their detail. Once, any set of replicas returns with the
  * disks of a backup, which may be empty, while the rest are down or intact. At any time an operator may promote any replica.
  *
  * Checked: no false alarm, neither a halt nor a blocked election; a group that heard a mark serves only with its
  * entry; empty replicas never outvote a survivor; a node never deletes a copy that one of its marks has covered.
  */
-/* With 4 entries the search also passes, in 5.7 million states. */
 #define ENTRIES 3
 #define NONE 3
 #define EPOCH 8
@@ -18,7 +18,7 @@ byte index[ENTRIES + 1], term[ENTRIES + 1], entryCount;
 /* The sets are bit masks. prefix is an entry and all before it. */
 byte prefix[ENTRIES + 1], confirmed;
 byte last[3], applied[3], backup[3], leader = NONE, committed, siteEntry, epoch;
-byte mark, covered, kept;
+byte mark, later, covered, kept;
 bool isCold = true, isHalted, hasBackup, hasFailed, hasContinued;
 byte r, q, e;
 bool isHeard;
@@ -31,6 +31,12 @@ bool isHeard;
 #else
 #define admits(log, m) (m == 0 || isOlderEpoch(m, log) || has(log, m))
 #endif
+#define highest (later != 0 -> later : mark)
+#ifdef BUG_LATER_NOT_COMPARED
+#define admitsBoth(log) admits(log, mark)
+#else
+#define admitsBoth(log) (admits(log, mark) && admits(log, later))
+#endif
 #ifdef BUG_EMPTY_MAJORITY
 #define mayCreate true
 #else
@@ -39,7 +45,7 @@ bool isHeard;
 #ifdef BUG_NO_COLLECTION
 #define passesMark true
 #else
-#define passesMark !(isHeard && isBehind(last[r], mark))
+#define passesMark !(isHeard && isBehind(last[r], highest))
 #endif
 
 inline append(replica, newTerm) {
@@ -59,6 +65,8 @@ inline renewMark(log) {
 #else
 	e = (has(log, siteEntry) -> siteEntry : 0);
 #endif
+	e = (later != 0 && isBehind(e, later) -> later : e);
+	later = 0;
 	if
 	:: e != 0 && isBehind(mark, e) ->
 #ifndef BUG_NO_KEEPING
@@ -77,12 +85,12 @@ active proctype cluster() {
 		chooseReplica(r); chooseReplica(q);
 		if :: isHeard = isCold :: skip fi;
 		/* A log with every confirmed entry is behind no mark. */
-		assert((confirmed & ~prefix[last[r]]) != 0 || term[last[r]] / EPOCH < epoch || !isBehind(last[r], mark));
+		assert((confirmed & ~prefix[last[r]]) != 0 || term[last[r]] / EPOCH < epoch || !isBehind(last[r], highest));
 		if
 		:: r != q && !isBehind(last[r], last[q]) && term[last[r]] / EPOCH == epoch && mayCreate && passesMark ->
 			assert(last[r] != 0 || last[3 - r - q] == 0);
 			/* Only a history that already continued after the rollback can pass a mark without its entry. */
-			assert(!isHeard || admits(last[r], mark) || hasContinued);
+			assert(!isHeard || admitsBoth(last[r]) || hasContinued);
 			hasContinued = hasFailed;
 			e = (term[last[0]] > term[last[1]] -> term[last[0]] : term[last[1]]);
 			e = (term[last[2]] > e -> term[last[2]] : e);
@@ -106,15 +114,23 @@ active proctype cluster() {
 		:: else
 		fi;
 		clearVariables() }
+	/* The node confirms a write. No history has been shown to have both that entry and its mark. */
+	:: atomic { siteEntry != 0 && !isHalted && later == 0 && term[siteEntry] > term[mark] ->
+#ifdef BUG_LATER_REPLACES_MARK
+		mark = siteEntry;
+#else
+		if :: mark == 0 -> mark = siteEntry :: else -> later = siteEntry fi;
+#endif
+		covered = covered | prefix[siteEntry] }
 	/* The storage node reports to replica r. A refusal is repeated on the leader's committed state. */
 	:: atomic { leader != NONE && committed != 0 && !isHalted ->
 		chooseReplica(r);
 		if
-		:: applied[r] != 0 && admits(applied[r], mark) && has(committed, applied[r]) -> renewMark(applied[r])
+		:: applied[r] != 0 && admitsBoth(applied[r]) && has(committed, applied[r]) -> renewMark(applied[r])
 #ifdef BUG_NO_BARRIER
-		:: !admits(applied[r], mark) ->
+		:: !admitsBoth(applied[r]) ->
 #else
-		:: !admits(committed, mark) ->
+		:: !admitsBoth(committed) ->
 #endif
 			assert(hasFailed && (confirmed & ~prefix[committed]) != 0);
 			isHalted = true
@@ -125,7 +141,7 @@ active proctype cluster() {
 	:: atomic { leader != NONE && siteEntry != 0 && !isHalted ->
 		if
 #ifndef BUG_NO_CHECK
-		:: !admits(committed, mark)
+		:: !admitsBoth(committed)
 #endif
 		:: else ->
 			renewMark(committed);

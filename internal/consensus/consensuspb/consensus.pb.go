@@ -990,8 +990,12 @@ type Mark struct {
 	// Its high bits are the recovery epoch.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// 0 stands for any history.
-	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Proves that a metadata node has issued the fields above.
+	Tag []byte `protobuf:"bytes,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	// An entry of a later term that the holder has confirmed to a client. It is not known to follow this one, so a history must have both.
+	Later         *Mark `protobuf:"bytes,6,opt,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1056,20 @@ func (x *Mark) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Mark) GetTag() []byte {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
+}
+
+func (x *Mark) GetLater() *Mark {
+	if x != nil {
+		return x.Later
+	}
+	return nil
 }
 
 type MarkReport struct {
@@ -2088,12 +2106,14 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vmark_holder\x18\f \x01(\tR\n" +
 	"markHolder\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\r \x01(\bR\thasLeader\"\\\n" +
+	"has_leader\x18\r \x01(\bR\thasLeader\"\x9c\x01\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xab\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03tag\x18\x05 \x01(\fR\x03tag\x12,\n" +
+	"\x05later\x18\x06 \x01(\v2\x16.mobula.consensus.MarkR\x05later\"\xab\x01\n" +
 	"\n" +
 	"MarkReport\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
@@ -2222,16 +2242,17 @@ var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	7,  // 9: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
 	14, // 10: mobula.consensus.ProbeReply.membership:type_name -> mobula.consensus.Membership
 	10, // 11: mobula.consensus.ProbeReply.mark:type_name -> mobula.consensus.Mark
-	10, // 12: mobula.consensus.MarkReport.marks:type_name -> mobula.consensus.Mark
-	10, // 13: mobula.consensus.MarkList.marks:type_name -> mobula.consensus.Mark
-	14, // 14: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
-	17, // 15: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
-	7,  // 16: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 12: mobula.consensus.Mark.later:type_name -> mobula.consensus.Mark
+	10, // 13: mobula.consensus.MarkReport.marks:type_name -> mobula.consensus.Mark
+	10, // 14: mobula.consensus.MarkList.marks:type_name -> mobula.consensus.Mark
+	14, // 15: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
+	17, // 16: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
+	7,  // 17: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }

@@ -2730,6 +2730,8 @@ type ProposeResponse struct {
 	// An entry that is durable in both sites. Unless a majority was requested, it is not before the command's.
 	ConfirmedTerm  uint64 `protobuf:"varint,14,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
 	ConfirmedIndex uint64 `protobuf:"varint,15,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	// The nonce of confirmed_term, or 0.
+	ConfirmedNonce uint64 `protobuf:"fixed64,13,opt,name=confirmed_nonce,json=confirmedNonce,proto3" json:"confirmed_nonce,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2795,6 +2797,13 @@ func (x *ProposeResponse) GetConfirmedTerm() uint64 {
 func (x *ProposeResponse) GetConfirmedIndex() uint64 {
 	if x != nil {
 		return x.ConfirmedIndex
+	}
+	return 0
+}
+
+func (x *ProposeResponse) GetConfirmedNonce() uint64 {
+	if x != nil {
+		return x.ConfirmedNonce
 	}
 	return 0
 }
@@ -3005,13 +3014,14 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bmajority\x18\x03 \x01(\bR\bmajority\x12\x1d\n" +
 	"\n" +
 	"work_class\x18< \x01(\rR\tworkClass\x12\x1b\n" +
-	"\twork_cost\x18= \x01(\rR\bworkCost\"\xb3\x01\n" +
+	"\twork_cost\x18= \x01(\rR\bworkCost\"\xdc\x01\n" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12!\n" +
 	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12%\n" +
 	"\x0econfirmed_term\x18\x0e \x01(\x04R\rconfirmedTerm\x12'\n" +
-	"\x0fconfirmed_index\x18\x0f \x01(\x04R\x0econfirmedIndex*k\n" +
+	"\x0fconfirmed_index\x18\x0f \x01(\x04R\x0econfirmedIndex\x12'\n" +
+	"\x0fconfirmed_nonce\x18\r \x01(\x06R\x0econfirmedNonce*k\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
