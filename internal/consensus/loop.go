@@ -19,7 +19,7 @@ const (
 	packetTargetBytes = 4 << 20
 )
 
-var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packet", rpc.Control).ForControlPlane()
+var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packet", rpc.Control).ForControlPlane().Duplex()
 
 // eventLoop drives all replicas of a host. Other goroutines use only post, call and receivePacket.
 type eventLoop struct {

@@ -92,11 +92,17 @@ func (t *Transport) serveStream(stream *stream, from NodeID) {
 		}
 		if header.kind == pingFrame {
 			_ = connection.queue.enqueueFrame(frameHeader{kind: pongFrame}, &Empty{}) // exempt from the queue's bound
-		} else if registered, ok := t.handlers.Load(header.method); ok {
-			registered.(handler)(connection, header, payload)
 		} else {
-			connection.sendResponse(header, nil, Errorf(NotReady, "node %s does not serve method %08x", t.config.Self.Name, header.method))
+			t.dispatchRequest(connection, header, payload)
 		}
+	}
+}
+
+func (t *Transport) dispatchRequest(connection *inboundConnection, header frameHeader, payload []byte) {
+	if registered, ok := t.handlers.Load(header.method); ok {
+		registered.(handler)(connection, header, payload)
+	} else {
+		connection.sendResponse(header, nil, Errorf(NotReady, "node %s does not serve method %08x", t.config.Self.Name, header.method))
 	}
 }
 

@@ -36,6 +36,8 @@ type Method[Request, Response any] struct {
 	isUnmonitored bool
 	// isControlPlaneOnly is set by ForControlPlane.
 	isControlPlaneOnly bool
+	// isDuplex is set by Duplex.
+	isDuplex bool
 }
 
 // NewMethod declares a method. Its name identifies it on the wire.
@@ -126,11 +128,17 @@ func (m *Method[Request, Response]) Start(t *Transport, node NodeID, request *Re
 
 // Send queues a one-way message without blocking. The message may be lost.
 func (m *Method[Request, Response]) Send(t *Transport, node NodeID, request *Request) error {
+	header := frameHeader{kind: oneWayFrame, method: m.id}
+	if m.isDuplex {
+		if queue := t.getDuplexQueue(node); queue != nil {
+			return queue.enqueueFrame(header, any(request).(encodable))
+		}
+	}
 	connection, err := t.getConnection(node, m.class)
 	if err != nil {
 		return err
 	}
-	return connection.sendFrame(frameHeader{kind: oneWayFrame, method: m.id}, any(request).(encodable))
+	return connection.sendFrame(header, any(request).(encodable))
 }
 
 // Handle runs serve concurrently for each request. ctx ends with the caller's deadline or the connection.
@@ -174,6 +182,9 @@ func (m *Method[Request, Response]) registerHandler(t *Transport, serve func(*in
 		}
 		if connection.simulated != nil {
 			connection.simulated.ObserveRequest(request)
+		}
+		if m.isDuplex {
+			t.recordDuplexMessage(connection)
 		}
 		serve(connection, header, request)
 	}))

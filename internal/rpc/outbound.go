@@ -102,6 +102,7 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 }
 
 func (c *outboundConnection) readResponses(stream *stream) error {
+	reverse := c.newReverseConnection(stream)
 	for {
 		header, payload, err := stream.frames.readFrame()
 		if err != nil {
@@ -110,6 +111,10 @@ func (c *outboundConnection) readResponses(stream *stream) error {
 		if header.kind == pongFrame {
 			c.suspect.Store(false)
 			c.peer.failure.Store(nil)
+			continue
+		}
+		if header.kind == oneWayFrame {
+			c.peer.transport.dispatchRequest(reverse, header, payload)
 			continue
 		}
 		complete := c.removeCall(header.callID)

@@ -25,7 +25,8 @@ type peerState struct {
 	failure   atomic.Pointer[connectionFailure]
 	dialMutex sync.Mutex
 	// isDiverged describes the last dial.
-	isDiverged atomic.Bool
+	isDiverged  atomic.Bool
+	duplexRoute atomic.Pointer[duplexRoute]
 }
 
 type connectionFailure struct {
