@@ -69,5 +69,7 @@ type onceClosedListener struct {
 
 func (l *onceClosedListener) Close() error { return l.closeOnce() }
 
-// usesRawTCP is false for a node that blocks on its disk: it needs the runtime's monitor thread to be awake, and gained nothing under load.
-func (c *Config) usesRawTCP() bool { return c.countSyncingRoles() == 0 }
+// usesRawTCP is false for a storage node without the metadata role, which gained nothing from it under load.
+func (c *Config) usesRawTCP() bool {
+	return c.hasRole(clusterpb.Role_ROLE_METADATA) || !c.hasRole(clusterpb.Role_ROLE_STORAGE)
+}
