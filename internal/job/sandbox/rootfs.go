@@ -207,7 +207,7 @@ func (b *rootBuilder) addTaskDirectories() {
 	b.addDirectory(workPath)
 	b.addDirectory(scratchPath + temporaryPath)
 	b.addBind(b.prefix+scratchPath+temporaryPath, temporaryPath, writableAttributes)
-	b.addLink(temporaryPath, "/var/tmp")
+	b.addLink(".."+temporaryPath, "/var/tmp") // Relative, because a tool directory below it is mounted before the root changes.
 
 	b.addMount("tmpfs", writableInput, "mode=755")
 	b.addDirectory(writableInput + "/" + memoryInputName)

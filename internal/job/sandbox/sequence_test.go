@@ -59,7 +59,7 @@ func TestFilterStartsNoProcess(t *testing.T) {
 
 func TestToolDirectoryOverridesFilter(t *testing.T) {
 	t.Parallel()
-	directory, err := os.MkdirTemp("", "tools")
+	directory, err := os.MkdirTemp("/var/tmp", "tools") // In a sandbox, this is a link to /tmp.
 	require.NoError(t, err)
 	defer os.RemoveAll(directory)
 	program, err := os.ReadFile(findProgram(systemPathValue, "wc"))
