@@ -85,14 +85,13 @@ func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *
 	return page, nil
 }
 
-// hasContent reports whether the current version of key has the size and checksum of content, and a copy that its node confirms.
-func hasContent(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, content *blobpb.Blob) (bool, error) {
+// findContent returns the current version of key if it has the size and checksum of content, and otherwise nil.
+func findContent(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, content *blobpb.Blob) (*metadatapb.Object, error) {
 	current, err := objects.GetObject(ctx, bucket, key)
-	if errors.Is(err, metadata.ErrNoSuchKey) {
-		return false, nil
+	if errors.Is(err, metadata.ErrNoSuchKey) || err == nil && (current.Blob.GetSize() != content.Size || current.Blob.GetChecksum() != content.Checksum) {
+		return nil, nil
 	}
-	return err == nil && current.Blob.GetSize() == content.Size && current.Blob.GetChecksum() == content.Checksum &&
-		len(objects.ListConfirmedCopies(ctx, bucket, current)) > 0, err
+	return current, err
 }
 
 // formatSalvageKey returns the same key for all copies of a version. The keys of one object sort by time.
@@ -121,7 +120,9 @@ func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb
 		return false, nil
 	}
 	if original := objects.Member.GetMap().GetBucket(label.Bucket); original != nil && label.UploadId == "" {
-		if exists, err := hasContent(ctx, objects, original, label.Key, kept); exists || err != nil {
+		// A restored record may name copies that have since been moved.
+		current, err := findContent(ctx, objects, original, label.Key, kept)
+		if err != nil || current != nil && len(objects.ListConfirmedCopies(ctx, original, current)) > 0 {
 			return false, err
 		}
 	}
@@ -137,7 +138,7 @@ func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb
 }
 
 func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, attributes *metadatapb.Attributes, kept *blobpb.Blob) (isNew bool, err error) {
-	if exists, err := hasContent(ctx, objects, bucket, key, kept); exists || err != nil {
+	if current, err := findContent(ctx, objects, bucket, key, kept); current != nil || err != nil {
 		return false, err
 	}
 	writer := objects.NewWriter(ctx, bucket, key, object.WriteOptions{SizeHint: kept.Size})
@@ -154,7 +155,7 @@ func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterp
 	}
 	_, err = writer.CommitObject(attributes, &metadatapb.Condition{MustNotExist: true})
 	if errors.Is(err, metadata.ErrPreconditionFailed) {
-		if exists, _ := hasContent(ctx, objects, bucket, key, kept); exists { // After an error, the first one stands.
+		if current, _ := findContent(ctx, objects, bucket, key, kept); current != nil { // After an error, the first one stands.
 			return false, nil
 		}
 	}

@@ -132,9 +132,13 @@ func (f *topologyFixture) readSalvagedObjects(bucket string) map[string][]byte {
 	for entry, err := range f.East.ListObjects(f.t.Context(), bucket, client.ListOptions{}) {
 		require.NoError(f.t, err)
 		name := strings.TrimPrefix(entry.Key[:strings.LastIndex(entry.Key, "~")], "lost+found/")
-		require.NotContains(f.t, salvaged, name)
-		salvaged[name], _, err = f.West.GetObject(f.t.Context(), bucket, entry.Key)
+		content, _, err := f.West.GetObject(f.t.Context(), bucket, entry.Key)
 		require.NoError(f.t, err)
+		// Each attempt of a resent write has its own time.
+		if previous, isRepeated := salvaged[name]; isRepeated {
+			require.True(f.t, bytes.Equal(previous, content), name)
+		}
+		salvaged[name] = content
 	}
 	return salvaged
 }
@@ -173,7 +177,8 @@ func (f *topologyFixture) writeEveryKindOfCopy(bucket string) map[string][]byte 
 }
 
 func TestRestoreSalvagesLaterWritesByName(t *testing.T) {
-	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
+	// With one node in each site, no hedge leaves a surplus copy.
+	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.Context()
 	directory := t.TempDir()
 	credentials, err := f.East.CreateUser(ctx, api.User{Name: "alice"})
 	require.NoError(t, err)
@@ -212,9 +217,13 @@ func TestRestoreSalvagesObjectsWhoseCopiesHaveAllMoved(t *testing.T) {
 	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
 	directory := t.TempDir()
 	f.runAdmin("backup", directory)
-	stored, err := f.East.StatObject(ctx, topologyBucket, "object-3")
-	require.NoError(t, err)
-	require.Len(t, stored.Copies, 2)
+	var stored *api.ObjectStatus
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		var err error
+		stored, err = f.East.StatObject(ctx, topologyBucket, "object-3")
+		require.NoError(t, err)
+		require.Len(t, stored.Copies, 2)
+	})
 	content, _, err := f.East.GetObject(ctx, topologyBucket, "object-3")
 	require.NoError(t, err)
 	for _, holder := range stored.Copies {
