@@ -51,6 +51,9 @@ func (n *Node) openSandboxes() error {
 		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)
 		return nil
 	}
+	if device := findUnprioritizedDisk("/sys", n.config.DataDirectory); device != "" {
+		n.logger.Warn("tasks' disk I/O does not yield to requests, because the disk's scheduler is neither bfq nor mq-deadline", "disk", device)
+	}
 	n.Sandboxes = manager
 	n.addTaskCloser(manager.Close)
 	n.taskResources, err = agent.DetectResources(n.config.DataDirectory)
