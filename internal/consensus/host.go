@@ -76,6 +76,8 @@ type Host struct {
 	// backups maps a backupKey to its *backupSource.
 	backups sync.Map
 
+	computeTag func(message []byte) []byte
+
 	// lifecycle serializes starting and stopping groups, and the flushes of a checkpoint.
 	lifecycle wait.Mutex
 	closed    bool
@@ -106,7 +108,7 @@ func OpenHost(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
-	h := &Host{config: config, self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, backgroundSlots: newSlots(), groups: map[GroupID]*Group{}}
+	h := &Host{config: config, computeTag: config.Transport.NewTagFunction(), self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, backgroundSlots: newSlots(), groups: map[GroupID]*Group{}}
 	h.loop = newEventLoop(h)
 	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {

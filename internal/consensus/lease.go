@@ -23,7 +23,6 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/wait"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -40,8 +39,6 @@ const (
 
 // bootTime is a reading of one machine's CLOCK_BOOTTIME, which also counts time spent suspended.
 type bootTime = time.Duration
-
-func readBootClock() bootTime { return wait.ReadBootClock() }
 
 type leases struct {
 	// leaseExpiry ends this replica's lease.

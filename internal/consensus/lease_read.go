@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -69,7 +71,7 @@ func (g *Group) getLease() (lease leaseView, isValid bool) {
 	g.mutex.Lock()
 	lease = g.lease
 	g.mutex.Unlock()
-	return lease, lease.expiry != 0 && readBootClock() < lease.expiry
+	return lease, lease.expiry != 0 && wait.ReadBootClock() < lease.expiry
 }
 
 // Read calls view with state that includes every command committed before the call. view may run more

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 func (n *testNode) hasLease() bool {
@@ -147,7 +148,7 @@ func TestLeaseReadWaitsOnlyForItsKeys(t *testing.T) {
 	g, data := node.group.Load(), make([]byte, commandHeaderBytes)
 	encodeCommandHeader(data, 1, 1)
 	g.mutex.Lock()
-	g.lease = leaseView{expiry: readBootClock() + time.Hour, term: 2, appliedIndex: g.status.AppliedIndex, unapplied: []*raftpb.Entry{{Data: appendField(data, []byte("key=x"))}}}
+	g.lease = leaseView{expiry: wait.ReadBootClock() + time.Hour, term: 2, appliedIndex: g.status.AppliedIndex, unapplied: []*raftpb.Entry{{Data: appendField(data, []byte("key=x"))}}}
 	g.mutex.Unlock()
 	for _, key := range []string{"ke", "key\x00", "other"} {
 		require.Zero(t, c.read(node.name, key))
@@ -159,7 +160,7 @@ func TestLeaseReadWaitsOnlyForItsKeys(t *testing.T) {
 	require.ErrorIs(t, g.ReadSpans(ctx, func(*pebble.DB) ([]Span, error) {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		g.lease.expiry = readBootClock()
+		g.lease.expiry = wait.ReadBootClock()
 		return nil, nil
 	}), context.DeadlineExceeded, "the lease expired during the view")
 }

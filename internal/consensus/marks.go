@@ -52,18 +52,18 @@ func (g *Group) GetConfirmedEntry() (term, nonce, index uint64) {
 	return g.confirmedEntry.term, nonce, g.confirmedEntry.index
 }
 
-func (h *Host) computeTag(mark *consensuspb.Mark) []byte {
+func (h *Host) computeMarkTag(mark *consensuspb.Mark) []byte {
 	message := []byte("mark")
 	for _, field := range []uint64{uint64(mark.Group), mark.Term, mark.Nonce, mark.Index} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
-	return h.config.Transport.ComputeTag(message)
+	return h.computeTag(message)
 }
 
 // isAuthentic reports whether mark, from the caller of the handler that received ctx, is no forgery. The
 // control plane is trusted, because gateways and schedulers raise their marks to the entries that they confirm.
 func (h *Host) isAuthentic(ctx context.Context, mark *consensuspb.Mark) bool {
-	return rpc.IsControlPlaneCaller(ctx) || hmac.Equal(mark.Tag, h.computeTag(mark))
+	return rpc.IsControlPlaneCaller(ctx) || hmac.Equal(mark.Tag, h.computeMarkTag(mark))
 }
 
 // getHighestEntry returns the entry that no log may be behind. A mark that is not authentic counts as the lowest one.
@@ -231,7 +231,7 @@ func (g *Group) checkMark(ctx context.Context, report *consensuspb.MarkReport, m
 	successor := &consensuspb.Mark{Group: mark.Group, Term: state.term, Nonce: state.nonce, Index: min(state.index, g.GetStatus().SiteIndex)}
 	switch isSameEpoch := GetEpoch(state.term) == GetEpoch(mark.Term); {
 	case state.nonce != 0 && successor.Index >= state.nonceIndex && (successor.Index > mark.Index || !isSameEpoch):
-		successor.Tag = g.host.computeTag(successor)
+		successor.Tag = g.host.computeMarkTag(successor)
 		return successor, nil
 	case isSameEpoch || mark.Index == 0:
 		return mark, nil

@@ -121,12 +121,14 @@ func deriveControlKey(directory string) (*ecdsa.PrivateKey, error) {
 	return ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar)
 }
 
-// ComputeTag returns a MAC of message under the private key of pair, which this package has issued.
-func ComputeTag(pair *tls.Certificate, message []byte) []byte {
+// NewTagFunction returns a MAC under the private key of pair, which this package has issued.
+func NewTagFunction(pair *tls.Certificate) func(message []byte) []byte {
 	scalar, _ := pair.PrivateKey.(*ecdsa.PrivateKey).Bytes() // It fails only for a key that does not load.
-	mac := hmac.New(sha256.New, scalar)
-	mac.Write(message)
-	return mac.Sum(nil)[:tagSize]
+	return func(message []byte) []byte {
+		mac := hmac.New(sha256.New, scalar)
+		mac.Write(message)
+		return mac.Sum(nil)[:tagSize]
+	}
 }
 
 // Keyring seals secrets with HPKE (RFC 9180), and opens them if it has the private keys. It is safe for concurrent use.

@@ -131,7 +131,7 @@ func TestOnlyTheControlPlaneOfOneAuthoritySharesTags(t *testing.T) {
 	computeTag := func(directory string, name Name) []byte {
 		pair, err := name.loadPair(directory)
 		require.NoError(t, err)
-		return ComputeTag(pair, []byte("message"))
+		return NewTagFunction(pair)([]byte("message"))
 	}
 	directory, _ := createCluster(t)
 	tag := computeTag(directory, Control)

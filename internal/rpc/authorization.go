@@ -45,7 +45,7 @@ func (p *peerState) closeStorageConnections() {
 	}
 }
 
-// ComputeTag returns a MAC of message under this node's private key. All nodes of the control plane share theirs, and no storage node has it.
-func (t *Transport) ComputeTag(message []byte) []byte {
-	return pki.ComputeTag(&t.config.GetTLS().Certificates[0], message)
+// NewTagFunction returns a MAC under this node's private key. All nodes of the control plane share theirs, and no storage node has it.
+func (t *Transport) NewTagFunction() func(message []byte) []byte {
+	return pki.NewTagFunction(&t.config.GetTLS().Certificates[0])
 }

@@ -53,6 +53,8 @@ type Layout struct {
 	HasSpares    bool
 	ShardCount   uint32
 	MaxSyncDelay time.Duration
+	// CheckpointBytes is the growth of a host's log at which it is truncated. A replica that lags by as much needs a snapshot.
+	CheckpointBytes int64
 }
 
 func (l Layout) omitSpare(nodeCount int) int {
@@ -194,7 +196,8 @@ func (c *Cluster) startMachine(m *machine) (err error) {
 		},
 		// As in the soak, repair, replica moves and scrubbing race with the nodes that return.
 		Maintenance: maintenance.Config{RepairDelay: 2 * time.Second, ScrubInterval: 30 * time.Second}, ReplicaRebuildDelay: 3 * time.Second,
-		Logger: slog.New(slog.NewTextHandler(m.log, nil)), TaskSimulator: simulateTask, StateHashInterval: 4 * time.Second,
+		Logger: slog.New(slog.NewTextHandler(m.log, nil)), TaskSimulator: simulateTask, StateHashInterval: 10 * time.Second,
+		CheckpointBytes: c.layout.CheckpointBytes, RetainedLogBytes: c.layout.CheckpointBytes,
 	}
 	if m.HTTPAddress != "" {
 		config.HTTPListener = c.network.listen(self, m.HTTPAddress)

@@ -72,6 +72,7 @@ func RecordHistory(ctx context.Context, options Options, seed uint64, directory 
 	if delay := []time.Duration{0, time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond}[random.IntN(4)]; options.HasSyncDelay {
 		layout.MaxSyncDelay = delay
 	}
+	layout.CheckpointBytes = 64 << 10 << random.IntN(4)
 	fmt.Fprintf(log, "seed %d: %+v\n", seed, layout)
 	cluster, err := NewCluster(ctx, directory, seed, layout)
 	if err != nil {

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/devcluster"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/test/history"
@@ -64,6 +66,7 @@ var (
 		"piece":        {matchType[*jobpb.PieceRequest], history.JobClients},
 		"file-link":    {matchType[*blobpb.ComposeRequest], history.JobClients},
 		"copy":         {matchType[*blobpb.PutRequest], history.RequestClients},
+		"garbage":      {matchType[*maintenancepb.GarbageRequest], history.RequestClients},
 		"staged-put":   {matchMutation(func(m *metadatapb.Mutation) bool { return len(m.GetPutObject().GetIncarnations()) > 0 }), history.RequestClients},
 		"retry":        {matchMutation(func(m *metadatapb.Mutation) bool { return m.Attempt.GetNumber() > 1 }), history.RequestClients},
 		"finalization": {func(request any) bool { return len(getProposal(request).GetCommand().GetResolutions()) > 0 }, history.RequestClients},
@@ -75,6 +78,7 @@ func buildEventFaults() map[string]func(*run) error {
 	built := map[string]func(*run) error{
 		"late-batch":       func(r *run) error { return r.deliverAfterTakeover(resultBatch) },
 		"late-publication": func(r *run) error { return r.deliverAfterTakeover(publication) },
+		"at-snapshot":      (*run).interruptSnapshot,
 		"batch-under-hold": (*run).deliverBatchUnderHold,
 	}
 	for name, e := range events {
@@ -229,4 +233,14 @@ func (r *run) deliverBatchUnderHold() error {
 	defer end.Release()
 	wait.Pause(r.ctx, maxStepDuration)
 	return r.interruptAt(chooseItem(r, []*InterceptedRequest{batch, end}))
+}
+
+// interruptSnapshot interrupts the transfer of a snapshot to a metadata node that has lost its disk.
+func (r *run) interruptSnapshot() error {
+	node := r.chooseNode("metadata")
+	r.noteTargets(node.Name)
+	if err := errors.Join(r.killNodes(node.Name), r.emptyDisk(node.DataDirectory), r.restoreNodes(node.Name)); err != nil {
+		return err
+	}
+	return r.interruptAt(r.interceptRequest(matchType[*consensuspb.SnapshotRequest]))
 }
