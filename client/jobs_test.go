@@ -85,7 +85,7 @@ func TestResultsOfRunningJobAreNotResumedAtShiftedIndex(t *testing.T) {
 	t.Parallel()
 	replies := []string{
 		`{"result":{"input":"s3://b/2"}}`,
-		`{"result":{"input":"s3://b/1"}} {"result":{"input":"s3://b/2"}} {"end":true}`,
+		`{"result":{"input":"s3://b/1"}}` + "\n" + `{"result":{"input":"s3://b/2"}}` + "\n" + `{"end":true}`,
 	}
 	var requestCount atomic.Int64
 	c := newClient(t, client.Config{}, startServer(t, func(response http.ResponseWriter, _ *http.Request) {

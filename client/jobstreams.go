@@ -55,10 +55,9 @@ func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool,
 		return url.Values{"failed": {strconv.FormatBool(failedOnly)}, "skip": {strconv.FormatInt(max(0, visitedCount-1), 10)}}
 	}
 	return c.streamJob(ctx, id, "/results", buildQuery, func(response *http.Response) (progressed bool, err error) {
-		decoder := json.NewDecoder(response.Body)
-		for expectRepeat := visitedCount > 0; ; expectRepeat = false {
-			var line api.ResultLine
-			switch err := decoder.Decode(&line); {
+		expectRepeat := visitedCount > 0
+		for line, err := range decodeLines[api.ResultLine](response.Body) {
+			switch {
 			case err != nil:
 				return progressed, err
 			case line.Error != nil:
@@ -67,6 +66,7 @@ func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool,
 				if line.Result == nil || getTaskName(line.Result) != lastTask {
 					return false, fmt.Errorf("resume results of job %s at index %d: %w", id, visitedCount, ErrChanged)
 				}
+				expectRepeat = false
 			case line.Result != nil:
 				lastTask, visitedCount, progressed = getTaskName(line.Result), visitedCount+1, true
 				if err := visit(line.Result); err != nil {
@@ -77,6 +77,7 @@ func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool,
 				return progressed, nil
 			}
 		}
+		return progressed, io.ErrUnexpectedEOF
 	})
 }
 
