@@ -14,7 +14,7 @@ const MaxMessageSize = 64 << 20
 //
 //	payload size u32 | kind u8 | code u8 | method u32 | timeout ms u32 | call ID u64
 //
-// The payload of a response whose code is not OK is the error's text.
+// The payload of a response whose code is not OK is the error's text. The size may have compressedBit.
 const frameHeaderSize = 22
 
 type frameKind uint8
@@ -81,12 +81,16 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return frameHeader{}, nil, err
 	}
-	size := binary.LittleEndian.Uint32(r.header[:])
+	sizeField := binary.LittleEndian.Uint32(r.header[:])
+	size := sizeField &^ compressedBit
 	if size > MaxMessageSize {
 		return frameHeader{}, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, MaxMessageSize)
 	}
 	payload := make([]byte, size)
 	_, err := io.ReadFull(r.source, payload)
+	if err == nil && size != sizeField {
+		payload, err = decompressPayload(payload)
+	}
 	return frameHeader{
 		kind:    frameKind(r.header[4]),
 		code:    Code(r.header[5]),

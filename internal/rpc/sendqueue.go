@@ -63,10 +63,14 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 	}
 	size := frameHeaderSize + payloadSize
 	var largeFrame []byte
-	if size > smallBufferSize { // encoded outside the lock
+	if isCompressed := shouldCompress(payload, payloadSize); isCompressed || size > smallBufferSize { // encoded outside the lock
 		largeFrame = allocateBuffer(size)
 		if err := encodeFrame(largeFrame, header, payload); err != nil {
 			return err
+		}
+		if isCompressed {
+			largeFrame = compressFrame(largeFrame)
+			size = len(largeFrame)
 		}
 	}
 
@@ -76,7 +80,7 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 		return Errorf(Overloaded, "send queue holds %d bytes; the limit is %d", q.byteCount, maxQueuedBytes)
 	}
 	if largeFrame != nil {
-		q.buffers = append(q.buffers, largeFrame)
+		q.appendEncodedFrame(largeFrame)
 	} else if err := q.appendSmallFrame(size, header, payload); err != nil {
 		return err
 	}
@@ -85,6 +89,16 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 	}
 	q.byteCount += size
 	return nil
+}
+
+// appendEncodedFrame copies a frame that fits in the last buffer, since each buffer costs a system call.
+func (q *sendQueue) appendEncodedFrame(frame []byte) {
+	if last := len(q.buffers) - 1; last >= 0 && len(frame) <= min(cap(q.buffers[last])-len(q.buffers[last]), smallBufferSize) {
+		q.buffers[last] = append(q.buffers[last], frame...)
+		releaseBuffer(frame)
+	} else {
+		q.buffers = append(q.buffers, frame)
+	}
 }
 
 func (q *sendQueue) appendSmallFrame(size int, header frameHeader, payload encodable) error {

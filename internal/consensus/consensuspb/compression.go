@@ -1,0 +1,4 @@
+package consensuspb
+
+// MarkCompressible implements rpc.Compressible.
+func (*Packet) MarkCompressible() {}
