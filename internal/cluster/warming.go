@@ -35,7 +35,7 @@ func (m *Member) connectTargets(p *placement, indexes []int32) {
 	}
 }
 
-// runConnectionWarming keeps a storage node connected to its partners, and a gateway to every
+// runConnectionWarming keeps a storage node connected to its partners, and a gateway to the schedulers and to every
 // storage node: its writes pass all of them within seconds, and the first packet to a new peer can take as long.
 // A shard's leader sends deletions to every storage node, so the metadata nodes of the data sites connect likewise.
 func (m *Member) runConnectionWarming() {
@@ -50,6 +50,13 @@ func (m *Member) runConnectionWarming() {
 				m.connectTargets(p, listRingSection(site.nodes, uint64(m.id)+uint64(warmedCount), warmingBatchSize))
 			}
 			warmedCount += warmingBatchSize
+		}
+		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
+			for _, scheduler := range p.clusterMap.ListNodes(clusterpb.Role_ROLE_SCHEDULER) {
+				if id := rpc.NodeID(scheduler.Id); m.IsLive(id) {
+					m.transport.Connect(id, rpc.Control)
+				}
+			}
 		}
 		if m.self.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			if index, isActive := p.getCopysets().index[m.id]; isActive {
