@@ -15,8 +15,8 @@ const (
 	MaxWait = 2 * time.Second
 	// usageWindow is the time constant of a gate's average usage. It equals the mean age of the spare rate that is added to that.
 	usageWindow = 250 * time.Millisecond
-	// burstDuration bounds the credit that an idle gate saves.
-	burstDuration = 10 * time.Millisecond
+	// maxBurstCost bounds the credit that an idle gate saves. It is about one batch, which makes up for a late timer.
+	maxBurstCost = 128
 	// maxInFlightCost bounds the queue where a disk or a link is the limit. It allows 30,000 results a second for a shard at a latency of 50 ms.
 	maxInFlightCost = 1536
 )
@@ -60,7 +60,7 @@ func (g *Gate) advanceTime() (now time.Time) {
 	g.usageRate *= math.Exp(-elapsed / usageWindow.Seconds())
 	g.rate, g.updateTime = g.budget.computeRate(now, g.usageRate), now
 	for index := range g.levels {
-		g.levels[index].balance = min(g.levels[index].balance+g.rate*elapsed, g.rate*burstDuration.Seconds())
+		g.levels[index].balance = min(g.levels[index].balance+g.rate*elapsed, maxBurstCost)
 	}
 	return now
 }

@@ -49,8 +49,6 @@ type Client struct {
 	router    *consensus.Router
 	logger    *slog.Logger
 	shards    []shardClient
-	// recoveryCount is the value of GetRecoveryCount.
-	recoveryCount atomic.Uint64
 	// While isReporterIdle is set, a new ticket wakes the progress reporter.
 	isReporterIdle atomic.Bool
 	wakeReporter   chan struct{}

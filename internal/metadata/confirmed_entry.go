@@ -1,10 +1,6 @@
 package metadata
 
-import (
-	"sync"
-
-	"github.com/mobula-store/mobula/internal/consensus"
-)
+import "sync"
 
 // confirmedEntry is the latest entry of a shard that is known to be durable in both sites.
 type confirmedEntry struct {
@@ -17,9 +13,6 @@ func (c *Client) RecordConfirmedEntry(shardID uint32, term, nonce, index uint64)
 	entry := &c.shards[shardID].confirmed
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
-	if entry.term != 0 && consensus.GetEpoch(term) > consensus.GetEpoch(entry.term) {
-		c.recoveryCount.Add(1)
-	}
 	if term > entry.term || term == entry.term && index > entry.index {
 		if term != entry.term || nonce != 0 {
 			entry.nonce = nonce
@@ -36,6 +29,3 @@ func (c *Client) GetConfirmedEntry(shardID uint32) (term, nonce, index uint64) {
 	defer entry.mutex.Unlock()
 	return entry.term, entry.nonce, entry.index
 }
-
-// GetRecoveryCount grows when the client learns of a shard's restore or forced recovery, which may have lost its confirmed writes.
-func (c *Client) GetRecoveryCount() uint64 { return c.recoveryCount.Load() }

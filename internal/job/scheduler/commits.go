@@ -1,25 +1,21 @@
 package scheduler
 
-// Results wait in one queue for each shard, and each queue becomes one batch for each commitInterval. A result counts
-// once its batch is durable in both sites. While too many results wait, no task is assigned. See journal/bulk-commit.md.
+// Results wait in one queue for each shard. A batch leaves when it is full, or the shard has no other, or the stage ends. A result
+// counts once its batch is durable in both sites. While too many results wait, no task is assigned. See journal/bulk-commit.md.
 
 import (
-	"time"
-
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 )
 
 const (
-	// commitInterval separates the batches of one shard, unless they are full or the stage's last.
-	commitInterval = 20 * time.Millisecond
 	// maxBatchesInFlight bounds one shard's unanswered batches.
-	maxBatchesInFlight = 6
+	maxBatchesInFlight = 12
 	// maxBatchResultCount bounds the time for which a batch delays the writes behind it in the log.
-	maxBatchResultCount = 256
+	maxBatchResultCount = 128
 	// maxBatchSize ends a batch once its results have this many bytes.
 	maxBatchSize = 256 << 10
 	// Assignments stop at maxUncommittedCount results, and resume at three quarters of it.
-	maxUncommittedCount = 1 << 15
+	maxUncommittedCount = 1 << 16
 )
 
 // commitStatus is what a shard has decided for a result.
@@ -44,6 +40,8 @@ type commit struct {
 	status commitStatus
 }
 
+func (c *commit) estimateSize() int { return max(len(c.outcome.GetResult()), len(c.task.payload)) }
+
 // commitBatch belongs to its sender from flush until handleBatch.
 type commitBatch struct {
 	shard   uint32
@@ -51,10 +49,8 @@ type commitBatch struct {
 }
 
 type commitQueue struct {
-	commits       []commit
-	inFlightCount int
-	// dueAt is the earliest time of the next batch that is not full.
-	dueAt time.Duration
+	commits                  []commit
+	byteCount, inFlightCount int
 }
 
 // failTask queues the commit of a failure for a task without attempts.
@@ -82,45 +78,38 @@ func (m *machine) queueCommit(c commit) {
 	}
 	queue := &m.commitQueues[c.task.shard]
 	queue.commits, c.task.state = append(queue.commits, c), taskCommitting
+	queue.byteCount += c.estimateSize()
 	m.uncommittedCount++
 	m.budget.isBacklogged = m.budget.isBacklogged || m.uncommittedCount >= m.backlogLimit
 }
 
+// hasAllResults reports whether the unfinished tasks only wait for their commits.
+func (m *machine) hasAllResults() bool { return m.uncommittedCount == m.unfinishedCount }
+
 // takeBatches returns the batches that are due.
 func (m *machine) takeBatches() (batches []*commitBatch) {
-	isStageEnding := m.uncommittedCount == m.unfinishedCount
 	for shard := range m.commitQueues {
 		queue := &m.commitQueues[shard]
-		for queue.isReady() && (m.now >= queue.dueAt || isStageEnding || len(queue.commits) >= maxBatchResultCount) {
+		for queue.isDue(m.hasAllResults()) {
 			batches = append(batches, &commitBatch{uint32(shard), queue.takeCommits()})
-			queue.inFlightCount, queue.dueAt = queue.inFlightCount+1, m.now+commitInterval
+			queue.inFlightCount++
 		}
 	}
 	return batches
 }
 
-func (q *commitQueue) isReady() bool {
-	return len(q.commits) > 0 && q.inFlightCount < maxBatchesInFlight
+func (q *commitQueue) isDue(isStageEnding bool) bool {
+	isFull := len(q.commits) >= maxBatchResultCount || q.byteCount >= maxBatchSize
+	return len(q.commits) > 0 && q.inFlightCount < maxBatchesInFlight && (isFull || q.inFlightCount == 0 || isStageEnding)
 }
 
 func (q *commitQueue) takeCommits() (taken []commit) {
-	count := 0
-	for size := 0; count < min(len(q.commits), maxBatchResultCount) && size < maxBatchSize; count++ {
-		size += max(len(q.commits[count].outcome.GetResult()), len(q.commits[count].task.payload))
+	count, size := 0, 0
+	for ; count < min(len(q.commits), maxBatchResultCount) && size < maxBatchSize; count++ {
+		size += q.commits[count].estimateSize()
 	}
-	taken, q.commits = q.commits[:count:count], q.commits[count:]
+	taken, q.commits, q.byteCount = q.commits[:count:count], q.commits[count:], q.byteCount-size
 	return taken
-}
-
-// getNextFlushTime returns when flush will have a request or a batch, if no event precedes that.
-func (m *machine) getNextFlushTime() (dueAt time.Duration, found bool) {
-	dueAt, found = m.now+pacingStep, len(m.dirty) > 0
-	for index := range m.commitQueues {
-		if queue := &m.commitQueues[index]; queue.isReady() && (!found || queue.dueAt < dueAt) {
-			dueAt, found = queue.dueAt, true
-		}
-	}
-	return dueAt, found
 }
 
 // handleBatch applies the statuses of a batch from flush. Every commit has its outcome by now.
@@ -148,8 +137,10 @@ func (m *machine) handleBatch(batch *commitBatch) {
 	}
 	clear(batch.commits)
 	if m.budget.isBacklogged && m.uncommittedCount <= m.backlogLimit*3/4 {
-		m.budget.isBacklogged = false
+		m.budget.isBacklogged, m.saturated = false, nil
 		for _, n := range m.nodes {
+			// The node has waited for the commits, so its rate says nothing of its own backlog.
+			n.busySince, n.finishedCount = m.now, 0
 			m.markDirty(n)
 		}
 	}

@@ -3,6 +3,9 @@ package scheduler
 // A restore of a shard may lose results that the machine has counted, so a job ends on the shards' counts, in three steps: it increments
 // the record's revision, counts the results, and replaces that revision with the final record. The count detects a restore before it.
 // A restore after it loses the increment too, so a final record that is resent across the outage is rejected. See journal/lost-metadata.md.
+//
+// The increment travels beside the last batches, which saves a round trip. If they are slow, a backup
+// could have the increment and lack them, so it is then repeated.
 
 import (
 	"errors"
@@ -14,7 +17,33 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/wait"
 )
+
+// earlyIncrementLifetime bounds the time from the start of an early increment to the count.
+const earlyIncrementLifetime = 250 * time.Millisecond
+
+// incrementRevisionEarly takes the first step once every task has a result. After a failure, endJob repeats it.
+func (r *runner) incrementRevisionEarly() {
+	if r.waitUntil(func() bool { return r.isClaimed && r.machine.hasAllResults() }) != nil {
+		return
+	}
+	r.recordMutex.Lock()
+	defer r.recordMutex.Unlock()
+	if start := wait.ReadBootClock(); r.incrementRevision() == nil {
+		r.incrementExpiry = start + earlyIncrementLifetime
+	}
+}
+
+// incrementRevision runs under recordMutex.
+func (r *runner) incrementRevision() error {
+	record := proto.CloneOf(r.record)
+	err := job.PutRecord(r.ctx, r.objects.Metadata, record)
+	if err == nil {
+		r.record = record
+	}
+	return err
+}
 
 // countResults returns the shards' counts of the job's results. It fails if a stage has fewer than acknowledged, and the next
 // claim then runs the missing tasks. If acknowledged is nil, tasks are unfinished, so it closes the job to make the counts final.
@@ -74,10 +103,13 @@ func (r *runner) endJob(acknowledged []stageCounts, abortReason string) error {
 
 // writeFinalRecord makes one attempt at the three steps. It runs under recordMutex.
 func (r *runner) writeFinalRecord(progress *jobpb.Progress, acknowledged []stageCounts, abortReason string) error {
-	record := proto.CloneOf(r.record)
-	if err := job.PutRecord(r.ctx, r.objects.Metadata, record); err != nil {
-		return err
+	isIncremented := wait.ReadBootClock() < r.incrementExpiry
+	if r.incrementExpiry = 0; !isIncremented {
+		if err := r.incrementRevision(); err != nil {
+			return err
+		}
 	}
+	record := proto.CloneOf(r.record)
 	counts, err := r.countResults(acknowledged)
 	if err != nil {
 		return err

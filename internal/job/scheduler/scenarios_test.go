@@ -55,11 +55,11 @@ func TestSlowCommitsStopAssignments(t *testing.T) {
 	}
 }
 
-func TestResultsShareOneBatchForEachShardAndInterval(t *testing.T) {
+func TestResultsShareBatches(t *testing.T) {
 	s := newSimulation(t, 1, 100, 4)
 	s.addRandomTasks(20_000)
 	s.runToEnd()
-	require.LessOrEqual(t, s.batchCount, 3*int(1+s.machine.now/commitInterval))
+	require.Less(t, s.batchCount, 20_000/20)
 }
 
 // The tasks alone take 0.2 s and their listing 0.4 s.
@@ -248,7 +248,7 @@ func BenchmarkMillionTasks(b *testing.B) {
 		b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "live-MiB")
 		b.StartTimer()
 		for m.unfinishedCount > 0 {
-			m.now += commitInterval
+			m.now += 2 * simulationStep
 			exchanges, batches := m.flush()
 			for _, batch := range batches {
 				m.handleBatch(batch)

@@ -27,14 +27,6 @@ const (
 // run claims the job and drives it to a final state. After an error a later claim continues from the rows.
 func (r *runner) run() error {
 	var group sync.WaitGroup
-	recoveryCount := r.objects.Metadata.GetRecoveryCount()
-	group.Go(func() {
-		for wait.Sleep(r.ctx, checkpointInterval) == nil {
-			if err := r.checkRecoveries(recoveryCount); err != nil {
-				r.stop(err)
-			}
-		}
-	})
 	group.Go(r.runLoop)
 	group.Go(r.runSender)
 	group.Go(r.watchRights)
@@ -49,15 +41,6 @@ func (r *runner) run() error {
 	r.stop(err)
 	group.Wait()
 	return err
-}
-
-// checkRecoveries fails if a shard has been restored since recoveryCount was read. It may lack results that the machine has counted.
-// The client may learn of that late, so this only saves work: countResults decides.
-func (r *runner) checkRecoveries(recoveryCount uint64) error {
-	if r.objects.Metadata.GetRecoveryCount() != recoveryCount {
-		return errors.New("a shard has been restored, so the job's results must be scanned again")
-	}
-	return nil
 }
 
 func (r *runner) claimJob() error {
@@ -160,13 +143,17 @@ func (r *runner) runStages() error {
 		if err != nil {
 			return err
 		}
+		isLastStage := int(stage) == len(plan.Stages)-1
+		if isLastStage {
+			r.incrementRevisionEarly()
+		}
 		if err := r.waitForUnfinished(0); err != nil {
 			return err
 		}
 		if counts[stage], err = queryLoop(r, func() stageCounts { return r.machine.counts }); err != nil {
 			return err
 		}
-		if int(stage) < len(plan.Stages)-1 { // endJob verifies the last stage.
+		if !isLastStage { // endJob verifies the last stage.
 			if err := r.retryTransient(func() error { _, err := r.countResults(counts); return err }); err != nil {
 				return err
 			}
