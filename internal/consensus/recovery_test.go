@@ -248,8 +248,11 @@ func TestApplyFailureOnAllReplicasNeverServesEmptyState(t *testing.T) {
 			require.True(t, rpc.IsTransient(err), "%s: count %d, error %v", name, count, err)
 		}
 	}
-	_, err = c.nodes["east-1"].disk.Stat("/data/raft/group-1/discarded")
-	require.NoError(t, err, "the database stays on disk until it is replaced")
+	// A snapshot from a replica that has not reached the failing entry may replace the database, which then fails again.
+	c.waitUntil("the replica has no database but the discarded one", func() bool {
+		_, err := c.nodes["east-1"].disk.Stat("/data/raft/group-1/discarded")
+		return err == nil && c.nodes["east-1"].getStatus().Recovering
+	})
 }
 
 func TestRandomFaultsUnderLoad(t *testing.T) {
