@@ -129,7 +129,13 @@ func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request
 	if err != nil {
 		return nil, err
 	}
-	return &clusterpb.ProposeResponse{Outcome: outcome, Delta: s.machine.buildDelta(request.Cursor)}, nil
+	group, err := s.getGroup()
+	if err != nil {
+		return nil, err
+	}
+	response := &clusterpb.ProposeResponse{Outcome: outcome, Delta: s.machine.buildDelta(request.Cursor)}
+	response.ConfirmedTerm, response.ConfirmedNonce, response.ConfirmedIndex = group.GetConfirmedEntry()
+	return response, nil
 }
 
 func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.Outcome, error) {

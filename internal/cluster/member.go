@@ -77,6 +77,7 @@ type Member struct {
 
 	heartbeats heartbeatSender
 	refreshes  refreshQueue
+	confirmed  consensus.ConfirmedEntry
 
 	// registered is closed after the first registration, and refused after refusal has been set.
 	registered, refused chan struct{}

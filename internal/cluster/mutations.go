@@ -34,11 +34,16 @@ func (m *Member) propose(ctx context.Context, command *clusterpb.Command) (*clus
 		return nil, err
 	}
 	m.applyDeltas(response.Delta, nil)
+	m.confirmed.Record(response.ConfirmedTerm, response.ConfirmedNonce, response.ConfirmedIndex)
 	if code := rpc.Code(response.Outcome.GetCode()); code != rpc.OK {
 		return nil, rpc.Errorf(code, "%s", response.Outcome.Message)
 	}
 	return response.Outcome.GetRow(), nil
 }
+
+// GetConfirmedEntry returns an entry of the control group that is durable in both sites,
+// and that no such change which this member has confirmed follows. It is zero before the first.
+func (m *Member) GetConfirmedEntry() (term, nonce, index uint64) { return m.confirmed.Get() }
 
 func (m *Member) execute(ctx context.Context, command *clusterpb.Command) error {
 	_, err := m.propose(ctx, command)

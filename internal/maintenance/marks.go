@@ -151,15 +151,18 @@ func (k *markKeeper) reportMarks(isRenewalDue bool) {
 	}
 }
 
-// advanceToConfirmedEntry makes a shard's mark cover the writes that this node has confirmed. Only an entry of the mark's
+// advanceToConfirmedEntry makes a group's mark cover the writes that this node has confirmed. Only an entry of the mark's
 // term is known to follow the mark, so one of a later term is kept beside it. The result has no tag. It runs under the mutex.
 func (k *markKeeper) advanceToConfirmedEntry(group consensus.GroupID) {
-	shardID, isShard := cluster.GetShard(group)
-	if !isShard || !k.config.ConfirmsWrites {
+	if !k.config.ConfirmsWrites {
 		return
 	}
 	mark, confirmed := k.marks[group], &consensuspb.Mark{Group: uint32(group)}
-	confirmed.Term, confirmed.Nonce, confirmed.Index = k.objects.Metadata.GetConfirmedEntry(shardID)
+	if shardID, isShard := cluster.GetShard(group); isShard {
+		confirmed.Term, confirmed.Nonce, confirmed.Index = k.objects.Metadata.GetConfirmedEntry(shardID)
+	} else {
+		confirmed.Term, confirmed.Nonce, confirmed.Index = k.objects.Member.GetConfirmedEntry()
+	}
 	switch {
 	case mark.Nonce != 0 && confirmed.Term == mark.Term && confirmed.Index > mark.Index:
 		confirmed.Nonce, confirmed.Later = mark.Nonce, mark.Later

@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
@@ -200,5 +201,33 @@ func TestGatewayReportsAnEntryOfATermWithoutAMark(t *testing.T) {
 		status, err := f.client.GetClusterStatus(f.ctx)
 		require.NoError(c, err)
 		assert.True(c, status.Groups[1].MetadataLost)
+	})
+}
+
+// The cut keeps the nodes from renewing their marks of the control group after the creation of the bucket.
+func TestGatewayNoticesTheLossOfAMapChangeThatItHasJustConfirmed(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	backup := t.TempDir()
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(directory)))
+	})
+	_, err := f.objects.Member.CreateBucket(f.ctx, "lost", f.bucket.OwnerId)
+	require.NoError(t, err)
+	var cuts []link.Direction
+	for _, replica := range f.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_METADATA) {
+		for _, site := range []string{"east", "west"} {
+			cuts = append(cuts, link.Direction{From: site, To: replica.Name})
+		}
+	}
+	f.Links.SetCuts(cuts...)
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(filepath.Join(backup, name), directory))
+	})
+	f.Links.SetCuts()
+	f.waitUntil(func(c *assert.CollectT) {
+		status, err := f.client.GetClusterStatus(f.ctx)
+		require.NoError(c, err)
+		assert.True(c, status.Groups[0].MetadataLost)
 	})
 }

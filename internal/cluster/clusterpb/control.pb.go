@@ -1279,11 +1279,15 @@ func (x *ProposeRequest) GetCursor() *MapCursor {
 }
 
 type ProposeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Delta         *MapDelta              `protobuf:"bytes,2,opt,name=delta,proto3" json:"delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Delta   *MapDelta              `protobuf:"bytes,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	// An entry that is durable in both sites, and its term's nonce or 0. Unless the command needs only a majority, it is not before the command's.
+	ConfirmedTerm  uint64 `protobuf:"varint,3,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
+	ConfirmedNonce uint64 `protobuf:"fixed64,4,opt,name=confirmed_nonce,json=confirmedNonce,proto3" json:"confirmed_nonce,omitempty"`
+	ConfirmedIndex uint64 `protobuf:"varint,5,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProposeResponse) Reset() {
@@ -1328,6 +1332,27 @@ func (x *ProposeResponse) GetDelta() *MapDelta {
 		return x.Delta
 	}
 	return nil
+}
+
+func (x *ProposeResponse) GetConfirmedTerm() uint64 {
+	if x != nil {
+		return x.ConfirmedTerm
+	}
+	return 0
+}
+
+func (x *ProposeResponse) GetConfirmedNonce() uint64 {
+	if x != nil {
+		return x.ConfirmedNonce
+	}
+	return 0
+}
+
+func (x *ProposeResponse) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
 }
 
 type Heartbeat struct {
@@ -1834,10 +1859,13 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x10with_credentials\x18\x02 \x01(\bR\x0fwithCredentials\"v\n" +
 	"\x0eProposeRequest\x121\n" +
 	"\acommand\x18\x01 \x01(\v2\x17.mobula.cluster.CommandR\acommand\x121\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x19.mobula.cluster.MapCursorR\x06cursor\"t\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x19.mobula.cluster.MapCursorR\x06cursor\"\xed\x01\n" +
 	"\x0fProposeResponse\x121\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x17.mobula.cluster.OutcomeR\aoutcome\x12.\n" +
-	"\x05delta\x18\x02 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05delta\"\x82\x01\n" +
+	"\x05delta\x18\x02 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05delta\x12%\n" +
+	"\x0econfirmed_term\x18\x03 \x01(\x04R\rconfirmedTerm\x12'\n" +
+	"\x0fconfirmed_nonce\x18\x04 \x01(\x06R\x0econfirmedNonce\x12'\n" +
+	"\x0fconfirmed_index\x18\x05 \x01(\x04R\x0econfirmedIndex\"\x82\x01\n" +
 	"\tHeartbeat\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.mobula.cluster.NodeStatusR\x06status\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12'\n" +

@@ -1421,6 +1421,22 @@ func (m *ProposeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedIndex))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ConfirmedNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfirmedNonce))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.ConfirmedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedTerm))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Delta != nil {
 		size, err := m.Delta.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2490,6 +2506,15 @@ func (m *ProposeResponse) SizeVT() (n int) {
 	if m.Delta != nil {
 		l = m.Delta.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfirmedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedTerm))
+	}
+	if m.ConfirmedNonce != 0 {
+		n += 9
+	}
+	if m.ConfirmedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5609,6 +5634,54 @@ func (m *ProposeResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTerm", wireType)
+			}
+			m.ConfirmedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedNonce", wireType)
+			}
+			m.ConfirmedNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
+			}
+			m.ConfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
