@@ -66,7 +66,7 @@ type shardClient struct {
 	lookups     batcher[*metadatapb.NamedKey, *metadatapb.Answer]
 	resolutions resolutionQueue
 	clock       shardClock
-	confirmed   confirmedEntry
+	confirmed   consensus.ConfirmedEntry
 	// reporting is set while the progress reporter has a command in flight.
 	reporting atomic.Bool
 }
