@@ -7,6 +7,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rawtcp"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // runListener runs serve in the background. Its error stops the node.
@@ -23,9 +24,12 @@ func (n *Node) runListener(name string, serve func() error) {
 
 // openListeners binds the ports before the slow steps, so that a port conflict is reported at once.
 func (n *Node) openListeners() (err error) {
-	if n.config.Listener, err = n.openListener(n.config.Listener, n.config.ListenAddress); err != nil {
-		return fmt.Errorf("RPC listener: %w", err)
+	if n.config.Listener == nil {
+		if n.config.Listener, err = rpc.Listen(n.config.ListenAddress); err != nil {
+			return fmt.Errorf("RPC listener: %w", err)
+		}
 	}
+	n.config.Listener = n.closeWithNode(n.config.Listener)
 	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
 		return nil
 	}
@@ -56,9 +60,13 @@ func (n *Node) openListener(listener net.Listener, address string) (_ net.Listen
 			return nil, err
 		}
 	}
+	return n.closeWithNode(listener), nil
+}
+
+func (n *Node) closeWithNode(listener net.Listener) net.Listener {
 	listener = &onceClosedListener{listener, sync.OnceValue(listener.Close)}
 	n.addCloser(func() { _ = listener.Close() }) // Its server has usually closed it.
-	return listener, nil
+	return listener
 }
 
 // onceClosedListener makes a second Close wait for the first, so that the port is free when Node.Close returns.

@@ -98,7 +98,7 @@ type Transport struct {
 func NewTransport(config Config) *Transport {
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, peer Peer) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", peer.Address)
+			return (&net.Dialer{Control: widenReceiveWindow}).DialContext(ctx, "tcp", peer.Address)
 		}
 	}
 	if config.Logger == nil {
