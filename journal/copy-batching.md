@@ -57,6 +57,23 @@ an arrival, was wrong: 3,948 to 3,955 PUT/s with that rule and 3,948 to 3,970 wi
   an idle connection's window to ten segments: 14 KB with packets of 1,500 bytes, so 83 KB would take three round trips. A batch is therefore cut at the window that
   `TCP_INFO` reports. This follows from RFC 5681 and was **not measured**: the test networks have packets of 60,000 bytes, and the kernel had no `netem`.
 
+## The receiver's window
+
+On 300 storage nodes, 1.3% of the copies took over 60 ms, which is about the share of blobs above 64 KiB. `ss` showed a peer's window of 83 KB on every rarely
+used connection: Linux starts there, and widens it only as bytes arrive. So a large blob, and even a batch, took several round trips whatever the congestion window was.
+
+| Option | Verdict |
+| --- | --- |
+| Ask operators to raise `net.ipv4.tcp_rmem` | Rejected: the default must be right, and it would apply to clients' connections too |
+| `SO_RCVBUF` alone | Rejected: it ends the automatic growth that bulk transfers need |
+| **`SO_RCVBUF` before the handshake, and then `SO_BUF_LOCK` to restore the growth** | The window starts at 2 MB |
+
+On six new servers 20 ms apart, the first 24 PUTs of 1 MB had a p50 of 199 ms and a maximum of 432 ms before, and 72 and 120 ms after (one run each, in that order, with new processes).
+The gain needs a `net.core.rmem_max` of 2 MiB, and was seen only on Linux 7.3; older kernels cap both. So a batch is also cut at the receiver's window.
+The gateway's listener keeps the default, since clients that have not authenticated could fill those buffers.
+
+The machines' congestion control was BBR. Reno changed nothing on the six servers: p50 58 and p99 142 ms, against 51 to 63 and 138 to 209 ms.
+
 ## A node that stops
 
 A whole batch now waits for one hedge, and the transport suspects a silent node only after 250 ms. So a node that has owed an answer for 50 ms gets no

@@ -44,3 +44,11 @@ runs of 40 ms (exponential, with these means). One run of each; the p99 is that 
 
 Detection took about 4 s. The cost is that the other hosts lead more shards. The thresholds were chosen by reasoning; `raft_late_ticks` in the counters shows how
 often real machines reach them.
+
+## On six servers with all roles
+
+Two of the six declared themselves slow within 3 s of a load's start, with 10 and 12 late ticks. That showed two faults:
+
+- Such a server's own gateway and store stay on the path of a third of its site's writes, so moving its leaders cannot lower the p99, and it loads the others. A node
+  with the gateway role now needs 32 late ticks in 128.
+- One slow host handed three shards to the other, because the healthy candidates were briefly behind. A leader that can still lead now never hands over to a slow host.

@@ -54,8 +54,8 @@ type Config struct {
 	// RetainedLogBytes is how much of its log a group keeps in memory for an unreachable
 	// replica. One that is further behind needs a snapshot. The default is 32 MiB.
 	RetainedLogBytes int64
-	// DetectsSlowHost lets this host declare itself slow; see slow_host.go. Leave it unset if hosts share a process.
-	DetectsSlowHost bool
+	// MinLateTickCount is the least number of late ticks in 128 at which this host declares itself slow; see slow_host.go. With 0 it never does.
+	MinLateTickCount uint32
 	// PacedByteRate is the growth of the log in a second from which the loop runs in cycles. The default is 600 KB.
 	PacedByteRate int64
 	// StateHashInterval is the period at which replicas compare their state. The default is one hour.

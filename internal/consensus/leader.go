@@ -238,7 +238,7 @@ func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
 		if id == r.self && isEligible {
 			return
 		}
-		if !isCaughtUp(id) || isSelective && (now-r.peers[id].eligibleSince < rebalanceDelay || !isEligible && !slices.Contains(r.loop.dataSites, r.getSite(id))) {
+		if !isCaughtUp(id) || isEligible && isSelective && r.loop.isHostSlow(id) || isSelective && (now-r.peers[id].eligibleSince < rebalanceDelay || !isEligible && !slices.Contains(r.loop.dataSites, r.getSite(id))) {
 			continue
 		}
 		if now > r.nextTransferTime+2*r.transferBackoff {

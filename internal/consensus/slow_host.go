@@ -19,9 +19,8 @@ import (
 const (
 	// A tick is late if the loop takes it after lateTickDelay, or if the log's current sync is that old.
 	lateTickDelay = 10 * time.Millisecond
-	// A host is slow if, of its last 128 ticks, at least minLateTickCount and lateTickFactor times the median of its peers were late.
-	minLateTickCount = 10
-	lateTickFactor   = 4
+	// A host is slow if, of its last 128 ticks, at least Config.MinLateTickCount and lateTickFactor times the median of its peers were late.
+	lateTickFactor = 4
 	// minJudgedByteRate is the log's growth at about 600 small writes a second.
 	minJudgedByteRate = 150_000
 	// The load that a slow host sheds may have been the cause, so it returns only after a hold-down.
@@ -53,7 +52,7 @@ func (h *hostHealth) countLateTicks() uint32 {
 }
 
 // recordTick reports whether the host has more late ticks than a general overload explains. It is false without peers.
-func (h *hostHealth) recordTick(isLate bool, now time.Duration) (isOutlier bool) {
+func (h *hostHealth) recordTick(isLate bool, minLateTickCount uint32, now time.Duration) (isOutlier bool) {
 	h.lateTicks = [2]uint64{h.lateTicks[0] << 1, h.lateTicks[1]<<1 | h.lateTicks[0]>>63}
 	if !isLate {
 		return false
@@ -67,7 +66,7 @@ func (h *hostHealth) recordTick(isLate bool, now time.Duration) (isOutlier bool)
 		}
 	}
 	slices.Sort(counts)
-	return len(counts) > 0 && h.countLateTicks() >= max(minLateTickCount, lateTickFactor*counts[len(counts)/2])
+	return minLateTickCount > 0 && len(counts) > 0 && h.countLateTicks() >= max(minLateTickCount, lateTickFactor*counts[len(counts)/2])
 }
 
 // tickHealth takes the time at which the tick was due. An idle host is never slow: it delays few writes, and its ticks say little.
@@ -75,7 +74,7 @@ func (l *eventLoop) tickHealth(dueTime time.Time) {
 	if start := l.syncStartTime.Load(); start != nil && start.Before(dueTime) {
 		dueTime = *start
 	}
-	if l.recordTick(time.Since(dueTime) > lateTickDelay, l.now) && l.host.config.DetectsSlowHost && l.byteRate >= minJudgedByteRate &&
+	if l.recordTick(time.Since(dueTime) > lateTickDelay, l.host.config.MinLateTickCount, l.now) && l.byteRate >= minJudgedByteRate &&
 		l.slowHoldDown.extend(l.now, minSlowHoldDown, maxSlowHoldDown) {
 		l.host.config.Logger.Warn("node is slower than its peers, and hands over its leaderships and leases",
 			"late_tick_count", l.countLateTicks(), "hold_down", l.slowHoldDown.duration)

@@ -29,7 +29,7 @@ func TestHostIsAnOutlierOnlyWithFarMoreLateTicksThanItsPeers(t *testing.T) {
 			health.peerHealth[rpc.NodeID(index+1)] = peerHealth{lateTickCount: count, deadline: test.peerDeadline}
 		}
 		for tick := range 1000 {
-			isOutlier = health.recordTick(tick%test.latePeriod == 0, time.Second) || isOutlier
+			isOutlier = health.recordTick(tick%test.latePeriod == 0, 10, time.Second) || isOutlier
 		}
 		require.Equal(t, test.isOutlier, isOutlier, name)
 		require.EqualValues(t, 128/test.latePeriod, health.countLateTicks(), name)

@@ -137,6 +137,10 @@ func (r *resolver) hasOldPredecessor(blockers []*shard.Pending) bool {
 	})
 }
 
+func (r *resolver) isOnSuspectNode(stored *blobpb.Copy) bool {
+	return r.server.member.GetTransport().IsSuspect(rpc.NodeID(stored.Node))
+}
+
 func (r *resolver) run(ctx context.Context) {
 	var resolutions sync.WaitGroup
 	defer resolutions.Wait()
@@ -157,6 +161,12 @@ func (r *resolver) run(ctx context.Context) {
 		case <-aged:
 			aged = nil
 			r.oldIndex.Store(agingIndex)
+			// A live writer has aborted such a write by now. The client of a dead one is about to resend it, and would wait for the probe.
+			for _, write := range r.local.machine.GetPublished().Pending {
+				if write.Index <= agingIndex && write.IsUndecided() && slices.ContainsFunc(write.Blob.Copies, r.isOnSuspectNode) && r.server.IsLeader(r.shardID) {
+					start(write, false)
+				}
+			}
 		case <-ctx.Done():
 			return
 		case blockers := <-r.requests:
@@ -321,7 +331,7 @@ func (r *resolver) probeCopies(ctx context.Context, write *shard.Pending) []blob
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			defer time.AfterFunc(suspectProbeTimeout, func() {
-				if r.server.member.GetTransport().IsSuspect(rpc.NodeID(probed.Node)) {
+				if r.isOnSuspectNode(probed) {
 					cancel()
 				}
 			}).Stop()

@@ -109,12 +109,24 @@ func computeMetadataCacheBytes() uint64 {
 	return min(max(system.Totalram*uint64(system.Unit)/memoryPerCacheByte, minMetadataCacheBytes), maxMetadataCacheBytes)
 }
 
+// getMinLateTickCount is higher for a gateway, whose own clients wait for it whichever replicas lead. Nodes that share a process are late together.
+func (c *Config) getMinLateTickCount() uint32 {
+	switch {
+	case !c.ownsProcess:
+		return 0
+	case c.hasRole(clusterpb.Role_ROLE_GATEWAY):
+		return 32
+	default:
+		return 10
+	}
+}
+
 func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 	role = &metadataRole{}
 	role.host, err = consensus.OpenHost(consensus.Config{
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true,
-		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, DetectsSlowHost: n.config.ownsProcess,
+		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, MinLateTickCount: n.config.getMinLateTickCount(),
 		CheckpointBytes: n.config.CheckpointBytes, RetainedLogBytes: n.config.RetainedLogBytes,
 		CacheBytes: int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),
 	})

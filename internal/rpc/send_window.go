@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"strings"
@@ -47,5 +48,6 @@ func computeSendWindow(info *unix.TCPInfo, restartsAfterIdle bool) int {
 	if idleMicroseconds := uint64(info.Last_data_sent) * 1000; restartsAfterIdle && idleMicroseconds > uint64(info.Rto) {
 		segmentCount = min(segmentCount, initialWindowSegments)
 	}
-	return int(segmentCount) * int(info.Snd_mss)
+	// Kernels before 5.4 do not report the receiver's window.
+	return min(int(segmentCount)*int(info.Snd_mss), cmp.Or(int(info.Snd_wnd), math.MaxInt))
 }

@@ -14,4 +14,6 @@ func TestSendWindowRestartsAfterIdle(t *testing.T) {
 	require.Equal(t, 144_800, computeSendWindow(&active, true))
 	require.Equal(t, 14_480, computeSendWindow(&idle, true))
 	require.Equal(t, 144_800, computeSendWindow(&idle, false))
+	active.Snd_wnd = 80_000
+	require.Equal(t, 80_000, computeSendWindow(&active, true))
 }
