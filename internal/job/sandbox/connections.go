@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"io"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -20,13 +19,17 @@ type stageConnections struct {
 	writesStdout bool
 }
 
-// channelReader is an open input file, or the read end of a pipe that e.feeder fills from a buffer.
+// channelReader is an open input file, or the read end of a pipe with a buffer's data.
 type channelReader struct {
 	channel    *shell.Channel
 	descriptor int
+	// isFed is set for the one pipe that e.feeder fills as the group reads.
+	isFed bool
 }
 
-func (c *stageConnections) openDescriptors(channels shell.Channels) (descriptors [3]int, err error) {
+// openDescriptors returns the standard descriptors, and then those of the substitutions.
+func (c *stageConnections) openDescriptors(channels shell.Channels, substitutions []*shell.Channel) (descriptors []int, err error) {
+	descriptors = make([]int, len(channels), len(channels)+len(substitutions))
 	for index, channel := range channels {
 		switch channel.Kind {
 		case shell.NullDevice:
@@ -48,6 +51,11 @@ func (c *stageConnections) openDescriptors(channels shell.Channels) (descriptors
 		}
 	}
 	c.needsRerun = c.needsRerun || c.capture != nil && c.writesStdout
+	for index := 0; index < len(substitutions) && err == nil; index++ {
+		var descriptor int
+		descriptor, err = c.openReader(substitutions[index])
+		descriptors = append(descriptors, descriptor)
+	}
 	return descriptors, err
 }
 
@@ -56,20 +64,32 @@ func (c *stageConnections) openReader(channel *shell.Channel) (descriptor int, e
 	if channel.HasUnknownOffset {
 		channel.Offset = 0
 	}
+	reader := channelReader{channel: channel}
 	if channel.Kind == shell.InputFile {
-		if descriptor, err = openForReading(c.variables.InputFile); err == nil && channel.Offset > 0 {
-			_, err = unix.Seek(descriptor, int64(channel.Offset), io.SeekStart)
+		if reader.descriptor, err = openForReading(c.variables.InputFile); err == nil && channel.Offset > 0 {
+			_, err = unix.Seek(reader.descriptor, int64(channel.Offset), io.SeekStart)
 		}
 	} else {
-		var pipe [2]int
-		if pipe, err = newPipe(); err == nil {
-			c.needsRerun = c.needsRerun || slices.ContainsFunc(c.readers, func(other channelReader) bool { return other.channel.Kind == shell.Buffer }) // There is one feeder.
-			c.feeder.close()
-			descriptor, err = pipe[0], c.feeder.start(pipe[1], channel.Data[channel.Offset:])
-		}
+		reader.descriptor, reader.isFed, err = c.openPipe(channel.Data[channel.Offset:])
 	}
-	c.readers = append(c.readers, channelReader{channel, descriptor})
-	return descriptor, err
+	c.readers = append(c.readers, reader)
+	return reader.descriptor, err
+}
+
+// openPipe returns the read end of a pipe that delivers data. One of a group's pipes may need e.feeder, because data does not fit.
+func (c *stageConnections) openPipe(data []byte) (descriptor int, isFed bool, err error) {
+	pipe, err := newPipe()
+	if err != nil {
+		return -1, false, err
+	}
+	var feeder pipeFeeder
+	if err = feeder.start(pipe[1], data); feeder.pipe >= 0 && c.feeder.pipe < 0 {
+		c.feeder, isFed = feeder, true
+	} else if feeder.pipe >= 0 {
+		c.needsRerun = true
+		feeder.close()
+	}
+	return pipe[0], isFed, err
 }
 
 // finish is called when the group has ended, and its output has been read.
@@ -96,7 +116,10 @@ func (c *stageConnections) finish() error {
 func (c *stageConnections) getOffset(reader channelReader) (int, error) {
 	if reader.channel.Kind == shell.Buffer {
 		unreadSize, err := unix.IoctlGetUint32(reader.descriptor, unix.TIOCINQ)
-		return max(0, len(reader.channel.Data)-len(c.feeder.data)-int(unreadSize)), err
+		if reader.isFed {
+			unreadSize += uint32(len(c.feeder.data))
+		}
+		return max(0, len(reader.channel.Data)-int(unreadSize)), err
 	}
 	if !c.isInterpreted {
 		return reader.channel.Offset, nil // No other reader follows.

@@ -18,7 +18,7 @@ const (
 	maxOutputDelay       = 200 * time.Millisecond
 	// A task that may have to run again holds its stdout back, and is rerun if that reaches maxProvisionalOutputBytes.
 	maxProvisionalOutputBytes = 1 << 20
-	// maxSequentialDuration bounds an execution with isSequential.
+	// maxSequentialDuration bounds an execution with isSequential or isInterpreted.
 	maxSequentialDuration = time.Second
 )
 
@@ -46,10 +46,14 @@ type execution struct {
 	isProvisional, isInterpreted bool
 	// isSequential is set once a process has had to end before a later stage of its pipeline could start.
 	isSequential bool
+	// hasWrittenFiles is set once the interpreter has opened a file for writing.
+	hasWrittenFiles bool
 	// hasOpenPipes is set once the task has needed stdoutPipe and stderrPipe.
 	hasOpenPipes bool
 	// needsRerun voids a provisional execution. The rerun takes no shortcut.
 	needsRerun, isRerun bool
+	// reapedCPUTime is that of the stages that ran in new processes.
+	reapedCPUTime time.Duration
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
 	// stderrSize counts the bytes of stderr, and loggedSize those that the log has seen.
@@ -57,7 +61,10 @@ type execution struct {
 }
 
 func newExecution(r *runner, request *sandboxpb.Request) *execution {
-	variables := shell.Variables{Input: string(request.InputUrl), JobID: r.planner.jobID, HasInputTree: request.HasInputTree}
+	variables := shell.Variables{Input: string(request.InputUrl), Environment: r.planner.variables}
+	if request.HasInputTree {
+		variables.InputDirectory = inputPath
+	}
 	if len(request.InputName) > 0 {
 		variables.InputFile = inputPath + "/" + string(request.InputName)
 	}
@@ -88,7 +95,7 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	}
 	var left leftovers
 	// A persistent process can create nothing, but it can write to a file of Init.
-	if e.hasNewProcesses || e.workspace.isOverlay && e.hasOpenPipes {
+	if e.hasNewProcesses || e.hasWrittenFiles || e.workspace.isOverlay && e.hasOpenPipes {
 		var err error
 		if left, err = e.workspace.reset(e.request.IsInit); err != nil {
 			return nil, fmt.Errorf("reset the task's directories: %w", err)
@@ -119,6 +126,9 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		rerun := newExecution(e.runner, e.request)
 		rerun.isRerun = true
 		return rerun.run()
+	}
+	if failure == nil && !e.isInterpreted && e.allowsShortcuts() && e.request.Shell == nil {
+		e.planner.current.interpretation.recordPlainRun(e.reapedCPUTime)
 	}
 	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.getStderrTail()}
 	reply.StderrSize, reply.PeakMemoryBytes = e.stderrSize, e.watchdog.peakMemoryBytes
@@ -162,7 +172,7 @@ func getShellStatus(status unix.WaitStatus, executeError unix.Errno) int {
 func (e *execution) enforceLimits() (err error) {
 	failure, err := e.watchdog.check()
 	// Stages that run one after another may wait, or work on, where concurrent ones would have ended.
-	if e.isSequential && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
+	if (e.isSequential || e.isInterpreted) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
 		e.needsRerun = true
 	} else if e.limitFailure == nil {
 		e.limitFailure = failure

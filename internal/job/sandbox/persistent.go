@@ -31,6 +31,7 @@ const (
 type stackLayout struct {
 	// pointerCount is the length of argv and envp together, with their terminators.
 	argumentCount, pointerCount int
+	substitutionCount           int
 	stringsAddress              uint64
 	stringsSize                 int
 	// memoryBytes is what the process occupies while it is idle.
@@ -39,7 +40,7 @@ type stackLayout struct {
 
 // encode returns argv, envp and their strings, or nil if they do not fit the layout. It reuses buffer.
 func (l *stackLayout) encode(buffer []byte, call program) []byte {
-	if len(call.arguments) != l.argumentCount || l.argumentCount+1+len(call.environment) != l.pointerCount {
+	if len(call.arguments) != l.argumentCount || call.substitutionCount != l.substitutionCount || l.argumentCount+1+len(call.environment) != l.pointerCount {
 		return nil
 	}
 	stringsOffset := 8 * l.pointerCount
@@ -143,7 +144,7 @@ func (p *persistentPool) createProcess(s *persistentStage, call program) error {
 	last := len(call.environment) - 2
 	call.environment = append(appendStrings(slices.Clone(call.environment[:last]), viewCString(call.environment[last])+strings.Repeat(" ", stringsPaddingBytes)), nil)
 	// A warning of the dynamic linker, which every task would have to repeat, arrives in place of the first status.
-	child, err := spawnProcess(call, [3]int{pair[1], pair[1], pair[1]}, spawnOptions{isTraced: true})
+	child, err := spawnProcess(call, []int{pair[1], pair[1], pair[1]}, spawnOptions{isTraced: true})
 	closeAll(pair[1])
 	if err != nil {
 		closeAll(pair[0])
@@ -152,7 +153,7 @@ func (p *persistentPool) createProcess(s *persistentStage, call program) error {
 	s.pid, s.socket, s.path = child.pid, pair[0], call.path
 	p.stages = append(p.stages, s)
 	s.allowsGetpid = getProgramName(call.path) == "gawk" && !slices.ContainsFunc(call.arguments, mayExposePID)
-	if s.layout, err = installStub(child.pid, s.allowsGetpid); err != nil {
+	if s.layout, err = installStub(child.pid, call.substitutionCount, s.allowsGetpid); err != nil {
 		return err
 	}
 	if status, isAlive := s.receiveStatus(0); !isAlive || status != 0 || child.request.errno != 0 {
@@ -162,7 +163,7 @@ func (p *persistentPool) createProcess(s *persistentStage, call program) error {
 }
 
 // startStage reports whether the stage's process has taken the call.
-func (p *persistentPool) startStage(s *persistentStage, call program, descriptors [3]int) bool {
+func (p *persistentPool) startStage(s *persistentStage, call program, descriptors []int) bool {
 	if !s.acceptsCall(call) {
 		return false
 	}
@@ -171,7 +172,7 @@ func (p *persistentPool) startStage(s *persistentStage, call program, descriptor
 		return false
 	}
 	p.message = message
-	if sendAll(s.socket, message, descriptors[:]) != nil {
+	if sendAll(s.socket, message, descriptors) != nil {
 		p.killProcess(s)
 		return false
 	}

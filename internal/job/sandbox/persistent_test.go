@@ -39,7 +39,11 @@ func (s testSandbox) requireSameAsNewProcesses(command, name string, input []byt
 	task := Task{Command: command, Input: &File{Name: name, Data: input}, InputURL: "s3://runs/" + name}
 	actual := s.getOutcome(task)
 	task.Input = &File{Name: name, Path: s.writeBlob(input)}
-	require.Equal(s, s.getOutcome(task), actual, "%s on %q", command, input[:min(len(input), 200)])
+	expected := s.getOutcome(task)
+	if strings.Contains(command, "$(") && expected.failure != nil && actual.failure != nil {
+		expected.failure.Stderr, actual.failure.Stderr = "", "" // Bash goes on for a moment after a stage in a subshell has failed.
+	}
+	require.Equal(s, expected, actual, "%s on %q", command, input[:min(len(input), 200)])
 	return actual
 }
 

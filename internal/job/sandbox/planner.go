@@ -21,7 +21,6 @@ const (
 	// maxCachedCommands bounds the plans that a runner keeps. Consecutive map phases alternate between commands.
 	maxCachedCommands = 16
 
-	inputDirectoryVariable  = "MOBULA_INPUT_DIR"
 	outputDirectoryVariable = "MOBULA_OUTPUT_DIR"
 	javaOptionsVariable     = "JAVA_TOOL_OPTIONS"
 	// javaNoticePrefix starts the line with which each JVM reports the default of javaOptionsVariable on stderr.
@@ -32,12 +31,15 @@ const (
 type planner struct {
 	searchPath  string
 	bashPath    string
-	jobID       string
 	environment []*byte
-	plans       map[string]*plan
-	current     *plan
+	// variables holds environment by name.
+	variables map[string]string
+	plans     map[string]*plan
+	current   *plan
 	// needsBash is set if the environment changes what bash does with a simple pipeline.
 	needsBash bool
+	// searchesNodeOnly is set if no task can change a directory of searchPath.
+	searchesNodeOnly bool
 	// changesFilters is set if it changes what a filter's program does.
 	changesFilters bool
 }
@@ -48,11 +50,20 @@ type plan struct {
 	// executables is filled by program name as tasks need them. A nil one needs bash.
 	executables map[string]*executable
 	histories   map[stageKey]*stageHistory
+	// scripts is filled as tasks need them. A nil one needs bash.
+	scripts map[scriptKey]*shell.Script
 	// sequencing decides whether a filter may follow processes, which must then end before it starts.
 	interpretation, sequencing shortcutPolicy
 }
 
+type scriptKey struct {
+	path string
+	// isOperand is set if bash is given the path. Otherwise the script is executed.
+	isOperand bool
+}
+
 type stageKey struct {
+	script *shell.Script
 	offset int
 	name   string
 }
@@ -79,8 +90,9 @@ type stage struct {
 	// program has no environment until a process needs it.
 	program program
 	// assignments override the task's environment.
-	assignments []string
-	channels    shell.Channels
+	assignments   []string
+	channels      shell.Channels
+	substitutions []*shell.Channel
 	// filter is nil unless the runner may compute the stage. operand is then the argument that names the task's input, if there is one.
 	filter  filter.Filter
 	operand string
@@ -96,7 +108,6 @@ func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error 
 	if p.bashPath = findProgram(systemPathValue, "bash"); p.bashPath == "" {
 		return errors.New("bash is not installed")
 	}
-	p.jobID = replaceNUL(setup.JobId)
 	p.plans = map[string]*plan{}
 	coreCount := int(min(math.Ceil(setup.CpuLimit), float64(runtime.NumCPU())))
 	p.environment = appendStrings(nil,
@@ -108,12 +119,16 @@ func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error 
 		// The JVM cannot see the task's cgroup, and would size its heap and its threads by the machine.
 		fmt.Sprintf("%s=-XX:MaxRAM=%d -XX:MaxRAMPercentage=%d -XX:ActiveProcessorCount=%d", javaOptionsVariable, setup.MemoryLimitBytes, getJavaHeapPercentage(setup.MemoryLimitBytes), coreCount),
 		outputDirectoryVariable+"="+outputPath,
-		shell.JobIDVariable+"="+p.jobID)
+		shell.JobIDVariable+"="+replaceNUL(setup.JobId))
 	p.environment = applyAssignments(p.environment, setup.Environment)
+	p.variables = map[string]string{}
+	for _, entry := range p.environment {
+		name, value, _ := strings.Cut(viewCString(entry), "=")
+		p.variables[name] = value
+	}
+	p.searchPath = p.variables["PATH"]
+	p.searchesNodeOnly = !slices.ContainsFunc(strings.Split(p.searchPath, ":"), func(path string) bool { return !isNodePath(path) })
 	for _, assignment := range setup.Environment {
-		if name, value, _ := strings.Cut(assignment, "="); name == "PATH" {
-			p.searchPath = value
-		}
 		p.needsBash = p.needsBash || shell.AffectsBash(assignment)
 		p.changesFilters = p.changesFilters || changesFilters(assignment)
 	}
@@ -149,7 +164,7 @@ func (p *planner) setCommand(text string) error {
 	if len(p.plans) == maxCachedCommands {
 		clear(p.plans)
 	}
-	p.current = &plan{command: command, executables: map[string]*executable{}, histories: map[stageKey]*stageHistory{}}
+	p.current = &plan{command: command, executables: map[string]*executable{}, histories: map[stageKey]*stageHistory{}, scripts: map[scriptKey]*shell.Script{}}
 	p.plans[text] = p.current
 	return nil
 }
@@ -159,8 +174,8 @@ func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
 	if variables.InputFile != "" {
 		environment = appendStrings(environment, shell.InputFileVariable+"="+variables.InputFile)
 	}
-	if variables.HasInputTree {
-		environment = appendStrings(environment, inputDirectoryVariable+"="+inputPath)
+	if variables.InputDirectory != "" {
+		environment = appendStrings(environment, shell.InputDirectoryVariable+"="+variables.InputDirectory)
 	}
 	if variables.Input != "" {
 		environment = appendStrings(environment, shell.InputVariable+"="+variables.Input)
@@ -177,18 +192,15 @@ func (p *planner) planBash(standard shell.Channels) stage {
 func (p *planner) planStages(pipeline []shell.Stage, inputFile string) (stages []stage) {
 	for _, expanded := range pipeline {
 		name := expanded.Arguments[0]
-		found, isCached := p.current.executables[name]
-		if !isCached {
-			found = p.findExecutable(name)
-			p.current.executables[name] = found
-		}
+		found := p.getExecutable(name)
 		if found == nil {
 			return nil
 		}
-		history := p.current.histories[stageKey{expanded.Offset, name}]
+		key := stageKey{expanded.Script, expanded.Offset, name}
+		history := p.current.histories[key]
 		if history == nil {
 			history = &stageHistory{}
-			p.current.histories[stageKey{expanded.Offset, name}] = history
+			p.current.histories[key] = history
 		}
 		planned := stage{name: name, program: program{path: found.path, arguments: expanded.Arguments}, channels: expanded.Channels, history: &history.persistentStage}
 		filterName := found.filterName
@@ -202,8 +214,9 @@ func (p *planner) planStages(pipeline []shell.Stage, inputFile string) (stages [
 		if filterName != "" && !p.changesFilters && !slices.ContainsFunc(expanded.Assignments, changesFilters) {
 			planned.filter, planned.operand = history.getFilter(filterName, planned.program.arguments[1:], inputFile)
 		}
-		// The last two are what bash adds.
-		planned.assignments = append(slices.Clip(expanded.Assignments), "SHLVL=1", "_="+found.path)
+		// Bash adds two variables.
+		planned.assignments = slices.Concat([]string{"SHLVL=1"}, expanded.Assignments, []string{"_=" + found.path})
+		planned.substitutions = expanded.Substitutions
 		stages = append(stages, planned)
 	}
 	return stages
@@ -221,6 +234,15 @@ func applyAssignments(environment []*byte, assignments []string) []*byte {
 	return environment
 }
 
+func (p *planner) getExecutable(name string) *executable {
+	found, isCached := p.current.executables[name]
+	if !isCached {
+		found = p.findExecutable(name)
+		p.current.executables[name] = found
+	}
+	return found
+}
+
 // findExecutable returns nil unless execve accepts the program as it is. The read-only
 // root and the reset of the working directory keep the answer true for every task.
 func (p *planner) findExecutable(name string) *executable {
@@ -228,19 +250,19 @@ func (p *planner) findExecutable(name string) *executable {
 	if !strings.Contains(name, "/") {
 		path = findProgram(p.searchPath, name)
 	}
-	header := readHeader(path)
+	header := readHeader(path, maxWrapperBytes)
 	if strings.HasPrefix(header, elfMagic) {
 		return &executable{path: path, filterName: identifyFilter(path)}
 	}
 	interpreter, isScript := strings.CutPrefix(header, "#!")
 	interpreter, _, _ = strings.Cut(strings.TrimLeft(interpreter, " "), "\n")
 	interpreter, _, _ = strings.Cut(interpreter, " ")
-	if !isScript || !strings.HasPrefix(readHeader(interpreter), elfMagic) {
+	if !isScript || !strings.HasPrefix(readHeader(interpreter, maxWrapperBytes), elfMagic) {
 		return nil
 	}
 	found := &executable{path: path}
 	if wrapper := shell.ParseWrapper(header); wrapper != nil && len(header) < maxWrapperBytes && !strings.Contains(wrapper.Prefix[0], "/") {
-		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(target), elfMagic) {
+		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(target, maxWrapperBytes), elfMagic) {
 			found.wrapper, found.target, found.filterName = wrapper, target, identifyFilter(target)
 		}
 	}
@@ -250,7 +272,7 @@ func (p *planner) findExecutable(name string) *executable {
 const elfMagic = "\x7fELF"
 
 // readHeader returns the start of an executable file, or "".
-func readHeader(path string) string {
+func readHeader(path string, maxSize int64) string {
 	if !isExecutable(path) {
 		return ""
 	}
@@ -259,6 +281,6 @@ func readHeader(path string) string {
 		return ""
 	}
 	defer file.Close()
-	header, _ := io.ReadAll(io.LimitReader(file, maxWrapperBytes))
+	header, _ := io.ReadAll(io.LimitReader(file, maxSize))
 	return string(header)
 }

@@ -93,8 +93,8 @@ func (e *execution) runFilter(stage stage, input, output *shell.Channel) bool {
 	}
 	call := filter.Call{Input: source.Data[source.Offset:], Name: stage.operand, Output: output.Data}
 	ok := stage.filter(&call)
-	// A program that stops early may set a file's offset to the end of what it has used, for the command's next reader.
-	if output.Data = call.Output[:0]; !ok || call.UnreadSize > 0 && source == channels[0] && source.Kind == shell.InputFile && e.isInterpreted {
+	// The command's next reader starts where the program would have left the file's offset.
+	if output.Data = call.Output[:0]; !ok || (call.UnreadSize > 0 || call.MaySeek) && source == channels[0] && source.Kind == shell.InputFile && e.isInterpreted {
 		return false
 	}
 	source.Offset, source.HasUnknownOffset = len(source.Data)-call.UnreadSize, call.UnreadSize > 0
@@ -122,6 +122,7 @@ func (e *execution) prepareGroup(stages []stage) (count int) {
 				return index
 			}
 		}
+		stage.program.substitutionCount = len(stage.substitutions)
 		stage.program.environment = append(applyAssignments(environment, stage.assignments), nil)
 		if e.allowsPersistence(*stage) {
 			e.pool.prepareStage(stage.history, stage.program)

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 const (
@@ -47,49 +45,4 @@ var taskDirectories = []string{workPath, outputPath, inputPath, inputRootPath, t
 func isNodePath(path string) bool {
 	return filepath.IsAbs(path) && filepath.Clean(path) == path &&
 		!slices.ContainsFunc(taskDirectories, func(directory string) bool { return strings.HasPrefix(path+"/", directory+"/") })
-}
-
-// interpreterHost implements shell.Host.
-type interpreterHost struct {
-	*execution
-	err error
-}
-
-// interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
-func (e *execution) interpretCommand(standard shell.Channels) error {
-	plan, host := e.planner.current, &interpreterHost{execution: e}
-	e.isProvisional, e.isInterpreted = true, true
-	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, standard, host) {
-		e.needsRerun = true
-		plan.interpretation.backOff()
-	}
-	return host.err
-}
-
-func (h *interpreterHost) RunPipeline(pipeline []shell.Stage, isStrict bool) (statuses []int, ok bool) {
-	// The planner caches what it finds, and an earlier statement may have created or replaced any other program.
-	for _, stage := range pipeline {
-		locations := stage.Arguments[:1]
-		if !strings.Contains(locations[0], "/") {
-			locations = strings.Split(h.planner.searchPath, ":")
-		}
-		if slices.ContainsFunc(locations, func(path string) bool { return !isNodePath(path) }) {
-			return nil, false
-		}
-	}
-	stages := h.planner.planStages(pipeline, h.variables.InputFile)
-	if stages == nil {
-		return nil, false
-	}
-	h.err = h.runStages(stages, isStrict)
-	for _, child := range h.processes {
-		statuses = append(statuses, child.status)
-	}
-	return statuses, h.err == nil && !h.needsRerun && h.limitFailure == nil
-}
-
-func (h *interpreterHost) GetOutput() *[]byte { return &h.stdout }
-
-func (h *interpreterHost) HasEnvironmentVariable(name string) bool {
-	return slices.ContainsFunc(h.planner.environment, func(entry *byte) bool { return strings.HasPrefix(viewCString(entry), name+"=") })
 }

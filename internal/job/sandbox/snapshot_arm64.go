@@ -5,4 +5,4 @@ import "errors"
 // Every stage is started by execve on arm64.
 const supportsPersistence = false
 
-func installStub(int, bool) (stackLayout, error) { return stackLayout{}, errors.ErrUnsupported }
+func installStub(int, int, bool) (stackLayout, error) { return stackLayout{}, errors.ErrUnsupported }

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // spawnRequest describes one child. The child runs in the runner's memory until its execve,
@@ -36,6 +38,8 @@ type program struct {
 	arguments []string
 	// environment ends in nil.
 	environment []*byte
+	// substitutionCount is the number of its descriptors from shell.FirstSubstitutionDescriptor down.
+	substitutionCount int
 }
 
 // process is a child of the runner.
@@ -62,7 +66,19 @@ type spawnOptions struct {
 	isTraced bool
 }
 
-func spawnProcess(program program, descriptors [3]int, options spawnOptions) (process, error) {
+// spawnProcess takes the three standard descriptors, and then those of the process substitutions.
+func spawnProcess(program program, descriptors []int, options spawnOptions) (process, error) {
+	for index, descriptor := range descriptors[3:] {
+		// The child inherits the copy.
+		inherited, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD, shell.FirstSubstitutionDescriptor-index)
+		if err != nil {
+			return process{}, err
+		}
+		defer closeAll(inherited)
+		if inherited != shell.FirstSubstitutionDescriptor-index {
+			program.path = "" // The runner itself uses that number, so the stage must fail.
+		}
+	}
 	path, err := syscall.BytePtrFromString(program.path)
 	if err != nil {
 		return process{}, err
@@ -73,7 +89,7 @@ func spawnProcess(program program, descriptors [3]int, options spawnOptions) (pr
 	}
 	request := &spawnRequest{
 		path: path, arguments: unsafe.SliceData(arguments), environment: unsafe.SliceData(program.environment),
-		descriptors: descriptors, pidfd: -1,
+		descriptors: [3]int(descriptors), pidfd: -1,
 	}
 	flags := uintptr(unix.CLONE_VM | unix.SIGCHLD)
 	if options.needsPidfd {

@@ -34,14 +34,15 @@ func (e *execution) runCommand() error {
 		standard[0] = &shell.Channel{Kind: shell.NullDevice}
 	}
 	// Init changes the working directory's files, so what is found before it must not be cached.
-	plan, mayAvoidBash := e.planner.current, !e.request.IsInit && !e.planner.needsBash
-	if mayAvoidBash {
-		if stages := e.planner.planStages(plan.command.ExpandPipeline(e.variables, standard), e.variables.InputFile); stages != nil {
+	if plan := e.planner.current; !e.request.IsInit && !e.planner.needsBash {
+		pipeline := plan.command.ExpandPipeline(e.variables, standard)
+		stages := e.planner.planStages(pipeline, e.variables.InputFile)
+		if e.allowsShortcuts() && plan.interpretation.isDue() && (stages == nil || slices.ContainsFunc(pipeline, e.runsScript)) {
+			return e.interpretCommand(standard)
+		}
+		if stages != nil {
 			return e.runStages(stages, false)
 		}
-	}
-	if mayAvoidBash && e.allowsShortcuts() && plan.interpretation.isDue() {
-		return e.interpretCommand(standard)
 	}
 	return e.runStages([]stage{e.planner.planBash(standard)}, false)
 }
@@ -70,7 +71,7 @@ func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) e
 			}
 			next = &shell.Channel{Kind: shell.OpenFile, Descriptor: link[1]}
 		}
-		descriptors, err := connections.openDescriptors(stage.channels.Resolve(previous, next))
+		descriptors, err := connections.openDescriptors(stage.channels.Resolve(previous, next), stage.substitutions)
 		if err == nil {
 			err = e.startStage(stage, descriptors, next == output)
 		}
@@ -91,7 +92,7 @@ func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) e
 	return connections.finish()
 }
 
-func (e *execution) startStage(stage stage, descriptors [3]int, isLast bool) error {
+func (e *execution) startStage(stage stage, descriptors []int, isLast bool) error {
 	if e.allowsPersistence(stage) && e.pool.startStage(stage.history, stage.program, descriptors) {
 		e.processes, e.isProvisional = append(e.processes, process{pid: stage.history.pid, status: -1, persistent: stage.history}), true
 		return nil
@@ -243,10 +244,8 @@ func (e *execution) recordEnd(pid int, status unix.WaitStatus, cpuTime time.Dura
 	child.status = getShellStatus(status, child.getExecuteError())
 	switch {
 	case child.persistent == nil:
-		if e.allowsPersistence(stage) {
+		if e.reapedCPUTime += cpuTime; e.allowsPersistence(stage) {
 			stage.history.recordPlainRun(cpuTime)
-		} else if e.runsBash() && e.allowsShortcuts() {
-			e.planner.current.interpretation.recordPlainRun(cpuTime)
 		}
 	case status.Signal() != unix.SIGPIPE:
 		e.needsRerun = true

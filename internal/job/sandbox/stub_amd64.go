@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // A stub is the code that the runner adds to a persistent process. It is the handler of the SIGSYS that replaces exit_group.
@@ -98,8 +100,12 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 	reset.code = append(reset.code, restoration.code...)
 	reset.callKernel(unix.SYS_GETRANDOM, saved.randomAddress, 16, 0)
 	reset.callKernel(unix.SYS_WRITE, controlDescriptor, status, 1)
-	// All other descriptors are closed, so the three that arrive become 0, 1 and 2.
+	// All other descriptors are closed, so those that arrive are numbered from 0.
 	reset.callKernel(unix.SYS_RECVMSG, controlDescriptor, s.addMessageHeader(saved), 0)
+	for index := range uint64(saved.layout.substitutionCount) {
+		reset.callKernel(unix.SYS_DUP2, 3+index, shell.FirstSubstitutionDescriptor-index)
+		reset.callKernel(unix.SYS_CLOSE, 3+index)
+	}
 	reset.loadRegister(rax, saved.programEntry)
 	reset.jumpTo(saved.resumeAddress)
 	resetAddress := s.addConstant(reset.code)
@@ -136,7 +142,7 @@ func (s *stub) addFilter(filter []bpf.Instruction) (uint64, error) {
 
 // addMessageHeader returns the address of a struct msghdr that scatters a message of stackLayout.encode over the stack.
 func (s *stub) addMessageHeader(saved *snapshot) uint64 {
-	layout, controlSize := saved.layout, unix.CmsgSpace(3*4)
+	layout, controlSize := saved.layout, unix.CmsgSpace(4*(3+saved.layout.substitutionCount))
 	vectors := s.addVariable(saved.stackPointer+8, uint64(8*layout.pointerCount), layout.stringsAddress, uint64(layout.stringsSize))
 	control := s.addVariable(make([]uint64, controlSize/8)...)
 	return s.addVariable(0, 0, vectors, 2, control, uint64(controlSize), 0)

@@ -128,7 +128,7 @@ func TestDirectExecutionMatchesBash(t *testing.T) {
 		description := fmt.Sprintf("command %q, name %q", task.Command, name)
 		command, err := shell.Parse(task.Command)
 		require.NoError(t, err, description)
-		if command.ExpandPipeline(shell.Variables{InputFile: name, Input: name, JobID: "job"}, shell.Channels{}) != nil {
+		if command.ExpandPipeline(shell.Variables{InputFile: name, Input: name, Environment: map[string]string{shell.JobIDVariable: "job"}}, shell.Channels{{}, {}, {}}) != nil {
 			directCount++
 		}
 		stdout, failure := s.runTask(task)

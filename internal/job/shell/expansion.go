@@ -8,119 +8,351 @@ import (
 	"mvdan.cc/sh/v3/syntax"
 )
 
-func (i *interpreter) compileWords(nodes []*syntax.Word) (words []word) {
-	for _, node := range nodes {
-		compiled, ok := compileWord(i.source, node)
-		i.require(ok)
-		words = append(words, compiled)
+const (
+	defaultSeparators = " \t\n"
+	// globCharacters may make bash match an unquoted expansion against files.
+	globCharacters = `*?[\(`
+)
+
+var (
+	quotedEscapes = strings.NewReplacer(`\$`, `$`, "\\`", "`", `\"`, `"`, `\\`, `\`)
+	rangePattern  = regexp.MustCompile(`^\{(0|[1-9]\d{0,4})\.\.(0|[1-9]\d{0,4})\}$`)
+)
+
+// compileLiteral returns the text of a word that has no expansion.
+func compileLiteral(source string, word *syntax.Word) (text string, ok bool) {
+	if text = word.Lit(); text != "" && !strings.ContainsAny(getSource(source, word), `\*?[{~$`) {
+		return text, true
 	}
-	return words
+	for node := range syntax.Preorder(word) {
+		switch node.(type) {
+		case *syntax.Word, *syntax.Lit, *syntax.SglQuoted, *syntax.DblQuoted:
+		default:
+			return "", false
+		}
+	}
+	i := newInterpreter(&Script{source: source}, Variables{}, Channels{}, nil)
+	text = i.expandText(word)
+	return text, !i.needsBash
 }
 
-// expandWords splits a word only if it is one unquoted expansion, and refuses any other that bash would split or match against files.
-func (i *interpreter) expandWords(words []word) (fields []string) {
-	for _, compiled := range words {
-		if len(compiled) == 1 && compiled[0].isExpanded() && !compiled[0].isQuoted {
-			for _, field := range strings.FieldsFunc(i.expandPart(compiled[0]), func(r rune) bool { return r == ' ' || r == '\t' || r == '\n' }) {
-				i.require(isSingleField(field))
-				fields = append(fields, field)
+// unescapeUnquoted removes backslashes. It refuses text that pathname, brace or tilde expansion could change.
+func unescapeUnquoted(text string) (string, bool) {
+	if !strings.ContainsAny(text, `\*?[{~$`) {
+		return text, true
+	}
+	var result strings.Builder
+	for index := 0; index < len(text); index++ {
+		if strings.IndexByte("*?[{$", text[index]) >= 0 || text[index] == '~' && (index == 0 || text[index-1] == '=' || text[index-1] == ':') {
+			return "", false
+		}
+		if text[index] == '\\' {
+			if index++; index == len(text) {
+				return "", false
 			}
+		}
+		result.WriteByte(text[index])
+	}
+	return result.String(), true
+}
+
+// listParts accepts a nil word. It refuses a line continuation, where the parser and bash may disagree.
+func (i *interpreter) listParts(word *syntax.Word) []syntax.WordPart {
+	if word == nil || !i.require(!strings.Contains(i.getSource(word), "\\\n")) {
+		return nil
+	}
+	return word.Parts
+}
+
+func (i *interpreter) expandWords(words []*syntax.Word) (fields []string) {
+	for _, word := range words {
+		fields = i.appendFields(fields, word)
+	}
+	return fields
+}
+
+// appendFields expands a word, and splits it.
+func (i *interpreter) appendFields(fields []string, word *syntax.Word) []string {
+	parts := i.listParts(word)
+	if !i.addWork(statementWork / 4) {
+		return fields
+	}
+	if literal := word.Lit(); strings.HasPrefix(literal, "{") {
+		return i.appendRange(fields, literal)
+	}
+	if parameter, ok := getSolePart(word).(*syntax.ParamExp); ok && parameter != parts[0] && !parameter.Length && isList(parameter, "@") {
+		values := i.getValues(parameter)
+		i.require(!hasOperator(parameter))
+		i.addWork(statementWork * len(values))
+		return append(fields, values...)
+	}
+	var field string
+	hasField := false
+	for _, part := range parts {
+		text := i.expandPart(part, false)
+		switch part.(type) {
+		case *syntax.Lit, *syntax.SglQuoted, *syntax.DblQuoted:
+			field, hasField = field+text, true
 			continue
 		}
-		text, ok := compiled.expand(i.expandPart)
-		i.require(ok)
-		fields = append(fields, text)
+		for i.require(!strings.ContainsAny(text, globCharacters)); text != "" && i.addWork(statementWork/4); text = strings.TrimLeft(text, defaultSeparators) {
+			end := strings.IndexAny(text, defaultSeparators)
+			if end < 0 {
+				field, hasField = field+text, true
+				break
+			}
+			if hasField || end > 0 {
+				fields = append(fields, field+text[:end])
+			}
+			field, hasField, text = "", false, text[end:]
+		}
+	}
+	if hasField {
+		fields = append(fields, field)
+	}
+	return fields
+}
+
+// appendRange expands {FIRST..LAST}.
+func (i *interpreter) appendRange(fields []string, literal string) []string {
+	match := rangePattern.FindStringSubmatch(literal)
+	if !i.require(match != nil) {
+		return fields
+	}
+	first, _ := strconv.Atoi(match[1])
+	last, _ := strconv.Atoi(match[2])
+	for i.require(first <= last); first <= last && i.addWork(statementWork); first++ {
+		fields = append(fields, strconv.Itoa(first))
 	}
 	return fields
 }
 
 // expandText expands a word where bash does not split it.
-func (i *interpreter) expandText(node *syntax.Word) (text string) {
-	for _, part := range i.compileWords([]*syntax.Word{node})[0] {
-		text += i.expandPart(part)
+func (i *interpreter) expandText(word *syntax.Word) string {
+	return i.expandParts(i.listParts(word), false)
+}
+
+func (i *interpreter) expandParts(parts []syntax.WordPart, isQuoted bool) (text string) {
+	for _, part := range parts {
+		text += i.expandPart(part, isQuoted)
+		i.addWork(len(text))
 	}
 	return text
 }
 
-func (i *interpreter) expandPart(part wordPart) (text string) {
-	switch node := part.expansion.(type) {
-	case nil:
-		text = i.variables.expandPart(part)
+func (i *interpreter) expandPart(part syntax.WordPart, isQuoted bool) (text string) {
+	ok := true
+	switch part := part.(type) {
+	case *syntax.Lit:
+		if !isQuoted {
+			text, ok = unescapeUnquoted(part.Value)
+		} else if text = part.Value; strings.Contains(text, `\`) {
+			text = quotedEscapes.Replace(text)
+		}
+	case *syntax.SglQuoted:
+		if text = part.Value; part.Dollar {
+			text, ok = replaceEscapes(text)
+		}
+	case *syntax.DblQuoted:
+		for _, inner := range part.Parts {
+			parameter, isParameter := inner.(*syntax.ParamExp)
+			ok = ok && (!isParameter || parameter.Length || !isList(parameter, "@"))
+		}
+		text, ok = i.expandParts(part.Parts, true), ok && !part.Dollar
 	case *syntax.CmdSubst:
-		text = i.substituteCommand(node)
+		text = i.checkExpansion(i.substituteCommand(part, false))
 	case *syntax.ArithmExp:
-		i.require(!node.Bracket && !node.Unsigned)
-		text = strconv.FormatInt(i.evaluateArithmetic(node.X), 10)
+		text, ok = strconv.FormatInt(i.evaluateArithmetic(part.X), 10), !part.Bracket && !part.Unsigned
 	case *syntax.ParamExp:
-		text = i.expandParameter(getSource(i.source, node))
+		text = i.checkExpansion(i.expandParameter(part))
+	default:
+		ok = false
 	}
-	if i.expandedBytes += len(text); !i.require(i.expandedBytes <= maxExpandedBytes) {
+	if !i.require(ok) {
 		return ""
 	}
 	return text
 }
 
-// parameterPattern matches $NAME and ${NAME}, and the latter with ##*/ or with % and a literal suffix.
-var parameterPattern = regexp.MustCompile(`^\$(?:(\w+)|\{(\w+)(?:(##\*/)|%([\w.-]+))?\})$`)
-
-func (i *interpreter) expandParameter(source string) string {
-	match := parameterPattern.FindStringSubmatch(source)
-	if !i.require(match != nil) {
+// checkExpansion refuses NUL, and the two bytes with which bash marks quoted text.
+func (i *interpreter) checkExpansion(text string) string {
+	if !i.addWork(len(text)) || !i.require(!strings.ContainsAny(text, "\x00\x01\x7f")) {
 		return ""
 	}
-	value := i.getVariable(match[1] + match[2])
-	if match[3] != "" {
-		return value[strings.LastIndexByte(value, '/')+1:]
-	}
-	return strings.TrimSuffix(value, match[4])
+	return text
 }
 
-func (i *interpreter) getVariable(name string) string {
-	value, isAssigned := i.assigned[name]
-	if !isAssigned {
-		value = i.variables.expandPart(wordPart{text: name, isVariable: true})
-		i.require(value != "")
-	}
-	return value
-}
-
-// numberPattern matches the numbers that arithmetic, test and printf all read as decimal.
-var numberPattern = regexp.MustCompile(`^(0|[1-9]\d{0,17})$`)
-
-func parseNumber(text string) (number int64, ok bool) {
-	number, _ = strconv.ParseInt(text, 10, 64)
-	return number, numberPattern.MatchString(text)
-}
-
-func (i *interpreter) evaluateArithmetic(expression syntax.ArithmExpr) int64 {
-	switch expression := expression.(type) {
-	case *syntax.ParenArithm:
-		return i.evaluateArithmetic(expression.X)
-	case *syntax.Word:
-		i.require(!strings.ContainsAny(getSource(i.source, expression)[:1], `'"\`) && len(expression.Parts) == 1)
-		text := i.expandText(expression)
-		if syntax.ValidName(expression.Lit()) {
-			text = i.getVariable(text)
+// expandDocument returns the body of a here-document, if it has no backslash or its delimiter is quoted.
+func (i *interpreter) expandDocument(redirect *syntax.Redirect) (text string) {
+	isQuoted := strings.ContainsAny(i.getSource(redirect.Word), `'"\`)
+	for _, part := range i.listParts(redirect.Hdoc) {
+		if literal, isLiteral := part.(*syntax.Lit); isLiteral {
+			i.require(isQuoted || !strings.Contains(literal.Value, `\`))
+			text += literal.Value
+		} else if parameter, isParameter := part.(*syntax.ParamExp); i.require(isParameter && !hasOperator(parameter)) {
+			text += i.expandPart(part, true)
 		}
-		number, ok := parseNumber(text)
-		i.require(ok)
-		return number
-	case *syntax.BinaryArithm:
-		left := i.evaluateArithmetic(expression.X)
-		right := i.evaluateArithmetic(expression.Y)
-		switch operator := expression.Op; {
-		case operator == syntax.Add:
-			return left + right
-		case operator == syntax.Sub:
-			return left - right
-		case operator == syntax.Mul:
-			return left * right
-		case operator == syntax.Quo && right != 0:
-			return left / right
-		case operator == syntax.Rem && right != 0:
-			return left % right
+	}
+	i.require(strings.HasSuffix(text, "\n"))
+	return i.checkExpansion(text)
+}
+
+// isList reports whether parameter is $@ or ${NAME[@]}, with any of symbols for the @.
+func isList(parameter *syntax.ParamExp, symbols string) bool {
+	var symbol string
+	if index, hasIndex := parameter.Index.(*syntax.Word); hasIndex {
+		symbol = index.Lit()
+	} else if parameter.Param != nil {
+		symbol = parameter.Param.Value
+	}
+	return len(symbol) == 1 && strings.Contains(symbols, symbol)
+}
+
+func hasOperator(parameter *syntax.ParamExp) bool {
+	return parameter.Slice != nil || parameter.Repl != nil || parameter.Exp != nil
+}
+
+// getValues returns a list's values, or else the one value of a parameter that is set.
+func (i *interpreter) getValues(parameter *syntax.ParamExp) []string {
+	if !i.require(parameter.Param != nil && !parameter.Excl && !parameter.Width && parameter.Names == 0) {
+		return nil
+	}
+	var values []string
+	var index int64
+	switch name := parameter.Param.Value; {
+	case syntax.ValidName(name):
+		found := i.getVariable(name)
+		if values = found.values; parameter.Index != nil && i.require(found.isArray) && !isList(parameter, "@*") {
+			index = i.evaluateArithmetic(parameter.Index)
 		}
+	case !i.require(parameter.Index == nil):
+	case name == "@" || name == "*":
+		values = i.arguments[1:]
+	case name == "#":
+		values = []string{strconv.Itoa(len(i.arguments) - 1)}
+	case name == "?":
+		values = []string{strconv.Itoa(i.getLastStatus())}
+	default:
+		values, index = i.arguments, i.parseNumber(name)
+	}
+	if isList(parameter, "@*") {
+		return values
+	}
+	if !i.require(index >= 0) || index >= int64(len(values)) {
+		return nil
+	}
+	return values[index : index+1]
+}
+
+func (i *interpreter) getLastStatus() int {
+	i.require(i.lastStatus >= 0)
+	return i.lastStatus
+}
+
+func (i *interpreter) expandParameter(parameter *syntax.ParamExp) string {
+	values := i.getValues(parameter)
+	text := strings.Join(values, " ")
+	if isList(parameter, "@*") {
+		// Bash has changed how it joins and splits empty elements.
+		if i.require(!hasOperator(parameter) && (parameter.Length || text == strings.Join(strings.Fields(text), " "))); parameter.Length {
+			return strconv.Itoa(len(values))
+		}
+		return text
+	}
+	if operation := parameter.Exp; operation != nil && i.require(!parameter.Length) {
+		switch isEmpty := len(values) == 0 || text == "" && operation.Op.String()[0] == ':'; operation.Op {
+		case syntax.DefaultUnset, syntax.DefaultUnsetOrNull:
+			if isEmpty {
+				return i.expandOperand(operation.Word)
+			}
+			return text
+		case syntax.ErrorUnset, syntax.ErrorUnsetOrNull:
+			i.require(!isEmpty)
+			return text
+		}
+	}
+	if i.require(len(values) > 0 || !i.refusesUnset); !parameter.Length && !hasOperator(parameter) {
+		return text
+	}
+	switch i.requireCLocale(); {
+	case !i.require(len(values) > 0):
+		return ""
+	case parameter.Slice != nil && i.require(!parameter.Length):
+		return i.expandSlice(text, parameter.Slice)
+	case parameter.Repl != nil && i.require(!parameter.Length):
+		return i.replaceMatches(text, parameter.Repl)
+	case parameter.Exp != nil:
+		return i.applyOperator(text, parameter.Exp)
+	}
+	return strconv.Itoa(len(text))
+}
+
+// expandOperand expands a word within ${...}. It refuses quotes, whose meaning there depends on the context.
+func (i *interpreter) expandOperand(word *syntax.Word) string {
+	if word == nil || !i.require(!strings.ContainsAny(i.getSource(word), "\\'\"~`@*(")) {
+		return ""
+	}
+	return i.expandParts(word.Parts, true)
+}
+
+func (i *interpreter) expandSlice(text string, slice *syntax.Slice) string {
+	size := int64(len(text))
+	start, end := i.evaluateArithmetic(slice.Offset), size
+	if start < 0 {
+		start += size
+	}
+	// Bash does not evaluate the length after an offset that is out of range.
+	if !i.require(0 <= start && start <= size) {
+		return ""
+	}
+	if slice.Length != nil {
+		if length := i.evaluateArithmetic(slice.Length); length < 0 {
+			end += length
+		} else {
+			end = start + min(length, size-start)
+		}
+	}
+	if !i.require(start <= end) {
+		return ""
+	}
+	return text[start:end]
+}
+
+func (i *interpreter) applyOperator(text string, operation *syntax.Expansion) string {
+	switch operation.Op {
+	case syntax.UpperAll, syntax.LowerAll:
+		if i.require(operation.Word == nil && !strings.ContainsFunc(text, func(character rune) bool { return character > '~' })); operation.Op == syntax.UpperAll {
+			return strings.ToUpper(text)
+		}
+		return strings.ToLower(text)
+	case syntax.RemSmallPrefix, syntax.RemLargePrefix:
+		return text[max(0, i.matchEnd(i.compileOperandPattern(operation.Word), text, false, operation.Op == syntax.RemLargePrefix)):]
+	case syntax.RemSmallSuffix, syntax.RemLargeSuffix:
+		return text[:len(text)-max(0, i.matchEnd(i.compileOperandPattern(operation.Word), text, true, operation.Op == syntax.RemLargeSuffix))]
 	}
 	i.require(false)
-	return 0
+	return ""
+}
+
+func (i *interpreter) replaceMatches(text string, replace *syntax.Replace) string {
+	compiled, replacement := i.compileOperandPattern(replace.Orig), i.expandOperand(replace.With)
+	// A leading # or % anchors the pattern, and & stands for the match.
+	if !i.require(text != "" && len(compiled) > 0 && !strings.ContainsAny(replacement, `&\`) &&
+		(compiled[0].isWildcard || !compiled[0].contains('#') && !compiled[0].contains('%') && !compiled[0].contains('/'))) {
+		return ""
+	}
+	var result strings.Builder
+	for text != "" && i.addWork(1+len(replacement)) {
+		length := i.matchEnd(compiled, text, false, true)
+		if length <= 0 {
+			result.WriteByte(text[0])
+			text = text[1:]
+			continue
+		}
+		result.WriteString(replacement)
+		if text = text[length:]; !replace.All {
+			break
+		}
+	}
+	return result.String() + text
 }

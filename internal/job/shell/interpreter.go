@@ -1,9 +1,8 @@
 package shell
 
 import (
-	"bytes"
+	"io/fs"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -12,219 +11,303 @@ import (
 
 // No watchdog sees the interpreter, so it leaves to bash whatever could take much time or memory.
 const (
-	maxStatementCount = 256
-	maxPrintedBytes   = 1 << 20
-	// maxExpandedBytes bounds the text of all words together.
-	maxExpandedBytes = 256 << 10
+	// maxWork bounds the bytes that the interpreter handles. A statement counts as statementWork of them.
+	maxWork       = 8 << 20
+	statementWork = 64
+	// maxDepth bounds the nesting of statements, and so of calls.
+	maxDepth = 200
 )
 
-// Host runs the programs of an interpreted command.
+// Host runs the programs of an interpreted command, and holds its files. A result of false leaves the command to bash.
 type Host interface {
-	// RunPipeline runs stages to their end .
-	// With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
+	// RunPipeline runs stages to their end. With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
 	RunPipeline(stages []Stage, isStrict bool) (statuses []int, ok bool)
-	// GetOutput returns the buffer of the task's stdout.
-	GetOutput() *[]byte
-	HasEnvironmentVariable(name string) bool
+	// FindScript returns the bash script that arguments run and its own arguments, from $0 on, or nil.
+	FindScript(arguments []string) (*Script, []string)
+	// OpenFile opens a regular file with the flags of os.OpenFile. CloseFile closes it.
+	OpenFile(path string, flags int) (*Channel, bool)
+	CloseFile(*Channel)
+	// StatFile returns nil for a file that does not exist.
+	StatFile(path string) (fs.FileInfo, bool)
+	// ReadLine reads an OpenFile up to and including the next newline.
+	ReadLine(*Channel) ([]byte, bool)
+	Write(*Channel, []byte) bool
 }
 
-// Interpret runs a command without bash, for as long as it uses only lists, groups, if, for, pipelines of programs, variables, $(...),
-// $((...)), echo, printf and test, and no stage fails. If it returns true, the task has succeeded with bash's output.
-// Otherwise the caller must undo what has run, and run bash, so nothing here handles or reports an error.
+// Script is a text and exactly the syntax that bash finds in it.
+type Script struct {
+	source string
+	file   *syntax.File
+}
+
+// ParseScript returns nil if bash may read the text of a script file differently.
+func ParseScript(source string) *Script {
+	parsed, err := parseCommand(source)
+	if err != nil || parsed.masked != source || strings.ContainsRune(source, 0) || strings.HasPrefix(source, "\uFEFF") || strings.HasSuffix(source, `\`) {
+		return nil
+	}
+	for node := range syntax.Preorder(parsed.file) {
+		if _, needsOption := node.(*syntax.ExtGlob); needsOption {
+			return nil
+		}
+	}
+	return &Script{source, parsed.file}
+}
+
+// Interpret runs a command without bash, for as long as it uses only what docs/sandbox.md lists and nothing fails. If it returns true, the task has
+// succeeded with bash's output. Otherwise the caller must undo what has run, and run bash, so nothing here handles or reports an error.
 func (c *Command) Interpret(variables Variables, standard Channels, host Host) bool {
-	if c.file == nil {
+	if c.script == nil {
 		return false
 	}
-	i := &interpreter{source: c.source, host: host, channels: standard, variables: variables, assigned: map[string]string{}}
-	i.runList(c.file.Stmts, false)
+	i := newInterpreter(c.script, variables, standard, host)
+	i.requireCLocale()
+	i.runList(c.script.file.Stmts, false)
 	return !i.needsBash
 }
 
-type interpreter struct {
-	source                        string
-	host                          Host
-	channels                      Channels
-	variables                     Variables
-	assigned                      map[string]string
-	statementCount, expandedBytes int
-	// substitutionStatus is that of the last $(...).
-	substitutionStatus int
-	// isStrict is set by set -e and set -o pipefail, which change nothing while every status is 0.
-	isStrict bool
+// interpretation is what all shells of one run share.
+type interpretation struct {
+	// host is nil while a pipeline is only expanded.
+	host        Host
+	task        Variables
+	work, depth int
 	// needsBash is final. Once it is set, no program starts and all results are meaningless.
 	needsBash bool
 }
 
+type jumpKind int
+
+const (
+	noJump jumpKind = iota
+	breakJump
+	continueJump
+	returnJump
+	exitJump
+)
+
+// interpreter is one shell process.
+type interpreter struct {
+	*interpretation
+	script   *Script
+	channels Channels
+	// isJudged is false in a script file, which follows its own rules.
+	isJudged   bool
+	shellLevel int
+
+	variables map[string]variable
+	functions map[string]*syntax.Stmt
+	// arguments starts with $0.
+	arguments                                     []string
+	exitsOnError, refusesUnset, failsWithAnyStage bool
+	// lastStatus is $?, or -1 from a substitution to the end of its statement. substitutionStatus is that of the last $(...).
+	lastStatus, substitutionStatus int
+	// holdsSubstitution is set while the descriptor of a process substitution may be open.
+	holdsSubstitution bool
+
+	// call is nil outside functions. loopDepth counts the loops within this call and this process.
+	call      *functionCall
+	loopDepth int
+	jump      jumpKind
+}
+
+type functionCall struct {
+	// shadowed holds what the call's local variables hide.
+	shadowed map[string]variable
+	isTested bool
+}
+
+func newInterpreter(script *Script, task Variables, standard Channels, host Host) *interpreter {
+	return &interpreter{
+		interpretation: &interpretation{host: host, task: task}, script: script, channels: standard, isJudged: true, shellLevel: 1, arguments: []string{"bash"},
+	}
+}
+
 // require sets needsBash unless condition holds, and reports whether interpretation goes on.
-func (i *interpreter) require(condition bool) bool {
+func (i *interpretation) require(condition bool) bool {
 	i.needsBash = i.needsBash || !condition
 	return !i.needsBash
+}
+
+func (i *interpretation) addWork(amount int) bool {
+	i.work += amount
+	return i.require(i.work <= maxWork)
+}
+
+// requireCLocale precedes whatever takes a byte for a character.
+func (i *interpretation) requireCLocale() { i.require(i.task.Environment["LC_ALL"] == "C") }
+
+func (i *interpreter) getSource(node syntax.Node) string { return getSource(i.script.source, node) }
+
+func (i *interpreter) newSubshell() *interpreter {
+	child := *i
+	child.variables, child.functions, child.call, child.loopDepth = maps.Clone(i.variables), maps.Clone(i.functions), nil, 0
+	return &child
 }
 
 // runList returns the last statement's status. isTested says whether the command branches on that status.
 func (i *interpreter) runList(statements []*syntax.Stmt, isTested bool) (status int) {
 	for index, statement := range statements {
-		status = i.runStatement(statement, isTested && index == len(statements)-1)
+		if status = i.runStatement(statement, isTested && index == len(statements)-1); !i.goesOn() {
+			break
+		}
 	}
 	return status
 }
 
-func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) int {
-	if i.statementCount++; !i.require(i.statementCount <= maxStatementCount && !statement.Background && !statement.Coprocess) {
-		return 0
+func (i *interpreter) goesOn() bool { return i.jump == noJump && !i.needsBash }
+
+// checkStatus refuses a status on which set -e may act.
+func (i *interpreter) checkStatus(status int, isTested bool) int {
+	i.require(status == 0 || isTested || !i.exitsOnError)
+	return status
+}
+
+// checkStage also refuses the status of a stage that does not pass.
+func (i *interpreter) checkStage(status int, isTested bool) int {
+	i.require(status == 0 || isTested || !i.isJudged)
+	return i.checkStatus(status, isTested)
+}
+
+func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) (status int) {
+	if i.depth++; i.addWork(statementWork) && i.require(i.depth <= maxDepth && !statement.Background && !statement.Coprocess) {
+		switch binary, _ := statement.Cmd.(*syntax.BinaryCmd); {
+		case statement.Negated:
+			plain := *statement
+			plain.Negated = false
+			status = 1 - min(i.runStatement(&plain, true), 1)
+			i.require(i.jump == noJump)
+		case binary != nil && (binary.Op == syntax.AndStmt || binary.Op == syntax.OrStmt):
+			if status = i.runStatement(binary.X, true); i.goesOn() && (status == 0) == (binary.Op == syntax.AndStmt) {
+				status = i.runStatement(binary.Y, isTested)
+			}
+		default:
+			status = i.runPipeline(statement, isTested)
+		}
 	}
-	if statement.Negated {
-		plain := *statement
-		plain.Negated = false
-		status := 1 - min(i.runStatement(&plain, true), 1)
-		// set -e ignores this status, but not that of a subshell or an assignment that takes it.
-		i.require(status == 0 || !i.isStrict)
-		return status
-	}
-	switch command := statement.Cmd.(type) {
-	case *syntax.CallExpr:
-		if len(command.Args) > 0 && !slices.Contains(builtins, command.Args[0].Lit()) {
-			return i.runPipeline(statement)
-		}
-		if i.require(len(statement.Redirs) == 0) {
-			return i.runBuiltin(command, isTested)
-		}
-	case *syntax.BinaryCmd:
-		if command.Op != syntax.AndStmt && command.Op != syntax.OrStmt {
-			return i.runPipeline(statement)
-		}
-		if status := i.runStatement(command.X, true); (status == 0) != (command.Op == syntax.AndStmt) {
-			return status
-		}
-		return i.runStatement(command.Y, isTested)
+	i.depth, i.lastStatus = i.depth-1, status
+	return status
+}
+
+// runCompound runs any command but a call and a pipeline.
+func (i *interpreter) runCompound(command syntax.Command, isTested bool) int {
+	switch command := command.(type) {
 	case *syntax.Block:
-		i.require(len(statement.Redirs) == 0)
 		return i.runList(command.Stmts, isTested)
 	case *syntax.Subshell:
-		i.require(len(statement.Redirs) == 0)
-		return i.runSubshell(command.Stmts)
+		return i.checkStatus(i.newSubshell().runList(command.Stmts, isTested), isTested)
 	case *syntax.IfClause:
-		i.require(len(statement.Redirs) == 0)
 		// An else branch is a clause without a condition.
 		for clause := command; clause != nil; clause = clause.Else {
-			if i.runList(clause.Cond, true) == 0 {
-				return i.runList(clause.Then, false)
+			if status := i.runList(clause.Cond, true); !i.goesOn() {
+				return status
+			} else if status == 0 {
+				return i.runList(clause.Then, isTested)
 			}
 		}
+	case *syntax.CaseClause:
+		return i.runCase(command, isTested)
+	case *syntax.WhileClause:
+		return i.runLoop(command.Do, func() bool {
+			status := i.runList(command.Cond, true)
+			return i.require(i.jump == noJump) && (status == 0) != command.Until
+		})
 	case *syntax.ForClause:
-		if words, ok := command.Loop.(*syntax.WordIter); i.require(ok && words.InPos.IsValid() && !command.Select && len(statement.Redirs) == 0) {
-			return i.runLoop(words, command.Do)
+		return i.runFor(command)
+	case *syntax.FuncDecl:
+		if i.require(command.Name != nil && syntax.ValidName(command.Name.Value) && !isBuiltin(command.Name.Value) && !strings.HasPrefix(command.Name.Value, "_mb_")) {
+			i.functions = setEntry(i.functions, command.Name.Value, command.Body)
 		}
+	case *syntax.DeclClause:
+		i.declareVariables(command)
+	case *syntax.TestClause:
+		return i.checkStage(getTestStatus(i.evaluateCondition(command.X)), isTested)
+	case *syntax.ArithmCmd:
+		return i.checkStatus(getTestStatus(i.evaluateArithmetic(command.X) != 0), isTested)
 	default:
 		i.require(false)
 	}
 	return 0
 }
 
-func (i *interpreter) runSubshell(statements []*syntax.Stmt) int {
-	outer := i.assigned
-	defer func() { i.assigned = outer }()
-	i.assigned = maps.Clone(outer)
-	return i.runList(statements, false)
+func setEntry[V any](entries map[string]V, name string, value V) map[string]V {
+	if entries == nil {
+		entries = map[string]V{}
+	}
+	entries[name] = value
+	return entries
 }
 
-func (i *interpreter) runLoop(loop *syntax.WordIter, body []*syntax.Stmt) (status int) {
-	for _, value := range i.expandWords(i.compileWords(loop.Items)) {
-		i.setVariable(loop.Name.Value, value)
-		status = i.runList(body, false)
+func (i *interpreter) runCase(clause *syntax.CaseClause, isTested bool) int {
+	text := i.expandText(clause.Word)
+	for _, item := range clause.Items {
+		if slices.ContainsFunc(item.Patterns, func(word *syntax.Word) bool { return i.matchesPattern(text, word) }) {
+			i.require(item.Op == syntax.Break)
+			return i.runList(item.Stmts, isTested)
+		}
+	}
+	return 0
+}
+
+func (i *interpreter) runFor(clause *syntax.ForClause) int {
+	index := -1
+	switch loop := clause.Loop.(type) {
+	case *syntax.WordIter:
+		i.require(loop.InPos.IsValid() && !clause.Select)
+		values := i.expandWords(loop.Items)
+		return i.runLoop(clause.Do, func() bool {
+			if index++; index < len(values) {
+				i.setScalar(loop.Name.Value, values[index])
+			}
+			return index < len(values)
+		})
+	case *syntax.CStyleLoop:
+		return i.runLoop(clause.Do, func() bool {
+			step := loop.Post
+			if index++; index == 0 {
+				step = loop.Init
+			}
+			i.evaluateArithmetic(step)
+			return i.evaluateArithmetic(loop.Cond) != 0
+		})
+	}
+	i.require(false)
+	return 0
+}
+
+// runLoop runs body for as long as advance returns true.
+func (i *interpreter) runLoop(body []*syntax.Stmt, advance func() bool) (status int) {
+	i.loopDepth++
+	for i.goesOn() && advance() && i.addWork(statementWork) {
+		if status = i.runList(body, false); i.jump == continueJump {
+			i.jump = noJump
+		}
+	}
+	if i.loopDepth--; i.jump == breakJump {
+		i.jump = noJump
 	}
 	return status
 }
 
-func (i *interpreter) runPipeline(statement *syntax.Stmt) int {
-	templates := compileStages(i.source, statement)
-	i.require(templates != nil)
-	stages := make([]Stage, len(templates))
-	for index, template := range templates {
-		// A substitution in a later stage would read that stage's pipe.
-		i.require(index == 0 || !template.hasSubstitution)
-		i.require(template.streams[0] != inputStream || isSingleField(i.variables.InputFile))
-		stages[index] = template.newStage(i.expandWords(template.words), i.channels, index, len(stages), i.variables)
+func (i *interpreter) callFunction(body *syntax.Stmt, arguments []string, isTested bool) int {
+	outerCall, outerArguments, outerLoopDepth := i.call, i.arguments, i.loopDepth
+	i.call, i.arguments, i.loopDepth = &functionCall{isTested: isTested}, slices.Concat(i.arguments[:1], arguments), 0
+	status := i.runStatement(body, isTested)
+	for name, value := range i.call.shadowed {
+		i.variables = setEntry(i.variables, name, value)
 	}
-	if i.needsBash {
-		return 0
+	if i.call, i.arguments, i.loopDepth = outerCall, outerArguments, outerLoopDepth; i.jump == returnJump {
+		i.jump = noJump
 	}
-	statuses, ok := i.host.RunPipeline(stages, i.isStrict)
-	if !i.require(ok) {
-		return 0
-	}
-	for index, status := range statuses {
-		i.require(status == 0 || !i.isStrict && StagePassed(stages[index].Arguments[0], status))
-	}
-	return statuses[len(statuses)-1]
+	return i.checkStatus(status, isTested)
 }
 
-var (
-	// Bash's own variables are in upper case and have three letters or more, but for these two.
-	plainNamePattern     = regexp.MustCompile(`^([A-Za-z]\w?|[A-Za-z]\w*[a-z]\w*|[a-z]\w*)$`)
-	specialNames         = []string{"histchars", "auto_resume"}
-	strictOptionsPattern = regexp.MustCompile(`^( -[eu]+| -[eu]*o pipefail)+$`)
-)
-
-func (i *interpreter) runBuiltin(call *syntax.CallExpr, isTested bool) (status int) {
-	if len(call.Args) == 0 {
-		return i.assignVariables(call.Assigns)
+// runScript returns the status of a new bash that runs script.
+func (i *interpreter) runScript(script *Script, arguments []string) int {
+	child := &interpreter{
+		interpretation: i.interpretation, script: script, channels: i.channels, shellLevel: i.shellLevel + 1, arguments: arguments,
+		variables: maps.Clone(i.variables), holdsSubstitution: i.holdsSubstitution,
 	}
-	i.require(len(call.Assigns) == 0)
-	arguments, text, ok := i.expandWords(i.compileWords(call.Args[1:])), "", true
-	switch name := call.Args[0].Lit(); name {
-	case "true", ":":
-	case "set":
-		i.isStrict, ok = true, len(arguments) > 0 && strictOptionsPattern.MatchString(" "+strings.Join(arguments, " ")) &&
-			!slices.ContainsFunc(arguments, func(argument string) bool { return strings.Contains(argument, " ") })
-	case "echo":
-		text, ok = formatEcho(arguments)
-	case "printf":
-		text, ok = formatPrintf(arguments)
-	case "test", "[":
-		if name == "[" && i.require(len(arguments) > 0 && arguments[len(arguments)-1] == "]") {
-			arguments = arguments[:len(arguments)-1]
-		}
-		var isTrue bool
-		if isTrue, ok = evaluateTest(arguments); !isTrue {
-			status, ok = 1, ok && isTested && !i.isStrict
-		}
-	default:
-		ok = false
-	}
-	if output := i.host.GetOutput(); i.require(ok && len(*output)+len(text) <= maxPrintedBytes) {
-		*output = append(*output, text...)
-	}
-	return status
-}
-
-func (i *interpreter) assignVariables(assignments []*syntax.Assign) int {
-	i.substitutionStatus = 0
-	for _, assignment := range assignments {
-		if !i.require(assignment.Name != nil && assignment.Value != nil && assignment.Index == nil && !assignment.Append) {
-			break
-		}
-		i.setVariable(assignment.Name.Value, i.expandText(assignment.Value))
-	}
-	return i.substitutionStatus
-}
-
-func (i *interpreter) setVariable(name, value string) {
-	if i.require(plainNamePattern.MatchString(name) && !slices.Contains(specialNames, name) && !i.host.HasEnvironmentVariable(name)) {
-		i.assigned[name] = value
-	}
-}
-
-// substituteCommand returns what the statements print, without its last newlines.
-func (i *interpreter) substituteCommand(substitution *syntax.CmdSubst) string {
-	i.require(!substitution.Backquotes && !substitution.TempFile && !substitution.ReplyVar && len(substitution.Stmts) > 0)
-	output := i.host.GetOutput()
-	start := len(*output)
-	i.substitutionStatus = i.runSubshell(substitution.Stmts)
-	if i.needsBash || !i.require(bytes.IndexByte((*output)[start:], 0) < 0) {
-		return ""
-	}
-	text := string(bytes.TrimRight((*output)[start:], "\n"))
-	*output = (*output)[:start]
-	return text
+	maps.DeleteFunc(child.variables, func(_ string, value variable) bool { return !value.isExported })
+	return child.runList(script.file.Stmts, false)
 }

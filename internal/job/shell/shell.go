@@ -30,11 +30,10 @@ const (
 type Command struct {
 	bashArguments []string
 	sites         []site
-	// pipeline is nil if the command needs bash.
-	pipeline []stageTemplate
-	// file is nil unless it is exactly the syntax of source, as bash parses it.
-	file   *syntax.File
-	source string
+	// script is nil unless the parser reads the command exactly as bash does.
+	script *Script
+	// pipeline is nil unless the command is one pipeline of programs.
+	pipeline []*syntax.Stmt
 }
 
 // Validate reports why command cannot run: it is empty, too long or not valid bash.
@@ -74,7 +73,8 @@ func Parse(command string) (*Command, error) {
 	}
 	result := &Command{bashArguments: buildBashArguments(script), sites: sites}
 	if parsed.masked == command {
-		result.pipeline, result.file, result.source = compilePipeline(command, parsed.file), parsed.file, command
+		result.script = &Script{command, parsed.file}
+		result.pipeline = findDirectPipeline(result.script)
 	}
 	return result, nil
 }

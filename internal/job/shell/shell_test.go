@@ -30,20 +30,20 @@ func TestExpandPipeline(t *testing.T) {
 	require.NoError(t, err)
 	standard := Channels{{Kind: OpenFile}, {Kind: TaskStdout}, {Kind: TaskStderr}}
 	require.Equal(t, []Stage{
-		{Arguments: []string{"zcat"}, Assignments: []string{"TZ=UTC"}, Channels: Channels{{Kind: InputFile}, adjacentStage, adjacentStage}},
-		{Offset: 41, Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Channels: Channels{adjacentStage, {Kind: NullDevice}, standard[1]}},
-	}, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", JobID: "job"}, standard))
+		{Script: command.script, Arguments: []string{"zcat"}, Assignments: []string{"TZ=UTC"}, Channels: Channels{{Kind: InputFile}, adjacentStage, adjacentStage}},
+		{Script: command.script, Offset: 41, Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Channels: Channels{adjacentStage, {Kind: NullDevice}, standard[1]}},
+	}, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", Environment: map[string]string{JobIDVariable: "job"}}, standard))
 }
 
 func TestComplexCommandsNeedBash(t *testing.T) {
 	for _, text := range []string{
 		"a; b", "a && b", "a &", "! a", "a |& b", "time a", "(a)", "echo a", "a | true", "a=1", "PATH=. a", "$MOBULA_JOB_ID",
-		"a *", "a [b]", "a {b,c}", "a ~", "a $HOME", "a $(b)", "a $'b'", `a "${MOBULA_INPUT_FILE%.gz}"`, "a $MOBULA_INPUT",
+		"a *", "a [b]", "a {b,c}", "a ~", "a $RANDOM", "a $(b)", "a <(b)", `a $'\x41'`, "a $MOBULA_INPUT",
 		"a >file", "a <file", "a 3>/dev/null", "a <<<b", "a <<EOF\nb\nEOF",
 	} {
 		command, err := Parse(text)
 		require.NoError(t, err, text)
-		require.Nil(t, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "two words", JobID: "job"}, Channels{}), text)
+		require.Nil(t, command.ExpandPipeline(Variables{InputFile: "/input/a", Input: "any *", Environment: map[string]string{JobIDVariable: "job"}}, Channels{{}, {}, {}}), text)
 	}
 }
 

@@ -81,7 +81,7 @@ func compileWc(options optionValues, operands []string) Filter {
 	countsLines := options.has('l')
 	return func(call *Call) bool {
 		count := len(call.Input)
-		if countsLines {
+		if call.MaySeek = !countsLines; countsLines {
 			count = bytes.Count(call.Input, []byte{'\n'})
 		}
 		if call.appendCount(count); call.Name != "" {

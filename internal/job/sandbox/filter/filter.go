@@ -23,6 +23,8 @@ type Call struct {
 	Status int
 	// UnreadSize counts the bytes at the end of Input that the program does not need.
 	UnreadSize int
+	// MaySeek is set if the program may leave the offset of a regular file elsewhere than at its end. wc -c of coreutils 9.1 does not move it.
+	MaySeek bool
 }
 
 // Filter reports whether it has completed the call. It is not safe for concurrent use.

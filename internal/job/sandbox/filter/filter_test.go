@@ -2,7 +2,9 @@ package filter
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -88,11 +90,21 @@ func TestFiltersEqualThePrograms(t *testing.T) {
 					continue
 				}
 				command := exec.Command(path, arguments...)
-				if command.Env, command.Stdin = []string{"LC_ALL=C"}, bytes.NewReader(call.Input); call.Name != "" {
+				inputPath := cmp.Or(call.Name, filepath.Join(directory, "stdin"))
+				require.NoError(t, os.WriteFile(inputPath, call.Input, 0o600))
+				file, err := os.Open(inputPath)
+				require.NoError(t, err)
+				switch command.Env, command.Stdin = []string{"LC_ALL=C"}, file; {
+				case call.Name != "":
 					command.Args, command.Stdin = append(command.Args, call.Name), nil
-					require.NoError(t, os.WriteFile(call.Name, call.Input, 0o600))
+				case random.IntN(2) == 0:
+					command.Stdin = bytes.NewReader(call.Input)
 				}
 				expected, _ := command.CombinedOutput()
+				if rest, _ := io.ReadAll(file); command.Stdin == file && call.UnreadSize == 0 && !call.MaySeek {
+					require.Empty(t, rest, "%q on %q", command.Args, call.Input)
+				}
+				require.NoError(t, file.Close())
 				require.Equal(t, string(expected), string(call.Output), "%q on %q", command.Args, call.Input)
 				require.Equal(t, command.ProcessState.ExitCode(), call.Status, "%q on %q", command.Args, call.Input)
 				comparedCount++

@@ -49,7 +49,7 @@ func compileTail(options optionValues, operands []string) Filter {
 	}
 	return func(call *Call) bool {
 		skippedCount := count - 1
-		if !isFromStart {
+		if call.MaySeek = !isFromStart; !isFromStart {
 			skippedCount = bytes.Count(call.Input, []byte{'\n'}) - count
 		}
 		call.Output = append(call.Output, skipLines(call.Input, skippedCount)...)

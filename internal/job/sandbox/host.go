@@ -1,0 +1,180 @@
+package sandbox
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+// maxReadLineBytes bounds a line that the interpreter reads from a file.
+const maxReadLineBytes = 4 << 10
+
+// bashShebangs start a script that bash runs without options.
+var bashShebangs = []string{"#!/bin/bash\n", "#!/usr/bin/bash\n", "#!/usr/bin/env bash\n"}
+
+// interpreterHost implements shell.Host.
+type interpreterHost struct {
+	*execution
+	openFiles []int
+	err       error
+}
+
+// interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
+func (e *execution) interpretCommand(standard shell.Channels) error {
+	plan, host := e.planner.current, &interpreterHost{execution: e}
+	e.isProvisional, e.isInterpreted = true, true
+	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, standard, host) {
+		e.needsRerun = true
+		plan.interpretation.backOff()
+	}
+	closeAll(host.openFiles...)
+	return host.err
+}
+
+func (h *interpreterHost) goesOn() bool {
+	return h.err == nil && !h.needsRerun && h.limitFailure == nil
+}
+
+// isAssetPath reports whether path names an asset, or a file in one. No task can change those.
+func (r *runner) isAssetPath(path string) bool {
+	path = strings.TrimPrefix(strings.TrimPrefix(path, workPath+"/"), "./")
+	name, _, _ := strings.Cut(path, "/")
+	return filepath.Clean(path) == path && slices.Contains(r.workspace.assets, name)
+}
+
+// isFixedProgram reports whether no task can change what name executes. The planner caches what it finds.
+func (r *runner) isFixedProgram(name string) bool {
+	if strings.Contains(name, "/") {
+		return isNodePath(name) || r.isAssetPath(name)
+	}
+	return r.planner.searchesNodeOnly
+}
+
+func (h *interpreterHost) RunPipeline(pipeline []shell.Stage, isStrict bool) (statuses []int, ok bool) {
+	if slices.ContainsFunc(pipeline, func(stage shell.Stage) bool { return !h.isFixedProgram(stage.Arguments[0]) }) {
+		return nil, false
+	}
+	stages := h.planner.planStages(pipeline, h.variables.InputFile)
+	if stages == nil {
+		return nil, false
+	}
+	h.err = h.runStages(stages, isStrict)
+	for _, child := range h.processes {
+		statuses = append(statuses, child.status)
+	}
+	return statuses, h.goesOn()
+}
+
+func (e *execution) runsScript(stage shell.Stage) bool {
+	script, _ := e.FindScript(stage.Arguments)
+	return script != nil
+}
+
+// FindScript accepts an asset that is the operand of bash, or is executed and has one of bashShebangs.
+func (r *runner) FindScript(arguments []string) (*shell.Script, []string) {
+	isOperand := arguments[0] == "bash" && len(arguments) > 1 && !strings.ContainsAny(arguments[1][:min(1, len(arguments[1]))], "-+")
+	if isOperand {
+		arguments = arguments[1:]
+	}
+	path := arguments[0]
+	if !isOperand && !strings.Contains(path, "/") || !r.isAssetPath(path) || !r.planner.searchesNodeOnly {
+		return nil, nil
+	}
+	key := scriptKey{path, isOperand}
+	script, isCached := r.planner.current.scripts[key]
+	if !isCached {
+		text := readHeader(path, shell.MaxCommandBytes)
+		hasShebang := slices.ContainsFunc(bashShebangs, func(line string) bool { return strings.HasPrefix(text, line) })
+		if text != "" && len(text) < shell.MaxCommandBytes && (isOperand || hasShebang) && findProgram(r.planner.searchPath, "bash") == r.planner.bashPath {
+			script = shell.ParseScript(text)
+		}
+		r.planner.current.scripts[key] = script
+	}
+	return script, arguments
+}
+
+// openTaskFile opens a file as the task would. It follows no symbolic link and stays in the
+// task's own directories, since /proc and /dev/fd would show the runner and not the task.
+func (h *interpreterHost) openTaskFile(path string, flags int) (int, error) {
+	if !filepath.IsAbs(path) && path != "" {
+		path = workPath + "/" + path
+	}
+	for _, root := range []string{workPath, temporaryPath, outputPath, inputPath} {
+		relativePath, isBelow := strings.CutPrefix(path, root+"/")
+		if !isBelow || relativePath == "" {
+			continue
+		}
+		if root == inputPath {
+			if h.err = h.inputs.present(h.request); h.err != nil {
+				return -1, h.err
+			}
+		}
+		directory, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return -1, err
+		}
+		defer closeAll(directory)
+		how := unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+		if flags&unix.O_CREAT != 0 {
+			how.Mode, h.hasWrittenFiles = 0o666, true
+		}
+		return unix.Openat2(directory, relativePath, &how)
+	}
+	return -1, unix.EXDEV
+}
+
+func (h *interpreterHost) OpenFile(path string, flags int) (*shell.Channel, bool) {
+	// Without O_NONBLOCK, a FIFO would block the runner.
+	descriptor, err := h.openTaskFile(path, flags|unix.O_NONBLOCK)
+	if err != nil {
+		return nil, false
+	}
+	h.openFiles = append(h.openFiles, descriptor)
+	var stat unix.Stat_t
+	_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, flags)
+	return &shell.Channel{Kind: shell.OpenFile, Descriptor: descriptor}, err == nil && unix.Fstat(descriptor, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG
+}
+
+func (h *interpreterHost) CloseFile(channel *shell.Channel) {
+	closeAll(channel.Descriptor)
+	h.openFiles = slices.DeleteFunc(h.openFiles, func(descriptor int) bool { return descriptor == channel.Descriptor })
+}
+
+func (h *interpreterHost) StatFile(path string) (fs.FileInfo, bool) {
+	descriptor, err := h.openTaskFile(path, unix.O_PATH)
+	if err != nil {
+		return nil, errors.Is(err, unix.ENOENT) && h.goesOn()
+	}
+	file := os.NewFile(uintptr(descriptor), path)
+	defer file.Close()
+	info, err := file.Stat()
+	return info, err == nil
+}
+
+func (h *interpreterHost) ReadLine(channel *shell.Channel) ([]byte, bool) {
+	data := make([]byte, maxReadLineBytes)
+	count, err := unix.Read(channel.Descriptor, data)
+	if err != nil {
+		return nil, false
+	}
+	end := bytes.IndexByte(data[:count], '\n') + 1
+	if end == 0 {
+		return data[:count], count < len(data)
+	}
+	_, err = unix.Seek(channel.Descriptor, int64(end-count), io.SeekCurrent)
+	return data[:end], err == nil
+}
+
+func (h *interpreterHost) Write(channel *shell.Channel, data []byte) bool {
+	h.writeChannel(channel, data)
+	return h.goesOn()
+}
