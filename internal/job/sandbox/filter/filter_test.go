@@ -118,3 +118,17 @@ func TestOutputIsBounded(t *testing.T) {
 	require.False(t, Compile("uniq", []string{"-c"})(&Call{Input: bytes.Repeat([]byte("a\nb\n"), MaxOutputBytes/8)}))
 	require.False(t, Compile("sort", nil)(&Call{Input: bytes.Repeat([]byte("\n"), maxSortedLineCount)}))
 }
+
+func TestFindLiteralEqualsIndex(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	generateText := func(maxSize int) (text []byte) {
+		for range random.IntN(maxSize) {
+			text = append(text, "AA@\xc1"[random.IntN(4)])
+		}
+		return text
+	}
+	for range 20_000 {
+		text, literal := generateText(100), generateText(9)
+		require.Equal(t, bytes.Index(text, literal), findLiteral(text, literal), "%q in %q", literal, text)
+	}
+}

@@ -2,6 +2,8 @@ package filter
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"strings"
 )
 
@@ -48,7 +50,7 @@ func (s *search) run(call *Call) bool {
 	selectedCount := 0
 	for rest := call.Input; len(rest) > 0; {
 		if skipsLines {
-			index := bytes.Index(rest, s.literal)
+			index := findLiteral(rest, s.literal)
 			if index < 0 {
 				break
 			}
@@ -89,5 +91,31 @@ func (s *search) matchesLine(line []byte) bool {
 	case s.isAnchoredAtEnd:
 		return bytes.HasSuffix(line, s.literal)
 	}
-	return bytes.Contains(line, s.literal)
+	return findLiteral(line, s.literal) >= 0
+}
+
+// findLiteral is bytes.Index, which looks for a literal's first byte, and is slow on a small alphabet such as that of DNA.
+// This compares the first two and the last two bytes at eight offsets at once.
+func findLiteral(text, literal []byte) int {
+	// A longer literal could make the comparisons of candidates slow.
+	const ones, wordBytes, maxComparedBytes = 0x0101010101010101, 8, 64
+	offset := 0
+	if last := len(literal) - 2; last >= 2 && len(literal) <= maxComparedBytes {
+		first, second, third, fourth := ones*uint64(literal[0]), ones*uint64(literal[1]), ones*uint64(literal[last]), ones*uint64(literal[last+1])
+		for ; offset+last+1+wordBytes <= len(text); offset += wordBytes {
+			start, end := text[offset:offset+1+wordBytes], text[offset+last:offset+last+1+wordBytes]
+			differences := (binary.LittleEndian.Uint64(start) ^ first) | (binary.LittleEndian.Uint64(start[1:]) ^ second) |
+				(binary.LittleEndian.Uint64(end) ^ third) | (binary.LittleEndian.Uint64(end[1:]) ^ fourth)
+			// The high bit of each zero byte is set, and perhaps that of some others.
+			for candidates := (differences - ones) &^ differences & (ones << 7); candidates != 0; candidates &= candidates - 1 {
+				if index := offset + bits.TrailingZeros64(candidates)/8; bytes.HasPrefix(text[index:], literal) {
+					return index
+				}
+			}
+		}
+	}
+	if index := bytes.Index(text[offset:], literal); index >= 0 {
+		return offset + index
+	}
+	return -1
 }

@@ -8,6 +8,7 @@ import (
 
 const (
 	maxMatchBytes = 258
+	wideBytes     = 16
 	// outputPaddingBytes is what one step of inflateSymbols can write beyond the output's limit.
 	outputPaddingBytes = maxMatchBytes + 16
 
@@ -162,11 +163,12 @@ func (d *Decoder) inflateSymbols() bool {
 		if distance == 0 || source < d.memberStart {
 			return false
 		}
-		// A step stores eight bytes, of which only the first distance are right if the match overlaps itself.
-		for step := min(distance, 8); ; size, source = size+step, source+step {
-			binary.LittleEndian.PutUint64(output[size:size+8], binary.LittleEndian.Uint64(output[source:source+8]))
-			if size+step >= end {
-				break
+		// Most matches fit in one move, which keeps the loop's branch out of their way.
+		*(*[wideBytes]byte)(output[size : size+wideBytes]) = *(*[wideBytes]byte)(output[source : source+wideBytes])
+		if length > min(distance, wideBytes) {
+			// A step stores eight bytes, of which only the first distance are right if the match overlaps itself.
+			for step := min(distance, 8); size < end; size, source = size+step, source+step {
+				binary.LittleEndian.PutUint64(output[size:size+8], binary.LittleEndian.Uint64(output[source:source+8]))
 			}
 		}
 		size = end
