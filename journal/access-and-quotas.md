@@ -39,6 +39,17 @@ object might fit the quota but no slice. Gateways instead poll the shards' count
 writes. Admission is from memory; a refusal first reads the counters again, which is what makes a delete count at once.
 Storage nodes do not poll, since 1,200 of them would ask every shard each second. The scheduler sends the remaining bytes with its requests.
 
+### Intermediate outputs
+
+Ended jobs keep hidden outputs for 7 days, for `--reuse` and `job retry`. They lay in one bucket of no owner, so no usage showed them, and a user at the quota could keep any amount.
+
+| Option, all reasoned | Outcome |
+| --- | --- |
+| Sum the sizes in each job's record | Usage would read every job, and be wrong after a sweep. |
+| A hidden bucket for each user | Built. The shards count by bucket already. Its ID is the user's with the top bit set, so the map needs no row. |
+| Charge them like objects | A shuffle would need its size in free quota, and an old job would block uploads until the user found it. |
+| Evict them, oldest job first, beyond the unused quota | Built. They are a cache: a missing output's task runs again. A running job's stay unlimited. |
+
 ## Task quota
 
 Jobs are spread over schedulers, so a cluster-wide count would need coordination for each task. Hashing a limited user's jobs by user

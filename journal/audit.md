@@ -35,3 +35,7 @@ A gateway that does not answer makes the command fail after it has printed the r
 | p99, ms | 331, 251, 87 | 162, 144, 120 |
 
 The cost is below the spread of the runs. The latencies say nothing: the disk was shared with other work. A file is synced only when it is closed, once in 650,000 records. A lookup over a full log was not timed.
+
+The records no longer hold a size and a checksum, which only [salvage](backup.md#salvage) needed. The benchmark then takes 360 to 440 ns and 14.3 bytes.
+With `bench write --size 4096 --rate 1500 --duration 30s --delete-after 3s` on the four reserved cores, the log was 17 of the 1,867 samples in the four gateways' CPU profiles, 0.9%.
+Twelve of them were the flush, which at this rate compresses only about 100 records at a time; one was the keys of DeleteObjects. A write took 28 bytes of disk, and the 532 calls of DeleteObjects 0.4 MB in all.

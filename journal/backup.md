@@ -50,13 +50,27 @@ with itself as the only voter, and restarts on it. Marks, kept copies and the ju
 
 ## Salvage
 
-The plan was a header in each copy with its bucket and key. It was not built. It changes three stored layouts (segment records, block files and manifests), and must pass through uploads,
-repair, composition and compaction, all on the write path. The audit log already has each write's key, size and CRC-64, and a copy knows the last two, also after a repair has changed its ID.
-So salvage joins the two, at no further cost to a write. What headers would add: names for jobs' outputs, and names that survive the loss of a gateway's disk.
+Salvage makes objects of the copies that the restored records do not reference, and needs their names.
+
+| Option | Outcome |
+| --- | --- |
+| Join copies with the gateways' audit logs by size and checksum | Built first (af055a6 still has it), at no cost to storage nodes. It had no names for jobs' outputs, parts and empty objects, lost all names of a gateway with its disk, and scanned every log once for each 2,048 copies. |
+| A label with each copy | Built. Bucket name, key, version, time, and a part's upload and number, which the store treats as opaque bytes. |
+
+- **A small copy's label lies in its record**, under the header's CRC. Its length takes the 11 spare bits of the size field and of the index entry, so records of version 1 are
+  records without a label, and the index stays at 32 bytes for each copy. Encoding it is 0.27% of a gateway's CPU profile at 1,500 writes a second (5 of 1,867 samples), and it adds about 30 bytes and the names to a record.
+- **A large copy's label is a file of its own.** In the CRC file it would be free, but CopyObject hard-links that file, and an extended attribute is shared in the same way.
+  It is synced together with the directory. Storing 2 MiB took 4.3, 3.6 and 4.5 ms before, and 4.4, 5.1 and 4.8 ms after (150 copies in sequence, alternating, on a disk that other work shared).
+- **Repair takes the label from its source**, in the reply to the first read. Taking it from the record would need the bucket's name and the key at five call sites, one of which has only a staged write.
+- The crash test found that a repeated write of a large copy could replace a labelled copy with one whose label was not synced yet. Recovery now moves the older label over.
+
+The first version skipped a copy if the restored record had its checksum. That was wrong for an object whose two copies had both moved since the backup: the record
+named deleted copies, salvage skipped the only real ones, and `gc --delete-kept` would have removed them. A copy is now skipped only if a node confirms one that the record names.
 
 Salvage copies bytes instead of linking the kept copies, because the restored shard has already decided, or will decide, that their write IDs can never be referenced.
-All objects go to one bucket that the operator names: the original bucket may be gone, or its name may now belong to another user.
+All objects go to one bucket of an administrator. A prefix in each original bucket would be easier for owners, but a restore undoes revocations, so
+revoked readers would see the newer objects, and jobs over a whole bucket would take them as inputs.
 
 ## Not covered
 
-A backup does not retain bytes. A copy that was deleted or moved after it is not where its record says, and fsck reports it. The time of a backup and restore of a full shard was not measured.
+A backup does not retain bytes. A copy that was deleted after it is gone, and fsck reports its record.

@@ -66,3 +66,6 @@ others brought that to 312. The parts' checksums are capped at 4 KiB, because th
 Five tests need a lifecycle day of 10 s. In a temporary build with that day and a pass each second, three passed.
 One allows 20 s, which rounding up to the next day can use entirely; it passed with 24 s. The last saw its marker expire,
 and then failed on the missing `x-amz-delete-marker: false`. That build is the only test of the background schedule.
+
+Later, that header, 400 for a part number beyond the last, and a plain `Prefix` in ListObjects fixed five tests, and dropping `-N` from GetObjectAttributes, for minio-go, broke three: 314 pass.
+With a day of 5 s all five lifecycle tests pass. boto3 does not decode the prefix of ListObjects and other clients do, so it is encoded only if it has `%`, `+` or a character that XML lacks.

@@ -45,6 +45,7 @@ func TestDemoRunsFromThePackage(t *testing.T) {
 	runIn(t, directory, "tar", "-xf", "dist/mobula-1.2.3-linux-"+runtime.GOARCH+".tar.gz", "--strip-components=1")
 	runIn(t, directory, "cmp", "mobula", "root/usr/bin/mobula")
 	require.FileExists(t, filepath.Join(directory, "root/lib/systemd/system/mobula@.service"))
+	require.FileExists(t, filepath.Join(directory, "root/lib/systemd/system/mobula-tasks.service"))
 	require.FileExists(t, filepath.Join(directory, "root/usr/share/mobula/apparmor"))
 	require.FileExists(t, filepath.Join(directory, "root/usr/share/doc/mobula/docs/operations.md"))
 	require.Contains(t, runIn(t, directory, "root/usr/bin/mobula", "version"), "mobula 1.2.3 ")

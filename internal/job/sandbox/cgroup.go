@@ -17,6 +17,10 @@ import (
 const (
 	cgroupMountPoint = "/sys/fs/cgroup"
 	cgroupTreePrefix = "mobula-tasks-"
+	// sharedCgroupName is the unit of packaging/mobula-tasks.service, beside the nodes' units.
+	sharedCgroupName = "mobula-tasks.service"
+	// leafCgroupName receives the processes of a cgroup v2 that is to give controllers to its children.
+	leafCgroupName = "mobula-node"
 
 	cpuPeriodMicroseconds = 100_000
 	// The kernel's bounds on a CPU quota.
@@ -45,7 +49,7 @@ type cgroupSetting struct {
 	isOptional bool
 }
 
-// newCgroupTree creates a tree under the node's own cgroup.
+// newCgroupTree creates a tree under the machine's shared cgroup for tasks, or else under the node's own.
 func newCgroupTree() (*cgroupTree, error) {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(cgroupMountPoint, &stat); err != nil {
@@ -116,15 +120,23 @@ func findOwnCgroup(membership, controller string) string {
 }
 
 // findDelegatedParent returns a cgroup v2 directory whose children have the controllers. Only a
-// cgroup without processes can give them, so a node that is alone in its own moves to a leaf.
+// cgroup without processes can give them, so its only process moves to a leaf.
 func findDelegatedParent(own string) (string, error) {
-	const leafName = "mobula-node"
-	if filepath.Base(own) == leafName {
+	if filepath.Base(own) == leafCgroupName {
 		own = filepath.Dir(own)
 	}
+	// Weights count only among siblings, so only tasks in the shared cgroup yield to the other nodes of the machine.
+	// To move a process there, the node must be allowed to write to cgroup.procs of the common ancestor.
+	shared := filepath.Join(own, "..", sharedCgroupName)
+	isShared := unix.Access(shared, unix.W_OK) == nil && unix.Access(filepath.Join(own, "..", "cgroup.procs"), unix.W_OK) == nil
+	if isShared {
+		own = shared
+	}
 	members, _ := os.ReadFile(filepath.Join(own, "cgroup.procs"))
-	if strings.TrimSpace(string(members)) == strconv.Itoa(os.Getpid()) && os.MkdirAll(filepath.Join(own, leafName), 0o755) == nil {
-		_ = writeCgroupFile(filepath.Join(own, leafName), "cgroup.procs", os.Getpid())
+	if process := strings.TrimSpace(string(members)); process == strconv.Itoa(os.Getpid()) || isShared && process != "" {
+		if leaf := filepath.Join(own, leafCgroupName); os.MkdirAll(leaf, 0o755) == nil {
+			_ = writeCgroupFile(leaf, "cgroup.procs", process) // enableControllers reports a process that has stayed.
+		}
 	}
 	if err := enableControllers(own); err != nil {
 		return "", fmt.Errorf("%w (run the node alone in a delegated cgroup, as with systemd's Delegate=yes)", err)
