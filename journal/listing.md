@@ -43,3 +43,10 @@ It was `encoding/xml` in the Go client: 8.7 ms against 0.5 ms for one pass over 
 machine). The page now takes 3.8 to 4.3 ms, and 1,000 common prefixes 6.5 to 6.7 ms instead of 9.0 to 11.6 ms. Other clients
 still pay for their own parsers. Over 16 shards and a million keys the two take 4.7 and 15.8 ms (one run); the second
 is the 16,000 seeks and two rounds above, and remains.
+
+## On real machines
+
+Six four-core servers answer in 16 ms, against a target of 13. Two hops within a site take 5 to 6 ms there, and the 220 KB of XML and about 100 KB of rows take
+about 2.5 ms at the links' rate (computed). The rest is CPU. A third of the servers' CPU decoded the copies and attributes of 1,536 rows, which the listing then dropped.
+Skipping those fields took `BenchmarkReads` from 1.52 to 1.67 ms to 1.17 to 1.31 ms, and from 22,800 to 9,000 allocations (four quiet cores, three runs each).
+That is too little to reach the target, and it has not been timed on those servers.

@@ -70,7 +70,7 @@ type ListOptions struct {
 	Limit                         int
 }
 
-// Listing is one page, merged over all shards. Objects have no copies and no attributes.
+// Listing is one page, merged over all shards. Objects have no attributes, and their blobs only a size and a checksum.
 type Listing struct {
 	Objects        []*metadatapb.Object
 	CommonPrefixes []string

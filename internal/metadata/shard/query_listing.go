@@ -40,11 +40,11 @@ func (q *queryRun) listObjects(request *metadatapb.ListObjects) {
 				valid = iterator.SeekGE(computePrefixEnd(commonPrefix))
 				continue
 			}
-			object := decodeRow[metadatapb.Object](&q.rowReader, key, q.getIteratorValue(iterator))
-			if q.err != nil {
+			object, err := metadatapb.DecodeListedObject(q.getIteratorValue(iterator))
+			if q.recordDecodeError(key, err); q.err != nil {
 				return
 			}
-			object.Blob.Copies, object.Blob.Data, object.Attributes, object.PartRuns = nil, nil, nil, nil
+			object.Key = string(key[numberKeySize:])
 			q.answer.Objects = append(q.answer.Objects, object)
 			q.countRow(len(key))
 			valid = iterator.Next()
