@@ -136,12 +136,14 @@ func (l *eventLoop) run() {
 		if l.isWriting {
 			l.submitWrites()
 		}
-		l.sendPackets(cause == triggerTick)
 		l.endIteration(l.pendingWriteCount > 0)
+		l.host.config.Transport.SendTogether(func() {
+			l.sendPackets(cause == triggerTick)
+			l.finishReplicas()
+		})
 	}
 }
 
-// advanceReplicas answers the proposals of all replicas together, so that the replies to one node share a packet.
 func (l *eventLoop) advanceReplicas() {
 	if l.isSending {
 		for _, r := range l.awaitingSend {
@@ -155,6 +157,10 @@ func (l *eventLoop) advanceReplicas() {
 	for _, r := range l.active {
 		r.advance()
 	}
+}
+
+// finishReplicas answers the proposals of all replicas together, so that the replies to one node share a packet.
+func (l *eventLoop) finishReplicas() {
 	for _, r := range l.active {
 		r.completeProposals()
 		r.isActive = false

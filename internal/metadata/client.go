@@ -74,7 +74,7 @@ type shardClient struct {
 // NewClient returns a client with a new incarnation. It does no I/O.
 func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 	c := &Client{
-		member: member, transport: member.GetTransport(), router: member.GetRouter(), logger: logger,
+		pacer: pacer{transport: member.GetTransport()}, member: member, transport: member.GetTransport(), router: member.GetRouter(), logger: logger,
 		shards: make([]shardClient, member.GetMap().GetShardCount()), wakeReporter: make(chan struct{}, 1),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

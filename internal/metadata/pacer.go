@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
@@ -20,6 +21,8 @@ type preparation func() (sends []func())
 
 // pacer makes a busy client's commands to all shards leave together, so that they share packets. See journal/metadata-write-cost.md.
 type pacer struct {
+	transport *rpc.Transport
+
 	mutex     sync.Mutex
 	windowEnd time.Time
 	// itemCounts has the current window and then the two before it.
@@ -65,7 +68,7 @@ func (c *Client) RunAtTick(task func()) {
 	c.pacer.schedule(true, func() []func() { return []func(){task} })
 }
 
-// runTick builds all requests before it queues any, so a connection's writer wakes up to find all of its own.
+// runTick builds all requests before it queues any, so that other senders' frames are held back only briefly.
 func (p *pacer) runTick() {
 	p.mutex.Lock()
 	scheduled := p.scheduled
@@ -75,7 +78,9 @@ func (p *pacer) runTick() {
 	for _, prepare := range scheduled {
 		sends = append(sends, prepare()...)
 	}
-	for _, send := range sends {
-		send()
-	}
+	p.transport.SendTogether(func() {
+		for _, send := range sends {
+			send()
+		}
+	})
 }

@@ -86,6 +86,15 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	return total, c.describeError("write", pollErr, errno)
 }
 
+// TryWrite writes as much of buffer as the socket takes at once. After an error that is nothing, and the next Write reports it.
+func (c *connection) TryWrite(buffer []byte) (count int) {
+	_ = c.raw.Write(func(descriptor uintptr) bool {
+		count, _ = transferBytes(syscall.SYS_WRITE, descriptor, buffer)
+		return true
+	})
+	return count
+}
+
 // describeError returns the error that net.TCPConn would, since net/http inspects it.
 func (c *connection) describeError(operation string, pollErr error, errno syscall.Errno) error {
 	var cause error

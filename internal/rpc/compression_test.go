@@ -19,7 +19,7 @@ func TestOnlyLargeRepetitiveMessagesOfMarkedTypesAreCompressed(t *testing.T) {
 	random := make([]byte, 100_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
 	repeat := func(size int) errorText { return errorText(strings.Repeat("a", size)) }
-	queue := newSendQueue()
+	queue := new(Transport).newSendQueue()
 	var expected []string
 	for index, test := range []struct {
 		text                   errorText

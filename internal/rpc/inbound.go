@@ -80,7 +80,7 @@ func (t *Transport) serveStream(stream *stream, from NodeID) {
 	ctx, cancel := context.WithCancel(context.WithValue(t.ctx, controlPlaneKey{}, stream.isControlPlane()))
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
-	connection := &inboundConnection{ctx: ctx, from: from, queue: newSendQueue(), simulated: stream.simulated}
+	connection := &inboundConnection{ctx: ctx, from: from, queue: t.newSendQueue(), simulated: stream.simulated}
 	go func() {
 		_ = connection.queue.writeFrames(ctx, stream) // The caller sees the failure as a closed connection.
 		cancel()

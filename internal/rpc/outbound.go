@@ -38,7 +38,7 @@ type outboundConnection struct {
 }
 
 func newOutboundConnection(peer *peerState, class Class, slot *atomic.Pointer[outboundConnection]) *outboundConnection {
-	c := &outboundConnection{peer: peer, class: class, slot: slot, queue: newSendQueue(), calls: map[uint64]completion{}}
+	c := &outboundConnection{peer: peer, class: class, slot: slot, queue: peer.transport.newSendQueue(), calls: map[uint64]completion{}}
 	c.ctx, c.cancel = context.WithCancelCause(peer.transport.ctx)
 	return c
 }

@@ -50,9 +50,18 @@ type sendQueue struct {
 	byteCount int
 	// wake announces the first frame.
 	wake chan struct{}
+	cork *cork
+
+	// writeMutex is held for each write to stream, which is nil until writeFrames starts.
+	writeMutex sync.Mutex
+	stream     *stream
+	// unwritten is the end of the TLS records of a tryFlush. It precedes buffers.
+	unwritten []byte
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
+func (t *Transport) newSendQueue() *sendQueue {
+	return &sendQueue{wake: make(chan struct{}, 1), cork: &t.cork}
+}
 
 // enqueueFrame encodes a frame without blocking on the network. Pings, pongs and
 // errors are exempt from the bound: each answers something that the peer sent.
@@ -84,7 +93,7 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 	} else if err := q.appendSmallFrame(size, header, payload); err != nil {
 		return err
 	}
-	if q.byteCount == 0 {
+	if q.byteCount == 0 && !q.cork.holdQueue(q) {
 		wait.Notify(q.wake)
 	}
 	q.byteCount += size
@@ -118,6 +127,9 @@ func (q *sendQueue) appendSmallFrame(size int, header frameHeader, payload encod
 
 // writeFrames moves queued frames to stream until ctx ends or a write fails.
 func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
+	q.writeMutex.Lock()
+	q.stream = stream
+	q.writeMutex.Unlock()
 	var buffers [][]byte
 	for {
 		select {
@@ -125,16 +137,33 @@ func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
 			return context.Cause(ctx)
 		case <-q.wake:
 		}
-		socketWriteCount.Add(1)
-		q.mutex.Lock()
-		buffers, q.buffers, q.byteCount = q.buffers, buffers[:0], 0
-		q.mutex.Unlock()
-		for index, buffer := range buffers {
-			if err := stream.writeBuffer(buffer); err != nil {
-				return err
-			}
-			releaseBuffer(buffer)
-			buffers[index] = nil
+		var err error
+		if buffers, err = q.flush(buffers); err != nil {
+			return err
 		}
 	}
+}
+
+// flush writes all that is queued. It reuses previous, the result of the preceding call.
+func (q *sendQueue) flush(previous [][]byte) (buffers [][]byte, err error) {
+	q.writeMutex.Lock()
+	defer q.writeMutex.Unlock()
+	if q.unwritten != nil {
+		if _, err := q.stream.socket.Conn.Write(q.unwritten); err != nil {
+			return nil, err
+		}
+		q.unwritten = nil
+	}
+	socketWriteCount.Add(1)
+	q.mutex.Lock()
+	buffers, q.buffers, q.byteCount = q.buffers, previous[:0], 0
+	q.mutex.Unlock()
+	for index, buffer := range buffers {
+		if err := q.stream.writeBuffer(buffer); err != nil {
+			return nil, err
+		}
+		releaseBuffer(buffer)
+		buffers[index] = nil
+	}
+	return buffers, nil
 }

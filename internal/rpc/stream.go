@@ -126,12 +126,17 @@ func (s *stream) writeBuffer(buffer []byte) error {
 		_, err := s.plaintext.Write(buffer)
 		return err
 	}
-	s.socket.swapRecords(allocateBuffer(len(buffer) + len(buffer)/256 + 64)[:0]) // 22 bytes of overhead for each record
-	_, err := s.plaintext.Write(buffer)
-	records := s.socket.swapRecords(nil)
+	records, err := s.encryptBuffer(buffer)
 	if err == nil {
 		_, err = s.socket.Conn.Write(records)
 	}
 	releaseBuffer(records)
 	return err
+}
+
+// encryptBuffer returns the TLS records of buffer, which must be the next bytes that are written to the socket.
+func (s *stream) encryptBuffer(buffer []byte) (records []byte, err error) {
+	s.socket.swapRecords(allocateBuffer(len(buffer) + len(buffer)/256 + 64)[:0]) // 22 bytes of overhead for each record
+	_, err = s.plaintext.Write(buffer)
+	return s.socket.swapRecords(nil), err
 }

@@ -90,6 +90,8 @@ type Transport struct {
 	refusalWarnings rate.Sometimes
 	history         atomic.Pointer[historyPeriod]
 
+	cork cork
+
 	work            chan func()
 	idleWorkerCount atomic.Int32
 }
