@@ -27,6 +27,7 @@ func TestRemovalOfTheLastHolderNeedsConsent(t *testing.T) {
 			content, err := os.ReadFile(paths[0])
 			require.NoError(f.t, err)
 			content[len(content)/2] ^= 1
+			require.NoError(f.t, os.Chmod(paths[0], 0o600))
 			return os.WriteFile(paths[0], content, 0o600)
 		},
 	} {
