@@ -10,7 +10,7 @@ package consensus
 // follower changes its epoch for the leader whenever it learns of a restart, and a leader that
 // echoes the new epoch has learned of that restart from the same envelope.
 //
-// test/model/leases.pml and notice.pml model this file.
+// test/model/notice.pml models this file, and combined.pml models it with lease.go.
 
 import (
 	"bytes"

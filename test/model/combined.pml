@@ -3,8 +3,8 @@
  *
  * Five voters: 0 and 1 in the leader's site, 2 and 3 in the other, and the witness 4. The leader of term 1 appends one
  * entry at some time. Before and after, it may grant a lease to 2 or 3 or both, as when the holder changes, and send
- * a notice to 2. Replicas without the entry may vote in term 2 for a candidate without it. Any one replica may restart with
- * an empty disk. Messages are delayed or lost at will. leases.pml checks the timers; here a grant simply outlasts its lease.
+ * a notice to 2, which may forward it to 3. Replicas without the entry may vote in term 2 for a candidate without it. Any one replica may
+ * restart with an empty disk, or with -DINTACT_RESTART with its own. Messages are delayed or lost at will. leases.pml checks the timers; here a grant simply outlasts its lease.
  *
  * Invariants: every lease holder has a confirmed entry, and no later leader lacks it.
  * Each BUG_ macro removes one safeguard, and must violate one.
@@ -58,7 +58,9 @@ inline act(node) {
 		early_votes = early_votes | BIT(node) & ~knows_restart
 	:: restarted == NOBODY ->
 		restarted = node; knows_restart = BIT(node);
+#ifndef INTACT_RESTART
 		has_entry = has_entry & ~BIT(node); in_second_term = in_second_term & ~BIT(node);
+#endif
 		acknowledgements = acknowledgements & ~BIT(node); votes = votes & ~BIT(node);
 #ifndef BUG_GRANT_OUTLIVES_RESTART
 		drop_grant(node);
@@ -105,6 +107,13 @@ inline handle_lease(node) {
 #define IS_CURRENT_EPOCH (notice_echoes_restart == HAS(knows_restart, FOLLOWER))
 #endif
 
+/* The notice waits for every holder but its own target, so that target forwards it only once it has committed. */
+#ifdef BUG_NOTICE_FORWARDED_ON_RECEIPT
+#define MAY_FORWARD (has_notice && IS_CURRENT_EPOCH)
+#else
+#define MAY_FORWARD confirmed
+#endif
+
 active proctype cluster() {
 	byte counted;
 	do
@@ -128,6 +137,7 @@ active proctype cluster() {
 			:: skip
 			fi
 		:: has_notice && IS_CURRENT_EPOCH && IS_IN_FIRST_TERM(FOLLOWER) && HAS(acknowledgements, FOLLOWER) -> confirmed = true
+		:: MAY_FORWARD && IS_IN_FIRST_TERM(STANDBY) && HAS(acknowledgements, STANDBY) -> confirmed = true
 		:: !entry_lost -> choose_responses(votes, early_votes, true); entry_lost = COUNT(counted) >= 3
 		fi;
 		counted = 0;
