@@ -11,10 +11,12 @@ import (
 
 const (
 	// Outside a burst, a paced client waits on average idleInterval plus idleSlowdown times its own interval.
-	idleInterval = 1500 * time.Millisecond
-	idleSlowdown = 16
+	idleInterval = 2500 * time.Millisecond
+	idleSlowdown = 32
 	// pacedLargeWriteInterval replaces largeWriteInterval.
 	pacedLargeWriteInterval = 8 * time.Second
+	// pacedWritesPerDirectory replaces writesPerDirectory, and so shortens the listings and the jobs.
+	pacedWritesPerDirectory = 80
 	// pacedProbeKeyCount replaces probeKeyCount.
 	pacedProbeKeyCount = 3
 )
@@ -24,7 +26,7 @@ type BurstScope time.Duration
 
 // The scopes.
 const (
-	RequestClients = BurstScope(150 * time.Millisecond)
+	RequestClients = BurstScope(80 * time.Millisecond)
 	JobClients     = BurstScope(jobInterval)
 	AllClients     = BurstScope(pacedLargeWriteInterval)
 )

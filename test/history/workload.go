@@ -62,14 +62,15 @@ type Workload struct {
 }
 
 type group struct {
-	number     int
-	writeCount atomic.Int64
+	number             int
+	writesPerDirectory int64
+	writeCount         atomic.Int64
 	// lastSeen maps a key to the last value that a client saw in it.
 	lastSeen sync.Map
 }
 
 func (g *group) getDirectory() string {
-	return fmt.Sprintf("%s%d/%d/", dataPrefix, g.number, g.writeCount.Load()/writesPerDirectory)
+	return fmt.Sprintf("%s%d/%d/", dataPrefix, g.number, g.writeCount.Load()/g.writesPerDirectory)
 }
 
 func (g *group) chooseKey(random *rand.Rand) string {
@@ -95,7 +96,7 @@ func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Wo
 	w := &Workload{recorder: r, config: config, ctx: ctx, pacer: pacer{burstStarted: make(chan struct{})}}
 	w.stopping, w.stop = context.WithCancel(ctx)
 	for number := range config.GroupCount {
-		w.groups = append(w.groups, &group{number: number})
+		w.groups = append(w.groups, &group{number: number, writesPerDirectory: choosePaced[int64](w, writesPerDirectory, pacedWritesPerDirectory)})
 	}
 	for _, g := range w.groups {
 		for pair := range clientPairsPerGroup {
