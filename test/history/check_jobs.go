@@ -149,12 +149,12 @@ func checkOutputs(job *Job, digests map[string]string) error {
 		}
 		lines := linesByInput[result.Input]
 		slices.SortFunc(lines, func(a, b mapLine) int { return a.number - b.number })
-		isOneAttempt := len(lines) == linesPerInput
+		isOneAttempt := len(lines) > 0 && len(lines) == CountMapLines(lines[0].nonce)
 		for index, line := range lines {
 			isOneAttempt = isOneAttempt && line.number == index && line.nonce == lines[0].nonce
 		}
 		if !isOneAttempt {
-			return fmt.Errorf("the outputs have these lines for %s, expected %d of one attempt: %v", result.Input, linesPerInput, lines)
+			return fmt.Errorf("the outputs have these lines for %s, expected all of one attempt: %v", result.Input, lines)
 		}
 		if committed, isKept := job.Outputs[result.Output]; isKept && !strings.Contains(committed, lines[0].nonce) {
 			return fmt.Errorf("the reduce read attempt %s of %s, but the committed output is %q", lines[0].nonce, result.Input, committed)

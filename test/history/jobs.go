@@ -14,8 +14,12 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// OutputPrefix precedes the keys of all outputs and files.
-const OutputPrefix = "outputs/"
+const (
+	// OutputPrefix precedes the keys of all outputs and files.
+	OutputPrefix = "outputs/"
+	// ShortNoncePrefix starts the nonce of a simulated attempt whose output is short enough to lie in its record.
+	ShortNoncePrefix = "short-"
+)
 
 const (
 	jobInterval      = time.Second
@@ -36,6 +40,14 @@ var jobShapes = [][]api.Phase{
 	{{Type: api.Map, Command: mapCommand}},
 	{{Type: api.Map, Command: mapCommand}, {Type: api.Reduce, Command: reduceCommand, ReducerCount: 1}},
 	{{Type: api.Map, Command: mapCommand}, {Type: api.Reduce, Command: reduceCommand, ReducerCount: 3}},
+}
+
+// CountMapLines returns the number of lines that the map attempt with nonce prints.
+func CountMapLines(nonce string) int {
+	if strings.HasPrefix(nonce, ShortNoncePrefix) {
+		return 2
+	}
+	return linesPerInput
 }
 
 // runJob runs one job over keys that are being written, and reports whether it was accepted.

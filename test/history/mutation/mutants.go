@@ -73,7 +73,7 @@ var Mutants = []Mutant{
 		// A lease holder answers while an entry for the key is in flight.
 		Name:   "no-conflict-wait",
 		Edits:  []Edit{{"internal/consensus/lease_read.go", "if len(spans) == 0 {", "if len(spans) >= 0 {"}},
-		Checks: lostWriteChecks, Faults: []string{"kill-scheduler"},
+		Checks: lostWriteChecks, Faults: []string{"kill-scheduler"}, EventFaults: []string{"at-finalization", "at-retry"},
 	},
 	{
 		// A Raft majority confirms a write.
@@ -103,7 +103,7 @@ var Mutants = []Mutant{
 			{"internal/metadata/shard/results.go", "if !w.consumeSequence(result.Blob.Id, result.Node, result.Progress) {", "if false {"},
 			{"internal/job/agent/attempt.go", "outcome.IsRetained = t.output.writer != nil ||", "defer t.output.close()\noutcome.IsRetained = t.output.writer != nil ||"},
 		},
-		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"kill-scheduler"},
+		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"kill-scheduler"}, EventFaults: []string{"unconfirmed-batch", "late-batch"},
 	},
 	{
 		// A successor does not publish the files of its predecessor's results.
@@ -151,19 +151,19 @@ var Mutants = []Mutant{
 		// A batch that is resent under a new ticket commits its results again.
 		Name:   "no-result-bitmap",
 		Edits:  []Edit{{"internal/metadata/shard/results.go", "if w.committed.contains(result.Ordinal) {", "if false {"}},
-		Checks: exactlyOnceChecks, EventFaults: []string{"at-result-batch", "batch-under-hold"},
+		Checks: exactlyOnceChecks, EventFaults: []string{"unconfirmed-batch"},
 	},
 	{
 		// The shards take the batches of a scheduler that has a successor.
 		Name:   "no-epoch-check",
 		Edits:  []Edit{{"internal/metadata/shard/results.go", "if batch.Epoch < state.Epoch {", "if false {"}},
-		Checks: exactlyOnceChecks, EventFaults: []string{"late-batch"},
+		Checks: exactlyOnceChecks, EventFaults: []string{"late-file-batch"},
 	},
 	{
 		// A successor scans the results without having fenced its predecessor.
 		Name:   "no-predecessor-fence",
 		Edits:  []Edit{{"internal/job/scheduler/stages.go", "if r.initial.Epoch == 1 {", "if true {"}},
-		Checks: exactlyOnceChecks, EventFaults: []string{"late-batch"},
+		Checks: exactlyOnceChecks, EventFaults: []string{"late-file-batch"},
 	},
 	{
 		// Files become visible before their task's result has been committed.
@@ -171,7 +171,7 @@ var Mutants = []Mutant{
 		Edits: []Edit{
 			{"internal/job/scheduler/files.go", "failure, err := publications[index].Reserve(r.ctx)", "failure, err := publications[index].Reserve(r.ctx)\nif failure == nil && err == nil {\nerr = publications[index].Publish(r.ctx)\n}"},
 		},
-		Checks: exactlyOnceChecks, EventFaults: []string{"late-publication", "at-publication"},
+		Checks: exactlyOnceChecks, EventFaults: []string{"late-file-batch", "late-publication"},
 	},
 	{
 		// A task's other attempts go on after its first result, and each result counts.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/test/history"
 )
 
 // simulateTask prints what the commands of package history print. The length of a map's
@@ -31,7 +32,10 @@ func simulateTask(ctx context.Context, command, inputURL string, stdin io.Reader
 	}
 	var output []byte
 	nonce := fmt.Sprintf("%0*x", 1<<rand.N(10), rand.Uint32())
-	for line := range 6 {
+	if rand.N(2) == 0 {
+		nonce = fmt.Sprintf("%s%x", history.ShortNoncePrefix, rand.Uint64())
+	}
+	for line := range history.CountMapLines(nonce) {
 		output = fmt.Appendf(output, "p%d\t%s %x %s %d\n", rand.N(32), inputURL, md5.Sum(input), nonce, line)
 	}
 	if name := strings.TrimPrefix(inputURL, "s3://"); strings.Contains(command, "getline nonce") {

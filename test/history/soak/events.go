@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -50,6 +50,7 @@ type event struct {
 
 var (
 	resultBatch = event{matchMutation(func(m *metadatapb.Mutation) bool { return len(m.GetCommitBatch().GetResults()) > 0 }), history.JobClients}
+	fileBatch   = event{matchMutation(hasFiles), history.JobClients}
 	jobFence    = event{matchMutation(func(m *metadatapb.Mutation) bool {
 		return m.GetCommitBatch() != nil && len(m.GetCommitBatch().Results) == 0
 	}), history.RequestClients}
@@ -58,6 +59,7 @@ var (
 
 	events = map[string]event{
 		"result-batch": resultBatch,
+		"file-batch":   fileBatch,
 		"publication":  publication,
 		"hold-end":     holdEnd,
 		"hold-begin":   {matchMutation(func(m *metadatapb.Mutation) bool { return m.GetBeginHold() != nil }), history.JobClients},
@@ -76,10 +78,12 @@ var (
 
 func buildEventFaults() map[string]func(*run) error {
 	built := map[string]func(*run) error{
-		"late-batch":       func(r *run) error { return r.deliverAfterTakeover(resultBatch) },
-		"late-publication": func(r *run) error { return r.deliverAfterTakeover(publication) },
-		"at-snapshot":      (*run).interruptSnapshot,
-		"batch-under-hold": (*run).deliverBatchUnderHold,
+		"late-batch":        func(r *run) error { return r.deliverAfterTakeover(resultBatch) },
+		"late-file-batch":   func(r *run) error { return r.deliverAfterTakeover(fileBatch) },
+		"unconfirmed-batch": (*run).withholdConfirmation,
+		"late-publication":  func(r *run) error { return r.deliverAfterTakeover(publication) },
+		"at-snapshot":       (*run).interruptSnapshot,
+		"batch-under-hold":  (*run).deliverBatchUnderHold,
 	}
 	for name, e := range events {
 		built["at-"+name] = func(r *run) error { return r.interruptAt(r.interceptEvent(e)) }
@@ -107,6 +111,18 @@ func matchMutation(isMatch func(*metadatapb.Mutation) bool) func(any) bool {
 			return mutation.UnmarshalVTUnsafe(encoded) == nil && isMatch(&mutation)
 		})
 	}
+}
+
+// hasFiles reports whether mutation is a batch with a result that has named files.
+func hasFiles(mutation *metadatapb.Mutation) bool {
+	return slices.ContainsFunc(mutation.GetCommitBatch().GetResults(), func(encoded []byte) bool {
+		var result metadatapb.NewResult
+		if result.UnmarshalVTUnsafe(encoded) != nil {
+			return false
+		}
+		decoded, err := job.DecodeResult(&metadatapb.TaskResult{Body: result.Body})
+		return err == nil && len(decoded.Files) > 0
+	})
 }
 
 // interceptEvent starts the clients that cause e. It returns nil if no request of e comes.
@@ -167,7 +183,7 @@ func (r *run) interruptAt(request *InterceptedRequest) error {
 	order := r.random.IntN(5)
 	if order < 3 {
 		request.Release()
-		wait.Pause(r.ctx, time.Duration(r.random.Int64N(int64(maxStepDuration))))
+		r.pauseWithinStep()
 	}
 	err := interrupt(targets...)
 	if order == 3 {
@@ -188,59 +204,6 @@ func (r *run) cutFromOtherSites(endpoint, site string) error {
 	return r.cluster.Partition(r.ctx, links...)
 }
 
-// deliverAfterTakeover stops a scheduler with a request in flight, and delivers that around its successor's fence and first results.
-func (r *run) deliverAfterTakeover(e event) error {
-	request := r.interceptEvent(e)
-	if request == nil {
-		return nil
-	}
-	r.noteTargets(request.Sender)
-	// A paused node keeps its connection, so the handler's context does not end.
-	err := r.cluster.Pause(request.Sender)
-	if fence := r.interceptRequest(jobFence.isMatch); fence != nil {
-		if r.random.IntN(4) == 0 {
-			request.Release()
-			wait.Pause(r.ctx, time.Duration(r.random.Int64N(int64(maxStepDuration))))
-		}
-		fence.Release()
-	}
-	wait.Pause(r.ctx, time.Duration(r.random.Int64N(int64(4*maxStepDuration))))
-	request.Release()
-	r.sleepBetween(10*time.Millisecond, time.Second)
-	return errors.Join(err, r.cluster.Resume(request.Sender))
-}
-
-// deliverBatchUnderHold delivers a batch while a submission holds its outputs' prefix, and interrupts the batch's sender or that submission.
-func (r *run) deliverBatchUnderHold() error {
-	batch := r.interceptEvent(resultBatch)
-	if batch == nil {
-		return nil
-	}
-	snapshotID := ""
-	r.workload.StartOutputHold()
-	end := r.interceptRequest(func(request any) bool {
-		return getProposal(request).GetShard() == getProposal(batch.Request).Shard && matchMutation(func(m *metadatapb.Mutation) bool {
-			if begin := m.GetBeginHold(); len(begin.GetSelectors()) > 0 && begin.Selectors[0].Prefix == history.OutputPrefix {
-				snapshotID = begin.SnapshotId
-			}
-			return snapshotID != "" && m.GetEndHold().GetSnapshotId() == snapshotID
-		})(request)
-	})
-	batch.Release()
-	if end == nil {
-		return nil
-	}
-	defer end.Release()
-	wait.Pause(r.ctx, maxStepDuration)
-	return r.interruptAt(chooseItem(r, []*InterceptedRequest{batch, end}))
-}
-
-// interruptSnapshot interrupts the transfer of a snapshot to a metadata node that has lost its disk.
-func (r *run) interruptSnapshot() error {
-	node := r.chooseNode("metadata")
-	r.noteTargets(node.Name)
-	if err := errors.Join(r.killNodes(node.Name), r.emptyDisk(node.DataDirectory), r.restoreNodes(node.Name)); err != nil {
-		return err
-	}
-	return r.interruptAt(r.interceptRequest(matchType[*consensuspb.SnapshotRequest]))
+func (r *run) pauseWithinStep() {
+	wait.Pause(r.ctx, time.Duration(r.random.Int64N(int64(maxStepDuration))))
 }
