@@ -14,10 +14,12 @@ import (
 // recoveryRefreshTimeout bounds an administrator's wait for a recent map.
 const recoveryRefreshTimeout = time.Second
 
+const restoreChunkPattern = "POST " + api.PathPrefix + backupChunksPath
+
 // recoveryPatterns are the routes that inspect and recover a cluster without a majority.
 var recoveryPatterns = []string{
 	"GET " + api.PathPrefix + "admin/status", "GET " + api.PathPrefix + "admin/traffic", "POST " + api.PathPrefix + "admin/sites/{name}/remove",
-	"POST " + api.PathPrefix + "admin/restore", "POST " + api.PathPrefix + "admin/restore/backup", "POST " + api.PathPrefix + backupChunksPath,
+	"POST " + api.PathPrefix + "admin/restore", "POST " + api.PathPrefix + "admin/restore/backup", restoreChunkPattern,
 }
 
 func (h *handler) listAccessRoutes() []route {
@@ -44,6 +46,10 @@ func (h *handler) listAccessRoutes() []route {
 func (h *handler) requireRecentMap(c *call) error {
 	if !slices.Contains(recoveryPatterns, c.Pattern) {
 		return h.objects.RequireRecentMap(c.Context())
+	}
+	// A shard has thousands of chunks. They change no replica, and the request that installs them does wait.
+	if c.Pattern == restoreChunkPattern {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), recoveryRefreshTimeout)
 	defer cancel()
