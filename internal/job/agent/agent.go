@@ -169,6 +169,7 @@ func (a *Agent) runAttempts(t *attempt) {
 		if t.job.shell != nil {
 			run = a.runShell
 		}
+		a.runBatch(t)
 		t = a.finishAttempt(t, run(t))
 	}
 }
@@ -187,6 +188,7 @@ func (a *Agent) admitAttempt() *attempt {
 	t.charge, t.startedAt = a.allocator.acquire(j), time.Now()
 	t.ctx, t.cancel = context.WithCancel(j.ctx)
 	j.started = append(j.started, t.id)
+	t.followers = a.takeFollowers(t)
 	a.acquireLaunchSlot(t)
 	a.scheduleResponse(j)
 	return t

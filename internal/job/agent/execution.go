@@ -141,6 +141,13 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 	if e.agent.config.Simulator != nil {
 		return e.simulateStage(output)
 	}
+	if result := e.attempt.batchResult; result != nil {
+		e.attempt.batchResult = nil
+		e.addReport(&result.Report)
+		e.stderr.Write(result.Stderr)
+		_, err := output.Write(result.Stdout)
+		return nil, err
+	}
 	if e.piece != nil {
 		return e.runPieceCommands(output)
 	}

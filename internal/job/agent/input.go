@@ -43,6 +43,15 @@ func (a *Agent) findLocalCopy(source *blobpb.Blob) *blobpb.WriteID {
 	return source.Copies[index].Id
 }
 
+// readSmallCopy returns the verified bytes of this node's copy of source. They lie in buffer if that is large enough.
+func (a *Agent) readSmallCopy(source *blobpb.Blob, buffer []byte) ([]byte, error) {
+	data, err := a.config.Store.ReadSmall(a.findLocalCopy(source), buffer)
+	if err == nil && int64(len(data)) != source.Size {
+		err = fmt.Errorf("it has %d bytes, expected %d", len(data), source.Size)
+	}
+	return data, err
+}
+
 // openPinned presents a pinned object as a task's file. It opens this node's copy in place, if there is one.
 func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, error) {
 	source, name, store := pinned.Object.Blob, job.GetFileName(pinned.Key), e.agent.config.Store
@@ -59,10 +68,7 @@ func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, e
 	case source.Size <= blob.MaxSmallSize:
 		buffer := inputBuffers.Get().(*inputBuffer)
 		e.cleanups = append(e.cleanups, func() { inputBuffers.Put(buffer) })
-		data, err := store.ReadSmall(id, buffer[:])
-		if err == nil && int64(len(data)) != source.Size {
-			err = fmt.Errorf("it has %d bytes, expected %d", len(data), source.Size)
-		}
+		data, err := e.agent.readSmallCopy(source, buffer[:])
 		if err != nil {
 			return sandbox.File{}, fmt.Errorf("%w: %w", errUnreadable, err)
 		}

@@ -49,8 +49,12 @@ type attempt struct {
 	startedAt time.Time
 	// launchSlotTimer is set while the attempt holds a launch slot.
 	launchSlotTimer *time.Timer
-	// setupDuration is the wait for a sandbox, which says nothing of the job's later tasks.
+	// setupDuration is the wait for a sandbox, which says nothing of the job's later tasks. After a batch it is negative: the attempt's share of that.
 	setupDuration time.Duration
+
+	// followers are the queued attempts that run in one batch with this one. batchResult is set for each that has succeeded there.
+	followers   []*attempt
+	batchResult *sandbox.BatchResult
 
 	output taskOutput
 	// duration is set when the commands have produced a result, and outcome when the attempt has ended.
@@ -97,6 +101,9 @@ type jobState struct {
 	minReportDelay   time.Duration
 	waiting          string
 	waitingSince     time.Time
+
+	// batchPause is the number of attempts that start alone before the next batch.
+	batchPause int
 
 	outputQuota outputQuota
 	commands    runningCommands

@@ -18,7 +18,7 @@ const (
 	maxOutputDelay       = 200 * time.Millisecond
 	// A task that may have to run again holds its stdout back, and is rerun if that reaches maxProvisionalOutputBytes.
 	maxProvisionalOutputBytes = 1 << 20
-	// maxSequentialDuration bounds an execution with isSequential or isInterpreted.
+	// maxSequentialDuration bounds an execution with isSequential, isInterpreted or isBatched.
 	maxSequentialDuration = time.Second
 )
 
@@ -46,6 +46,8 @@ type execution struct {
 	isProvisional, isInterpreted bool
 	// isSequential is set once a process has had to end before a later stage of its pipeline could start.
 	isSequential bool
+	// isBatched makes the execution provisional. If it is void, fails or leaves output files, run returns no reply.
+	isBatched bool
 	// hasWrittenFiles is set once the interpreter has opened a file for writing.
 	hasWrittenFiles bool
 	// hasOpenPipes is set once the task has needed stdoutPipe and stderrPipe.
@@ -113,15 +115,19 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		e.programCPUTime = getCPUTime(unix.RUSAGE_CHILDREN) + e.pool.getCPUTime()
 	}
 	if e.limitFailure != nil {
-		failure = e.limitFailure
-	} else if e.needsRerun {
-		if e.isSequential {
-			e.planner.current.sequencing.backOff()
-		}
+		failure, e.needsRerun = e.limitFailure, false
+	}
+	if e.needsRerun && e.isSequential {
+		e.planner.current.sequencing.backOff()
+	}
+	if e.needsRerun || e.isBatched && (failure != nil || left.hasOutputFiles) {
 		if left.hasOutputFiles {
 			if err := runPrivileged(e.workspace.output.clean); err != nil {
 				return nil, err
 			}
+		}
+		if e.isBatched {
+			return nil, nil
 		}
 		rerun := newExecution(e.runner, e.request)
 		rerun.isRerun = true
@@ -131,13 +137,11 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		e.planner.current.interpretation.recordPlainRun(e.reapedCPUTime)
 	}
 	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.getStderrTail()}
-	reply.StderrSize, reply.PeakMemoryBytes = e.stderrSize, e.watchdog.peakMemoryBytes
-	if e.isProvisional {
+	reply.StderrSize, reply.PeakMemoryBytes = e.stderrSize, max(e.watchdog.peakMemoryBytes, pageBytes)
+	if e.isProvisional && e.hasOpenPipes {
 		reply.PeakMemoryBytes = max(reply.PeakMemoryBytes, e.pool.getMemoryBytes()) // A persistent process is not reaped.
 	}
 	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
-	reply.RunnerCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF))
-	reply.ProgramCpuNanoseconds = int64(e.programCPUTime)
 	if failure != nil {
 		failure.Stderr, reply.Stderr = reply.Stderr, nil
 	}
@@ -171,8 +175,8 @@ func getShellStatus(status unix.WaitStatus, executeError unix.Errno) int {
 
 func (e *execution) enforceLimits() (err error) {
 	failure, err := e.watchdog.check()
-	// Stages that run one after another may wait, or work on, where concurrent ones would have ended.
-	if (e.isSequential || e.isInterpreted) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
+	// Stages that run one after another may wait, or work on, where concurrent ones would have ended. A batch holds up other tasks.
+	if (e.isSequential || e.isInterpreted || e.isBatched) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
 		e.needsRerun = true
 	} else if e.limitFailure == nil {
 		e.limitFailure = failure

@@ -132,20 +132,30 @@ func (r *runner) serveRequest() error {
 			return err
 		}
 	}
+	var reply *sandboxpb.Reply
+	if len(request.Batch) > 0 {
+		reply, err = r.runBatch(request.Batch)
+	} else {
+		reply, err = r.runRequest(request, descriptors)
+	}
+	if err != nil {
+		return err
+	}
+	reply.RunnerCpuNanoseconds, reply.ProgramCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF)), int64(r.programCPUTime)
+	if err := r.replies.send(reply); err != nil {
+		return err
+	}
+	return r.inputs.withdraw(request)
+}
+
+func (r *runner) runRequest(request *sandboxpb.Request, descriptors []int) (*sandboxpb.Reply, error) {
 	task := newExecution(r, request)
 	if request.Shell != nil {
 		task.shellDescriptors = descriptors
 	} else if len(descriptors) > 0 {
 		task.stdin = descriptors[0]
 	}
-	reply, err := task.run()
-	if err != nil {
-		return err
-	}
-	if err := r.replies.send(reply); err != nil {
-		return err
-	}
-	return r.inputs.withdraw(request)
+	return task.run()
 }
 
 // slowMonitorThread is an optimization, so it ignores errors. The monitor is the runtime's first new thread.

@@ -135,19 +135,9 @@ func (m *Manager) allocateName() string {
 func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskError, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.closing.Err() != nil {
-		return nil, errClosed
+	if failure, err := s.prepareRequest(ctx); failure != nil || err != nil {
+		return failure, err
 	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	if failure := s.spec.JobFiles.failure; failure != nil {
-		return new(*failure), nil
-	}
-	if err := s.ensureRunner(ctx); err != nil {
-		return nil, err
-	}
-
 	request := &sandboxpb.Request{InputUrl: []byte(replaceNUL(task.InputURL))}
 	if request.HasInputTree = task.InputTree != nil; request.HasInputTree {
 		if failure := checkTreeNames(task.InputTree, api.OutputConflict); failure != nil {
@@ -174,6 +164,24 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		}
 	}
 	return s.execute(ctx, request, task)
+}
+
+// prepareRequest ensures that there is a runner, unless every task of the job fails.
+func (s *Sandbox) prepareRequest(ctx context.Context) (*api.TaskError, error) {
+	if s.closing.Err() != nil {
+		return nil, errClosed
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if failure := s.spec.JobFiles.failure; failure != nil {
+		return new(*failure), nil
+	}
+	return nil, s.ensureRunner(ctx)
+}
+
+func newReport(reply *sandboxpb.Reply, cpuMicroseconds int64) Report {
+	return Report{StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles, CPUMicroseconds: cpuMicroseconds}
 }
 
 func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task Task) (*api.TaskError, error) {
@@ -204,7 +212,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	}
 	reply := runner.lastReply
 	if task.Report != nil {
-		*task.Report = Report{StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles, CPUMicroseconds: runner.lastCPUMicroseconds}
+		*task.Report = newReport(reply, runner.lastCPUMicroseconds)
 	}
 	if reply.HasOutputFiles {
 		if result != nil {

@@ -103,7 +103,7 @@ func (e *execution) runFilter(stage stage, input, output *shell.Channel) bool {
 	} else {
 		e.writeChannel(sink, call.Output)
 	}
-	e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, int64(len(call.Input)+len(call.Output))+pageBytes)
+	e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, int64(len(call.Input)+len(call.Output)))
 	e.processes = append(e.processes, process{status: call.Status})
 	return true
 }

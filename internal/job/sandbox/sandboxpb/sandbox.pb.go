@@ -235,7 +235,9 @@ type Request struct {
 	// If shell is set, the request carries the shell's three standard descriptors and no command.
 	Shell *Shell `protobuf:"bytes,6,opt,name=shell,proto3" json:"shell,omitempty"`
 	// The node has put a tree of files on disk.
-	HasInputTree  bool `protobuf:"varint,30,opt,name=has_input_tree,json=hasInputTree,proto3" json:"has_input_tree,omitempty"`
+	HasInputTree bool `protobuf:"varint,30,opt,name=has_input_tree,json=hasInputTree,proto3" json:"has_input_tree,omitempty"`
+	// batch, if it is not empty, holds the requests to run with this one's command. Their files are in memory.
+	Batch         []*Request `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *Request) GetHasInputTree() bool {
 		return x.HasInputTree
 	}
 	return false
+}
+
+func (x *Request) GetBatch() []*Request {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
 }
 
 type Shell struct {
@@ -442,8 +451,11 @@ type Reply struct {
 	// The task left files in its output directory, which the node must empty, or in its working directory.
 	HasOutputFiles bool `protobuf:"varint,33,opt,name=has_output_files,json=hasOutputFiles,proto3" json:"has_output_files,omitempty"`
 	LeftWorkFiles  bool `protobuf:"varint,34,opt,name=left_work_files,json=leftWorkFiles,proto3" json:"left_work_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// batch has the replies to the first requests of a batch. With is_declined, the next one has run and is void.
+	Batch         []*Reply `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
+	IsDeclined    bool     `protobuf:"varint,8,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -546,6 +558,20 @@ func (x *Reply) GetLeftWorkFiles() bool {
 	return false
 }
 
+func (x *Reply) GetBatch() []*Reply {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *Reply) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
+}
+
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -635,7 +661,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ekeeps_priority\x18\f \x01(\bR\rkeepsPriority\x12\x1b\n" +
 	"\tjob_files\x18\x1e \x01(\tR\bjobFiles\x12\x1b\n" +
 	"\truns_init\x18\x1f \x01(\bR\brunsInit\x12 \n" +
-	"\venvironment\x18  \x03(\tR\venvironment\"\xf7\x01\n" +
+	"\venvironment\x18  \x03(\tR\venvironment\"\xa6\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -644,13 +670,14 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"input_name\x18\x04 \x01(\fR\tinputName\x12*\n" +
 	"\x05files\x18\x05 \x03(\v2\x14.mobula.sandbox.FileR\x05files\x12+\n" +
 	"\x05shell\x18\x06 \x01(\v2\x15.mobula.sandbox.ShellR\x05shell\x12$\n" +
-	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\"F\n" +
+	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\x12-\n" +
+	"\x05batch\x18\a \x03(\v2\x17.mobula.sandbox.RequestR\x05batch\"F\n" +
 	"\x05Shell\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x8d\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xdb\x03\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -662,7 +689,10 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"stderrSize\x12*\n" +
 	"\x11peak_memory_bytes\x18  \x01(\x03R\x0fpeakMemoryBytes\x12(\n" +
 	"\x10has_output_files\x18! \x01(\bR\x0ehasOutputFiles\x12&\n" +
-	"\x0fleft_work_files\x18\" \x01(\bR\rleftWorkFiles\"l\n" +
+	"\x0fleft_work_files\x18\" \x01(\bR\rleftWorkFiles\x12+\n" +
+	"\x05batch\x18\a \x03(\v2\x15.mobula.sandbox.ReplyR\x05batch\x12\x1f\n" +
+	"\vis_declined\x18\b \x01(\bR\n" +
+	"isDeclined\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
@@ -694,12 +724,14 @@ var file_internal_job_sandbox_sandboxpb_sandbox_proto_goTypes = []any{
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
 	4, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
 	3, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
-	6, // 2: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 2: mobula.sandbox.Request.batch:type_name -> mobula.sandbox.Request
+	6, // 3: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
+	5, // 4: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_sandbox_sandboxpb_sandbox_proto_init() }

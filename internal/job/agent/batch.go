@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+)
+
+// An admitted attempt of a job of very short tasks runs the commands of the next queued attempts too, in one request to its sandbox.
+// Those followers then return to the head of the queue with their results, and are admitted like any other. See journal/task-batches.md.
+
+const (
+	// A batch holds as many tasks as are expected to take batchDuration, and at most maxBatchSize.
+	batchDuration = 20 * time.Millisecond
+	maxBatchSize  = 32
+	// declinedBatchPause attempts start alone after a batch has wasted a run.
+	declinedBatchPause = 64
+)
+
+// batchBuffer holds a batch's inputs, and the store's record that is being read.
+type batchBuffer struct {
+	contents [sandbox.MaxBatchBytes]byte
+	record   inputBuffer
+}
+
+var batchBuffers = sync.Pool{New: func() any { return new(batchBuffer) }}
+
+// canBatch reports whether the attempt is one command over one small copy in this node's store.
+func (a *Agent) canBatch(t *attempt) bool {
+	plan, source := t.job.plan, t.task.Input.GetObject().GetBlob()
+	return t.batchResult == nil && t.task.Stage == 0 && !t.isRemote && t.task.Reused == nil && len(t.task.Sidecars) == 0 &&
+		source.GetSize() > 0 && source.Size <= sandbox.MaxBatchBytes/2 && a.findLocalCopy(source) != nil &&
+		len(plan.Stages[0].Commands) == 1 && !plan.Stages[0].ReadsFiles && plan.PieceSize == 0 && a.config.Sandboxes != nil
+}
+
+// takeFollowers removes the attempts that run with leader from the queue. It leaves the job's other slots their share. The caller holds the mutex.
+func (a *Agent) takeFollowers(leader *attempt) (followers []*attempt) {
+	j := leader.job
+	if j.batchPause = max(0, j.batchPause-1); j.batchPause > 0 || j.meanDuration == 0 || j.shell != nil || !a.canBatch(leader) {
+		return nil
+	}
+	maxCount := min(int(batchDuration/j.meanDuration), maxBatchSize, len(j.queue)/max(1, a.allocator.launchLimit)+1) - 1
+	for size := leader.task.Input.Object.Blob.Size; len(followers) < maxCount && a.canBatch(j.queue[0]); {
+		if size += j.queue[0].task.Input.Object.Blob.Size; size > sandbox.MaxBatchBytes {
+			break
+		}
+		followers = append(followers, j.queue[0])
+		j.queue[0], j.queue = nil, j.queue[1:]
+	}
+	return followers
+}
+
+// runBatch runs the leader's batch, if it has one. An attempt that gets no result here meets its error, or its failure, when it runs alone.
+func (a *Agent) runBatch(leader *attempt) {
+	if len(leader.followers) == 0 {
+		return
+	}
+	j, members := leader.job, slices.Concat([]*attempt{leader}, leader.followers)
+	results, isDeclined, duration := a.computeBatch(members)
+	// Each member's duration includes its share of the batch's.
+	share := duration / time.Duration(max(1, len(results)))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range results {
+		members[index].batchResult, members[index].setupDuration = &results[index], -share
+	}
+	if isDeclined {
+		j.batchPause = declinedBatchPause
+	}
+	// A follower may have been revoked, or its session closed.
+	followers := slices.DeleteFunc(leader.followers, func(t *attempt) bool { return j.attempts[t.id] != t })
+	j.queue, leader.followers, leader.startedAt = slices.Insert(j.queue, 0, followers...), nil, time.Now()
+	a.startAttempts()
+}
+
+func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult, isDeclined bool, duration time.Duration) {
+	j, ctx := members[0].job, members[0].ctx
+	box, err := a.acquireSandbox(ctx, j)
+	if err != nil {
+		return nil, true, 0
+	}
+	start, buffer := time.Now(), batchBuffers.Get().(*batchBuffer)
+	defer batchBuffers.Put(buffer)
+	inputs, contents := make([]sandbox.BatchInput, 0, len(members)), buffer.contents[:0]
+	for _, t := range members {
+		pinned := t.task.Input
+		data, err := a.readSmallCopy(pinned.Object.Blob, buffer.record[:])
+		if err != nil {
+			a.sandboxes.put(j, box)
+			return nil, true, 0
+		}
+		contents = append(contents, data...)
+		data = contents[len(contents)-len(data):]
+		inputs = append(inputs, sandbox.BatchInput{Name: job.GetFileName(pinned.Key), URL: job.FormatURL(j.plan, pinned.BucketId, pinned.Key), Data: data})
+	}
+	if results, isDeclined, err = box.RunBatch(ctx, j.plan.Stages[0].Commands[0], inputs); err != nil {
+		box.Close()
+	} else {
+		a.sandboxes.put(j, box)
+	}
+	return results, isDeclined, time.Since(start)
+}

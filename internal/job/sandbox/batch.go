@@ -1,0 +1,80 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+// A request and its reply cost the node and the runner a wake-up each, which is as much as a short task's own work. A batch shares them.
+// It yields only plain successes: a task that fails, runs long or leaves output files is void, and runs again alone. See journal/task-batches.md.
+
+const (
+	// MaxBatchBytes is the size of inputs that one socket buffer takes under the kernel's default limit.
+	MaxBatchBytes = 320 << 10
+	// No task of a batch starts after maxBatchDuration.
+	maxBatchDuration = 100 * time.Millisecond
+)
+
+// BatchInput is the input of one task of a batch.
+type BatchInput struct {
+	Name, URL string
+	Data      []byte
+}
+
+// BatchResult is what a successful task of a batch has produced.
+type BatchResult struct {
+	Stdout, Stderr []byte
+	Report         Report
+}
+
+// RunBatch runs command on the inputs in order, and returns the results of the first ones. The caller runs the others
+// with RunTask. isDeclined says that the work on one of those has been wasted. After an error the caller closes the sandbox.
+func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchInput) (results []BatchResult, isDeclined bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if failure, err := s.prepareRequest(ctx); failure != nil || err != nil {
+		return nil, true, err
+	}
+	request := &sandboxpb.Request{}
+	for _, input := range inputs {
+		files, _ := normalizeNames([]File{{Name: input.Name, Data: input.Data}}) // One name clashes with no other.
+		inline := inlineFiles(files)
+		if inline == nil {
+			return nil, true, nil
+		}
+		request.Batch = append(request.Batch, &sandboxpb.Request{InputUrl: []byte(replaceNUL(input.URL)), InputName: inline[0].Name, Files: inline})
+	}
+	if failure, err := s.execute(ctx, request, Task{Command: command}); failure != nil || err != nil {
+		return nil, true, err
+	}
+	replies := s.runner.lastReply.Batch
+	for _, reply := range replies {
+		report := newReport(reply, s.runner.lastCPUMicroseconds/int64(len(replies)))
+		results = append(results, BatchResult{Stdout: bytes.Clone(reply.Stdout), Stderr: bytes.Clone(reply.Stderr), Report: report})
+	}
+	return results, s.runner.lastReply.IsDeclined, nil
+}
+
+func (r *runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, error) {
+	batch, start, outputSize := &sandboxpb.Reply{}, time.Now(), 0
+	for _, request := range requests {
+		task := newExecution(r, request)
+		task.isBatched, task.isProvisional = true, true
+		reply, err := task.run()
+		if err == nil {
+			err = r.inputs.withdraw(request)
+		}
+		if batch.IsDeclined = reply == nil; batch.IsDeclined || err != nil {
+			return batch, err
+		}
+		reply.Stdout, reply.Stderr = bytes.Clone(reply.Stdout), bytes.Clone(reply.Stderr)
+		batch.Batch, outputSize = append(batch.Batch, reply), outputSize+len(reply.Stdout)
+		if outputSize > MaxBatchBytes || time.Since(start) > maxBatchDuration {
+			break
+		}
+	}
+	return batch, nil
+}

@@ -1,0 +1,26 @@
+# Several tasks in one request to the runner
+
+## Problem
+
+With filters, a task of the main job was about 110 µs of work, and cost the node 119 µs and the runner 186 on a 32-vCPU guest. The rest was one request and one reply:
+each woke an idle vCPU, and the reply also woke Go's poller and a second thread. The node made 1.4 context switches a task, and 16% of the cores were idle.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Send the next task while one runs | The runner stays awake, but each reply still wakes the node (reasoned) |
+| Let several attempts' goroutines share a sandbox | A goroutine and its wake-up for each task remain, and a cancelled attempt kills its neighbors (reasoned) |
+| **One attempt computes the results of the next queued ones** | They return to the queue with their results, so admission, quotas, revocation and reports are unchanged |
+
+A batch yields only plain successes. A task that fails, leaves named files, prints over 1 MiB or runs for 1 s is void and runs again alone, and the
+job's next 64 tasks start alone too. So no error path exists twice. A batch is what should take 20 ms, so tasks of 10 ms or more never join one.
+
+## What it gains
+
+`bench job --inputs 40000 --write-rate 0 --storage-nodes 1 --runs 3 --costs`, the whole cluster on eight cores:
+
+| | Job, s | Node, µs a task | Runner, µs a task | Node's context switches a task |
+| --- | --- | --- | --- | --- |
+| One task a request | 2.34, 2.03, 1.96 | 90, 74, 72 | 164, 149, 148 | 1.3 |
+| Batches | 1.67, 1.46, 1.62 | 40, 39, 38 | 138, 123, 129 | 0.24 |
