@@ -1129,7 +1129,8 @@ type TaskResult struct {
 	OutputBlobId *blobpb.WriteID `protobuf:"bytes,7,opt,name=output_blob_id,json=outputBlobId,proto3" json:"output_blob_id,omitempty"`
 	// Encoded by package job.
 	Body []byte `protobuf:"bytes,8,opt,name=body,proto3" json:"body,omitempty"`
-	// A scan with outputs sets it if output_key still holds output_blob_id. Only an output without a record is stored here.
+	// A scan with outputs sets it if output_key still holds output_blob_id. An output without a record is stored here.
+	// So is the blob of a shuffle output as it was committed, which only a scan for a reader returns.
 	Output *Object `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
 	// The index of a shuffle output. See EncodePartitions.
 	Partitions []byte `protobuf:"bytes,10,opt,name=partitions,proto3" json:"partitions,omitempty"`

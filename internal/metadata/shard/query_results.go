@@ -5,6 +5,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -25,6 +26,8 @@ type resultMerge struct {
 	lastTask []byte
 	// rows has the first and last task of each row that has been read.
 	rows [][2][]byte
+	// rowResults is reused by each addRow.
+	rowResults [][]byte
 }
 
 // resultCandidate is an encoded TaskResult. Only those that remain in the page are decoded.
@@ -72,7 +75,8 @@ func (m *resultMerge) isBeyondPage(task []byte) bool {
 }
 
 func (m *resultMerge) addRow(key, value []byte) {
-	var row metadatapb.ResultRow
+	row := metadatapb.ResultRow{Results: m.rowResults[:0]}
+	defer func() { m.rowResults = row.Results }()
 	if m.recordDecodeError(key, row.UnmarshalVTUnsafe(value)); len(row.Results) == 0 {
 		m.addCandidate(resultCandidate{task: decodeRow[metadatapb.TaskResult](&m.rowReader, key, value).Task, encoded: bytes.Clone(value)})
 		return
@@ -113,7 +117,7 @@ func (m *resultMerge) decodeCandidates(prefix []byte) []*metadatapb.TaskResult {
 			key = candidate.naming.AppendOutputKey(key[:0], result.Task, result.OutputKey)
 			result.OutputBucketId, result.OutputKey = candidate.naming.BucketId, string(key)
 		}
-		if !m.request.WithOutputs {
+		if !m.request.WithOutputs || result.OutputBlobId != nil && m.request.ReadPartition == nil {
 			result.Output = nil
 		}
 		if m.request.ReadPartition != nil {
@@ -126,7 +130,8 @@ func (m *resultMerge) decodeCandidates(prefix []byte) []*metadatapb.TaskResult {
 
 func (m *resultMerge) addCandidate(candidate resultCandidate) {
 	m.candidates, m.candidateSize = append(m.candidates, candidate), m.candidateSize+len(candidate.encoded)
-	if len(m.candidates) >= 2*m.getPageLimit() || m.candidateSize >= 2*maxPageSize {
+	// The first trim finds lastTask, which ends the scan.
+	if len(m.candidates) >= 2*m.getPageLimit() || m.lastTask == nil && len(m.candidates) >= m.getPageLimit() || m.candidateSize >= 2*maxPageSize {
 		m.trimCandidates()
 	}
 }
@@ -158,11 +163,15 @@ func (m *resultMerge) encodeCursor() []byte {
 
 // addOutputs sets the output of each result of the answer whose key still holds it.
 func (q *queryRun) addOutputs() {
+	// The keys of intermediate outputs are hashes, and a seeker is only fast for ascending keys.
+	results := slices.DeleteFunc(slices.Clone(q.answer.Results), func(result *metadatapb.TaskResult) bool {
+		return result.OutputBlobId == nil || result.Output != nil
+	})
+	slices.SortFunc(results, func(first, second *metadatapb.TaskResult) int {
+		return cmp.Or(cmp.Compare(first.OutputBucketId, second.OutputBucketId), strings.Compare(first.OutputKey, second.OutputKey))
+	})
 	q.withObjectSeeker([]byte{tableObject}, func(objects *objectSeeker) {
-		for _, result := range q.answer.Results {
-			if result.OutputBlobId == nil {
-				continue
-			}
+		for _, result := range results {
 			output := objects.getObject(makeKey(tableObject, result.OutputBucketId, result.OutputKey))
 			if blobpb.IsSameWrite(output.GetBlob().GetId(), result.OutputBlobId) {
 				result.Output = &metadatapb.Object{Blob: output.Blob, Md5: output.Md5}

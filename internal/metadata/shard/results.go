@@ -122,7 +122,9 @@ func (w *batchApplier) applyResult(result *metadatapb.NewResult, getObject func(
 			return code
 		}
 		stored.OutputKey, stored.OutputBlobId = result.OutputName, result.Blob.Id
-	} else if result.Blob != nil {
+	}
+	// Each reducer of a shuffle would otherwise look the record up. It follows the record only if these copies fail.
+	if result.Blob != nil && (stored.OutputBlobId == nil || len(result.Partitions) > 0) {
 		stored.Output = &metadatapb.Object{Blob: result.Blob}
 	}
 	if w.firstTask == nil {
