@@ -231,13 +231,17 @@ func (p *Publication) Publish(ctx context.Context) error {
 // publishFile deletes the staged object last, so its absence means that the file has been published.
 func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
 	staged := fileSource{getStagedLocation(p.plan, p.stage, file), file}
-	for file.StagedId != "" {
-		current, err := findObject(ctx, p.objects, target)
-		if err != nil {
-			return err
-		}
-		if source, err := findObject(ctx, p.objects, staged.fileLocation); source == nil {
-			return err
+	// Reserve has just found the key absent, and the copy's condition checks that again.
+	for isAbsent := p.isReserved && !p.plan.Overwrites; file.StagedId != ""; isAbsent = false {
+		var current *metadatapb.Object
+		var err error
+		if !isAbsent {
+			if current, err = findObject(ctx, p.objects, target); err != nil {
+				return err
+			}
+			if source, err := findObject(ctx, p.objects, staged.fileLocation); source == nil {
+				return err
+			}
 		}
 		condition := p.newCondition("")
 		switch {

@@ -66,10 +66,7 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 		return nil
 	}
 	if t.markFinished(); e.piece == nil && e.fileSize <= maxDetachedSize {
-		e.agent.mutex.Lock()
-		e.agent.markStoring(t, e.fileSize)
-		e.agent.startAttempts()
-		e.agent.mutex.Unlock()
+		<-e.agent.joinStoreBatch(t, e.fileSize)
 	}
 	files := make([]*jobpb.OutputFile, len(e.files))
 	err := transferFiles(t.ctx, len(files), func(ctx context.Context, index int) (err error) {
