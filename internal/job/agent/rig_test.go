@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -43,6 +44,8 @@ type rig struct {
 	// slowNode runs its tasks ten times slower than the others, from slowAfter into a job.
 	slowNode  atomic.Uint32
 	slowAfter atomic.Int64
+	// outputSize, unless zero, is the size to which outputs are padded.
+	outputSize atomic.Int64
 	// runCount counts the tasks that have run, and runDuration sums their times. The other two are in Unix nanoseconds.
 	runCount, runDuration, firstStart, lastEnd atomic.Int64
 }
@@ -61,7 +64,7 @@ func newRig(t testing.TB, shardCount uint32, nodeCount, tasksPerSecond int) *rig
 		r.runCount.Add(1)
 		r.runDuration.Add(int64(time.Since(start)))
 		r.lastEnd.Store(time.Now().UnixNano())
-		_, err := io.WriteString(output, formatRigOutput(t.task.Input.Key))
+		_, err := io.WriteString(output, r.formatOutput(t.task.Input.Key))
 		return &jobpb.Result{NodeName: "east-storage-100"}, err
 	}
 	running := clustertest.New(t, clustertest.Options{
@@ -84,7 +87,9 @@ func formatRigKey(number int) string {
 	return fmt.Sprintf("in/flowcell-0042/sample-%09d.fastq.gz", number)
 }
 
-func formatRigOutput(key string) string { return key[len(key)-18:len(key)-9] + "\n" }
+func (r *rig) formatOutput(key string) string {
+	return fmt.Sprintf("%-*s\n", max(0, r.outputSize.Load()-1), key[len(key)-18:len(key)-9])
+}
 
 func (r *rig) startRole(node *clustertest.Node, runTask func(*attempt, io.Writer) (*jobpb.Result, error)) {
 	records := metadata.NewClient(node.Member, node.Logger)
@@ -97,6 +102,10 @@ func (r *rig) startRole(node *clustertest.Node, runTask func(*attempt, io.Writer
 	}
 	objects := object.NewService(node.Member, records, blob.NewClient(node.Transport), node.Logger)
 	if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+		store, err := blob.OpenStore(blob.Config{FS: vfs.NewMem(), Directory: "/blobs", Logger: node.Logger})
+		require.NoError(r, err)
+		node.AddCleanup(func() { _ = store.Close() })
+		blob.Serve(node.Transport, store, objects.Blobs)
 		started, err := New(Config{Objects: objects, Logger: node.Logger, Resources: Resources{1000, 1 << 30, 1 << 30}, Directory: r.TempDir()})
 		require.NoError(r, err)
 		started.runTask = runTask
@@ -149,7 +158,7 @@ func (r *rig) runJob() string {
 func (r *rig) requireOutputs(id string, inputCount int) {
 	expected, actual := md5.New(), md5.New()
 	for number := range inputCount {
-		_, _ = io.WriteString(expected, formatRigOutput(formatRigKey(number)))
+		_, _ = io.WriteString(expected, r.formatOutput(formatRigKey(number)))
 	}
 	require.NoError(r, r.jobs.WriteOutputs(r.Context(), r.user, id, 0, actual))
 	require.Equal(r, expected.Sum(nil), actual.Sum(nil))
@@ -171,9 +180,14 @@ func readProcessCPU(b *testing.B) time.Duration {
 // BenchmarkJobWithoutPrograms offers the commit path 300 results a second from each session. Its CPU time is that
 // of all nodes and of the emulated links. MOBULA_RIG_PROFILE names a file for a profile of the timed jobs, with the label "role".
 func BenchmarkJobWithoutPrograms(b *testing.B) {
-	for _, size := range []struct{ nodeCount, inputCount int }{{300, 200_000}, {1000, 200_000}, {1000, 1_000_000}} {
-		b.Run(fmt.Sprint(size.nodeCount, "-nodes-", size.inputCount, "-inputs"), func(b *testing.B) {
+	for _, size := range []struct{ nodeCount, inputCount, outputSize int }{
+		{300, 200_000, 10}, {1000, 200_000, 10}, {1000, 1_000_000, 10},
+		// Stored outputs need about 30 connections for each node, and an emulated link has seven file descriptors.
+		{60, 40_000, 10}, {60, 40_000, 1000}, {60, 40_000, 10_000},
+	} {
+		b.Run(fmt.Sprint(size.nodeCount, "-nodes-", size.inputCount, "-inputs-", size.outputSize, "-byte-outputs"), func(b *testing.B) {
 			r := newRig(b, 16, size.nodeCount, 300)
+			r.outputSize.Store(int64(size.outputSize))
 			r.putInputs(size.inputCount)
 			id := r.runJob()
 			if path := os.Getenv("MOBULA_RIG_PROFILE"); path != "" {
@@ -189,7 +203,7 @@ func BenchmarkJobWithoutPrograms(b *testing.B) {
 			pprof.StopCPUProfile()
 			taskCount := float64(b.N * size.inputCount)
 			b.ReportMetric(float64((readProcessCPU(b)-startCPU).Microseconds())/taskCount, "cpu-µs/task")
-			for _, name := range []string{"result_batches", "served.job.Exchange"} {
+			for _, name := range []string{"result_batches", "served.job.Exchange", "served.blob.Put", "served.metadata.Propose", "database_rows"} {
 				b.ReportMetric(float64(counter.ReadAll()[name]-startCounts[name])/taskCount, name+"/task")
 			}
 			start := time.Now()
