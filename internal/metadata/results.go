@@ -3,11 +3,13 @@ package metadata
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
@@ -16,6 +18,9 @@ import (
 
 // MaxBatchResultCount bounds the results of one call of CommitResults.
 const MaxBatchResultCount = shard.MaxBatchResultCount
+
+// idleReportsPerTick is about how many nodes tell one shard in each progressInterval that their exported tickets are closed.
+const idleReportsPerTick = 32
 
 // ErrKeyBusy means that a result's output key has a staged write. The result can be sent again.
 var ErrKeyBusy = errors.New("output key has an undecided write")
@@ -43,7 +48,8 @@ func (c *Client) ExportTicket(t *Ticket, bucketID uint64, result *metadatapb.New
 	result.PlacementEpoch = computeCopiesEpoch(c.member.GetMap(), bucketID, result.Blob.Copies)
 	t.writer.mutex.Lock()
 	defer t.writer.mutex.Unlock()
-	t.writer.idleTickCount = 0
+	// All nodes of a job fall idle together, and each then reports to each shard. So a large cluster spreads those reports.
+	t.writer.idleTickCount = -rand.IntN(1 + len(c.member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))/idleReportsPerTick)
 	return nil
 }
 
