@@ -61,6 +61,8 @@ type machine struct {
 	// Queues may hold tasks that are no longer pending, which are skipped.
 	unplaced fifo
 	delayed  []delayedTask
+	// held are the tasks of addListedTask that have not been placed yet.
+	held []*task
 
 	// commitQueues is indexed by shard. uncommittedCount counts the results in them and in unanswered batches.
 	commitQueues                   []commitQueue

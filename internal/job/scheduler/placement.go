@@ -26,12 +26,29 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 	return spec
 }
 
-// sortLargestFirst orders new tasks by whole mebibytes. The first ones go to their nodes at once, and bypass every sizeQueue.
-func sortLargestFirst(specs []taskSpec) {
-	compare := func(first, second taskSpec) int { return cmp.Compare(second.size>>20, first.size>>20) }
-	if !slices.IsSortedFunc(specs, compare) {
-		slices.SortStableFunc(specs, compare)
+// maxHeldCount bounds the large inputs that wait for the end of the listing.
+const maxHeldCount = 4096
+
+// addListedTask holds a large input back. The shards list their inputs separately, and the first tasks go to their nodes at once.
+func (m *machine) addListedTask(spec taskSpec) {
+	m.unfinishedCount++
+	if t := (&task{taskSpec: spec}); t.isLarge() {
+		m.held = append(m.held, t)
+	} else {
+		m.startTask(t)
 	}
+	if len(m.held) >= maxHeldCount || m.unfinishedCount > maxUnfinishedCount {
+		m.startHeldTasks()
+	}
+}
+
+// startHeldTasks starts the largest first.
+func (m *machine) startHeldTasks() {
+	slices.SortFunc(m.held, func(first, second *task) int { return cmp.Compare(second.size, first.size) })
+	for _, t := range m.held {
+		m.startTask(t)
+	}
+	m.held = nil
 }
 
 type fifo []*task

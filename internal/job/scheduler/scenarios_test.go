@@ -215,6 +215,20 @@ func TestLargestInputsStartFirst(t *testing.T) {
 	require.Nil(t, queue.pop())
 }
 
+func TestLargeInputsWaitForTheEndOfTheListing(t *testing.T) {
+	m := newSimulation(t, 1, 2, 2).machine
+	for _, size := range []int64{2 << 20, 10, 1 << 30, 64 << 20} {
+		m.addListedTask(taskSpec{size: size, holders: []rpc.NodeID{1}})
+	}
+	require.Len(t, m.getNode(1).attempts, 1)
+	m.startHeldTasks()
+	var sizes []int64
+	for _, entry := range m.getNode(1).attempts {
+		sizes = append(sizes, entry.attempt.task.size)
+	}
+	require.Equal(t, []int64{10, 1 << 30, 64 << 20, 2 << 20}, sizes)
+}
+
 func TestLargeInputsOfFirstHolderPrecedeOthersOfTheirSize(t *testing.T) {
 	var queue sizeQueue
 	for index, size := range []int64{10, 20, 64 << 20, 65 << 20, 200 << 20} {

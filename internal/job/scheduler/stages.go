@@ -228,11 +228,10 @@ func (r *runner) addInputTasks(finished map[string]struct{}) error {
 			}
 			specs = append(specs, newTaskSpec(task))
 		}
-		sortLargestFirst(specs)
 		unfinishedCount, err := queryLoop(r, func() int {
 			r.inputCount += int64(len(tasks))
 			for _, spec := range specs {
-				r.machine.addTask(spec)
+				r.machine.addListedTask(spec)
 			}
 			return r.machine.unfinishedCount
 		})
@@ -243,6 +242,7 @@ func (r *runner) addInputTasks(finished map[string]struct{}) error {
 		return r.waitForUnfinished(maxUnfinishedCount)
 	})
 	if err == nil {
+		r.post(r.machine.startHeldTasks)
 		markListed()
 	}
 	return err
