@@ -64,6 +64,22 @@ The largest cost was a read that never finds anything. I had expected the writes
 One-core storage nodes, 200,000 inputs, 15,000 writes a second beside the job, before the changes in [job-tail.md](job-tail.md): 2.23 to 2.32 s, with
 0.129 ms of metadata CPU and 0.032 ms of scheduler CPU for a task. The first job of a new cluster took 3.46 s.
 
+## Outputs that are not inline
+
+The worry was a cliff at 257 bytes. The rig with real blob stores in memory, 60 nodes and 40,000 inputs, on four cores, one run each:
+
+| Output | CPU of all nodes, µs for a task | Rows, over five replicas | `Put` calls | Proposals |
+| --- | --- | --- | --- | --- |
+| 10 bytes | 89 | 5.4 | 0 | 0.029 |
+| 1 KB | 177 | 16.4 | 0.11 | 0.022 |
+| 10 KB | 248 | 16.6 | 0.16 | 0.023 |
+
+On a local cluster whose six nodes each ran 390 tasks a second, as one-core nodes do, a task cost 0.07, 0.09 and 0.79 fsyncs at 1, 10 and 100 KB, and 0.07, 0.09 and 2 `Put` calls. A node
+sends only to its 8 to 20 partners, so none of these counts depends on the cluster's size. Packs would save at most the 24 µs by which the metadata nodes' share rose, and were not built.
+
+One cost does grow with the cluster: a second after its last export, each node tells each shard that its tickets are closed, which is 4,800 proposals at once for 300 nodes.
+Those reports are now spread, at 32 nodes for each half second. That is reasoned from the code; the rig runs out of file descriptors at 100 nodes with stored outputs.
+
 ## Limits
 
 One scheduler commits all of a job's results. Inline bytes also lie in the witness site. A node retains an uncommitted result

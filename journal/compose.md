@@ -1,5 +1,7 @@
 # Compose: links first, one file later
 
+Equal parts now [skip all of this](#parts-at-their-final-offsets). What follows is still the path for all others.
+
 Completing a multipart upload of 10,000 parts must answer within seconds, but tasks need one plain file. Consolidation
 measured 450 and 520 MB/s (`BenchmarkConsolidate`, 512 MiB), so copying 40 GB before the reply would take about 80 s.
 
@@ -60,4 +62,27 @@ One run each, on four cores of a loaded machine with a shared disk; seconds.
 
 The price is that repeated jobs never warm the cache, and stay at the disk's rate. Most data of a large store is read once between evictions, so the
 first run decided. An input that something else has cached is still given as a file. `BenchmarkConsolidate` is bound by this disk either way: 385, 189 and 309 MB/s before, 410, 316 and 355 after.
-A command that needs the file still waits for all of it.
+A command that needs the file still waits for all of it. [large-inputs.md](large-inputs.md) later reversed the choice of direct streams.
+
+## Parts at their final offsets
+
+The table above rejects this twice, and both reasons were too quick. Offsets are unknown in general, but the AWS CLI, the SDKs, rclone, s5cmd and `mobula cp`
+all send parts of one size in whole mebibytes, so part N belongs at N − 1 times its own size. And the format needs no change: a manifest can already name a range of a linked block file.
+So each part is a composed copy with one extent of a shared file, the *assembly*. Repair, scrub, deletion and recovery see ordinary copies.
+
+| Hazard | Rule |
+| --- | --- |
+| A resent part overwrites a confirmed one | A range that a copy may have named is never written again, even after that copy's deletion, which a crash can undo. The new part gets its own file, and the completion compares the bytes. |
+| A part is longer than announced | The node refuses the chunk. |
+| A stalled upload writes after the completion | An assembly with an open writer is not completed, and a completed one takes no part. |
+| The short last part arrives first | Assemblies are keyed by upload and part size, so nothing is guessed. |
+| A failed fsync | Closes the assembly. |
+| Part 10,000 of 5 GB makes a 50 TB sparse file | A part may lie at most 256 slots beyond the number taken. |
+
+I first meant to hand the assembly to consolidation as its finished prefix, which needed almost no code. But one relocated or resent part in the middle of 5,000 would then have
+cost the whole rewrite. Filling the gaps in the completion covers those and the last part with one loop. Comparing CRCs instead of bytes would have let two parts with one CRC-64 swap.
+
+The table of assemblies is in memory. Storing it would save the rewrite of the uploads that span a node's restart, and add a format. The price of the fallback is space:
+a shared file is freed only with its last extent, so its rewrite needs room for a second copy, where separate parts needed 64 MiB.
+
+A 40.4 GB upload from a pipe, on a 32-core guest, one run: a task that opens `$MOBULA_INPUT_FILE` started 0.09 s after the submission, directly after the upload. At 2.2 s a gigabyte it would have waited 89 s.

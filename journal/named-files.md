@@ -34,6 +34,10 @@ Measured on a local cluster of 4 storage nodes, all on four cores, 20 ms between
 I expected the freed slot to help the second row. It did not, because those cores were full: the same tasks take 9 s if they write to the working directory, and 13 s if their files stay staged. A file costs three
 to five ordinary writes that nothing batches. That suits thousands of BAMs, and is far from the main job's rate; reservations in the shards' batches would be the way there.
 
+Later the same 2,000 tasks took 3.0 to 3.1 s on four cores, after changes to the tasks' start and to the commit path. A profile had shown no hot function: at these rates nothing
+is batched, and the five replicas' messages and wake-ups for each entry were most of the CPU time. So small files now wait for their node's group of stored outputs, and a
+publication skips the two reads that its reservation has just made. Together, one run each: 3.1 to 2.2 s for files of a few bytes, and 3.0 to 2.9 s for published files of 20 KB; the metadata nodes' CPU time fell from 4.9 to 3.1 and 3.8 s.
+
 What this gives up: an S3 client can write a key between the check and the copy, a few round trips. The copy is conditional, so that object is kept, and the job fails with an error that names it.
 
 # Reuse

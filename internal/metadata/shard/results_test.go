@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,6 +102,22 @@ func TestScanMergesOverlappingRowsOfBothFormats(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyAReaderGetsAShuffleOutputWithoutItsRecord(t *testing.T) {
+	w, result := newBatchWriter(t), newResult(1)
+	result.Partitions = metadatapb.EncodePartitions([]int64{2, 0}, nil)
+	require.Nil(t, w.sendMutation(encodeBatch(result)))
+	committed := w.scanResults(0)[0]
+	require.NotNil(t, committed.Output)
+
+	// Another task's output replaces the record.
+	other := newResult(2)
+	other.OutputName = strings.TrimPrefix(committed.OutputKey, "out/0123456789abcdefghjk/")
+	require.Nil(t, w.sendMutation(encodeBatch(other)))
+	require.Nil(t, w.scanResults(0)[0].Output)
+	scan := &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: "job", WithOutputs: true, ReadPartition: new(uint32(0))}}
+	require.Equal(t, "1\n", string(w.runQuery(&metadatapb.Query{Operation: scan})[0].Results[0].Output.Blob.Data))
 }
 
 func TestScanForAReaderSkipsEmptyPartitions(t *testing.T) {
