@@ -93,8 +93,8 @@ type Config struct {
 
 	// Logger defaults to text on stderr.
 	Logger *slog.Logger
-	// CheckpointBytes and RetainedLogBytes, if set, replace those of consensus.Config, so that a short test truncates logs and sends snapshots.
-	CheckpointBytes, RetainedLogBytes int64
+	// These three, if set, replace those of consensus.Config, so that a short test truncates logs, sends snapshots and paces the Raft loop.
+	CheckpointBytes, RetainedLogBytes, PacedByteRate int64
 	// TaskSimulator, if set, replaces the sandboxes.
 	TaskSimulator agent.Simulator
 	// FS, if set, holds the Raft log, the databases and the copies in place of the data directory's file system.

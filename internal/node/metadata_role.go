@@ -127,7 +127,7 @@ func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true,
 		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, MinLateTickCount: n.config.getMinLateTickCount(),
-		CheckpointBytes: n.config.CheckpointBytes, RetainedLogBytes: n.config.RetainedLogBytes,
+		CheckpointBytes: n.config.CheckpointBytes, RetainedLogBytes: n.config.RetainedLogBytes, PacedByteRate: n.config.PacedByteRate,
 		CacheBytes: int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),
 	})
 	if err != nil {

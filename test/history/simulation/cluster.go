@@ -50,11 +50,14 @@ type machine struct {
 // Layout is the variable part of a cluster.
 type Layout struct {
 	// HasSpares gives each data site a third metadata node and a third storage node.
-	HasSpares    bool
-	ShardCount   uint32
-	MaxSyncDelay time.Duration
+	HasSpares  bool
+	ShardCount uint32
+	// MaxSyncDelay bounds the duration of a sync, and MaxDelaySpike the further delay of one chunk in spikeInterval.
+	MaxSyncDelay, MaxDelaySpike time.Duration
 	// CheckpointBytes is the growth of a host's log at which it is truncated. A replica that lags by as much needs a snapshot.
 	CheckpointBytes int64
+	// PacedByteRate is that of consensus.Config.
+	PacedByteRate int64
 }
 
 func (l Layout) omitSpare(nodeCount int) int {
@@ -80,6 +83,7 @@ type Cluster struct {
 // NewCluster writes the configuration under directory. The clients' connections end with ctx.
 func NewCluster(ctx context.Context, directory string, seed uint64, layout Layout) (_ *Cluster, err error) {
 	c := &Cluster{ctx: ctx, directory: directory, layout: layout, images: imageStore{random: rand.New(rand.NewPCG(seed, 1))}}
+	c.network.maxDelaySpike = layout.MaxDelaySpike
 	for _, site := range dataSites {
 		c.addMachines(site, clusterpb.Role_ROLE_METADATA, layout.omitSpare(3))
 	}
@@ -197,7 +201,7 @@ func (c *Cluster) startMachine(m *machine) (err error) {
 		// As in the soak, repair, replica moves and scrubbing race with the nodes that return.
 		Maintenance: maintenance.Config{RepairDelay: 2 * time.Second, ScrubInterval: 30 * time.Second}, ReplicaRebuildDelay: 3 * time.Second,
 		Logger: slog.New(slog.NewTextHandler(m.log, nil)), TaskSimulator: simulateTask, StateHashInterval: 10 * time.Second,
-		CheckpointBytes: c.layout.CheckpointBytes, RetainedLogBytes: c.layout.CheckpointBytes,
+		CheckpointBytes: c.layout.CheckpointBytes, RetainedLogBytes: c.layout.CheckpointBytes, PacedByteRate: c.layout.PacedByteRate,
 	}
 	if m.HTTPAddress != "" {
 		config.HTTPListener = c.network.listen(self, m.HTTPAddress)

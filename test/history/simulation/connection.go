@@ -122,7 +122,7 @@ func (c *connection) receiveChunk(data []byte) {
 	if c.isClosed {
 		return
 	}
-	if c.inbox = append(c.inbox, chunk{data, time.Now().Add(drawDelay(c.peer, c.self))}); len(c.inbox) == 1 {
+	if c.inbox = append(c.inbox, chunk{data, time.Now().Add(c.network.drawDelay(c.peer, c.self))}); len(c.inbox) == 1 {
 		c.timer.Reset(time.Until(c.getWakeTime()))
 	}
 }

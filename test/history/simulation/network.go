@@ -15,7 +15,8 @@ const (
 	siteDelay  = 10 * time.Millisecond
 	localDelay = 200 * time.Microsecond
 	// clientDelay bounds the rate of the closed-loop clients, and so the CPU time of a simulated second.
-	clientDelay = 15 * time.Millisecond
+	clientDelay   = 15 * time.Millisecond
+	spikeInterval = 100
 )
 
 // host is one incarnation of a node, or the clients. Nothing leaves it once ctx has ended.
@@ -30,6 +31,7 @@ type network struct {
 	// links holds the partitions, and pauses a cut between each paused node and all sites.
 	links, pauses link.Emulator
 	listeners     sync.Map // address -> *listener
+	maxDelaySpike time.Duration
 	trap          trap
 }
 
@@ -63,8 +65,10 @@ func (n *network) listen(owner *host, address string) net.Listener {
 	return l
 }
 
-func drawDelay(from, to *host) time.Duration {
+func (n *network) drawDelay(from, to *host) time.Duration {
 	switch {
+	case n.maxDelaySpike > 0 && rand.N(spikeInterval) == 0:
+		return siteDelay + rand.N(n.maxDelaySpike)
 	case from.Site == clientSite || to.Site == clientSite:
 		return rand.N(2 * clientDelay)
 	case from.Site == to.Site:
@@ -89,7 +93,7 @@ func (n *network) dial(ctx context.Context, from *host, address string) (net.Con
 	}
 	target := value.(*listener)
 	for _, leg := range [][2]*host{{from, target.host}, {target.host, from}} {
-		time.Sleep(drawDelay(leg[0], leg[1]))
+		time.Sleep(n.drawDelay(leg[0], leg[1]))
 		// The kernel of a paused node still accepts connections.
 		if err := n.links.WaitUntilOpen(ctx, leg[0].Endpoint, leg[1].Endpoint); err != nil {
 			return nil, &net.OpError{Op: "dial", Err: err}

@@ -26,8 +26,8 @@ type Options struct {
 	FaultCount                          int
 	BusyWriterCount, LargeJobInputCount int
 	RecoveryTimeout                     time.Duration
-	// HasSyncDelay gives most seeds a disk whose syncs take time.
-	HasSyncDelay bool
+	// HasDelays gives most seeds syncs that take time, and links that sometimes stall.
+	HasDelays bool
 }
 
 // Result summarizes the run of one seed.
@@ -69,10 +69,12 @@ func RecordHistory(ctx context.Context, options Options, seed uint64, directory 
 	if random.IntN(8) == 0 {
 		layout.HasSpares, layout.ShardCount = true, 3
 	}
-	if delay := []time.Duration{0, time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond}[random.IntN(4)]; options.HasSyncDelay {
-		layout.MaxSyncDelay = delay
+	// The rates make the loop paced always, in bursts, and by its default.
+	layout.CheckpointBytes, layout.PacedByteRate = 64<<10<<random.IntN(4), []int64{1, 20_000, 0}[random.IntN(3)]
+	if options.HasDelays {
+		layout.MaxSyncDelay = []time.Duration{0, 1, 4, 30}[random.IntN(4)] * time.Millisecond
+		layout.MaxDelaySpike = []time.Duration{0, 30, 150}[random.IntN(3)] * time.Millisecond
 	}
-	layout.CheckpointBytes = 64 << 10 << random.IntN(4)
 	fmt.Fprintf(log, "seed %d: %+v\n", seed, layout)
 	cluster, err := NewCluster(ctx, directory, seed, layout)
 	if err != nil {

@@ -26,10 +26,10 @@ var (
 	runCount           = flag.Uint64("runs", 4, "number of runs, with consecutive seeds")
 	faultNames         = flag.String("faults", "all", "faults to draw from, separated by commas; or timed, events or all")
 	faultCount         = flag.Int("fault-count", 12, "faults in each run; 0 is each once")
-	busyWriterCount    = flag.Int("busy-writers", 0, "further writers at one gateway of each site; about 80 make it batch copies")
+	busyWriterCount    = flag.Int("busy-writers", 0, "further writers at one gateway of each site; 100 make it batch copies and commands")
 	largeJobInputCount = flag.Int("large-jobs", 0, "also run jobs of up to this many inputs")
 	recoveryTimeout    = flag.Duration("recovery-timeout", 2*time.Minute, "how long, in simulated time, the cluster may take to serve again or to heal")
-	hasSyncDelay       = flag.Bool("sync-delay", false, "let syncs take time; a sync.Mutex that is held across one then stops the run")
+	hasDelays          = flag.Bool("delays", false, "let syncs take time and links stall; a sync.Mutex that is held across a sync then stops the run")
 	stallTimeout       = flag.Duration("stall-timeout", 0, "print all stacks and exit once the simulated clock has stood still for this long")
 	printsResults      = flag.Bool("results", false, "print each run's Result as a line of JSON")
 )
@@ -46,7 +46,7 @@ func TestPromisesHoldInSimulation(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	options := Options{
 		Faults: strings.Split(*faultNames, ","), FaultCount: *faultCount, BusyWriterCount: *busyWriterCount, LargeJobInputCount: *largeJobInputCount,
-		RecoveryTimeout: *recoveryTimeout, HasSyncDelay: *hasSyncDelay,
+		RecoveryTimeout: *recoveryTimeout, HasDelays: *hasDelays,
 	}
 	for seed := *firstSeed; seed < *firstSeed+*runCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { runSeed(t, options, seed) })
