@@ -224,7 +224,7 @@ func TestLargeInputsWaitForTheEndOfTheListing(t *testing.T) {
 	m.startHeldTasks()
 	var sizes []int64
 	for _, entry := range m.getNode(1).attempts {
-		sizes = append(sizes, entry.attempt.task.size)
+		sizes = append(sizes, entry.task.size)
 	}
 	require.Equal(t, []int64{10, 1 << 30, 64 << 20, 2 << 20}, sizes)
 }
