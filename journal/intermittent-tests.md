@@ -1,0 +1,56 @@
+# Intermittent test failures
+
+## Problem
+
+One test failed once in CI and never on the development machine, and three others had failed by chance in earlier full runs. The suite has
+about 700 tests and costs about 3,000 CPU seconds, so repeating it cannot find a failure that occurs in one run of fifty.
+
+## Methods
+
+All ran on a machine that other work kept at a load average of 25 to 300. The delays were patched into a scratch copy, and are not in the repository.
+
+| Method | Found |
+| --- | --- |
+| Repeating whole packages, shuffled, with `GOMAXPROCS` from 2 to 32 | The console's reload; the surplus copy in a salvage |
+| Random delays in the system: up to 20 ms before 2.5% of packets, log writes, blob syncs and apply batches, and up to 250 ms before one in 4,000 | The control group's mark; the witness's election; the removed holder |
+| Random delays of up to 400 ms in the test's goroutine, at its assertions | Nothing |
+| Four idle cores, with the data directories on tmpfs | Reproduced the control group's mark |
+| Repeating only the two steps that a failure suspects | Reproduced the stale scan in seconds |
+| Reading every test that starts a cluster | Two more stale reads; three faults that raced a task's `sleep` |
+| The whole suite without root on two cores | A write to a read-only copy; a package that needed more than the default timeout |
+
+A wrong guess: that load reproduces every race. The rollback test failed once under load, and then passed 568 times under load. The suspected cause was
+right, but it needs a *fast* machine: the test must finish its writes between two renewals of a mark. On idle cores and tmpfs it failed 20 times in at most 150 runs.
+
+## A fault of the system
+
+`TestRolledBackMetadataStopsAndARestoreKeepsNewerCopies` found no bucket right after creating it. A gateway's mark covered the entries that it had confirmed in the
+shards, but not in the control group. A rollback before the next renewal, at most 0.6 s later, went unnoticed. The gateway kept a map with a higher version than the
+group's, ignored the group's next changes, and the next bucket got the lost one's ID.
+
+| Option | Verdict |
+| --- | --- |
+| Let the test wait for the mark | It hides a gap in the guarantee, which excuses only the writes of gateways that have crashed |
+| Halt the group if a node's map version exceeds that of a linearizable read | A second mechanism, which misses the loss once other commands have reached that version |
+| Return the confirmed entry with each map change, as the shards do | Chosen. 0 failures in 120 runs on the idle cores |
+
+The test is unchanged. `TestGatewayNoticesTheLossOfAMapChangeThatItHasJustConfirmed` forces the order; without the fix it failed 6 times in 6.
+
+## Changed tests
+
+| Test | Failure and cause | Change, and why it is as strict |
+| --- | --- | --- |
+| `isPinned` in `internal/job`: abandoned submission, retention, expiry by snapshot | The failure in CI. A scan at a pin's index needs no quorum, so a replica that has not applied the release answers it: 12% of 11,600 scans right after a release, and none of 11,600 linearizable ones. That answer is the pinned state, so jobs are unaffected | It keeps that scan and adds a linearizable one. "Pinned" needs both, and "released" is still asserted without a wait |
+| `TestSnapshotRetainsMatchingVersionsOnly`, `TestRepairCoversEveryKindOfOwner` | The same kind, found by reading | `LocatePinnedObject`, the linearizable form of the same query |
+| The console's tests | `chromedp.Reload` returned before the document had a body. A check within a wait threw, which failed the test | A wait reports exceptions to itself, and `reloadPage` waits for the new document, so no check can pass on the old one |
+| `TestWitnessConfirmsNoWriteWhileDataSitesAreApart` | The leader crashed before its deferred append had reached the witness, which then could not win. The scenario never began | The witness proposes the write, after the last transfer of leadership. The counts are as exact as before |
+| `TestRestartedOrRemovedHolderHasNoLease` | It waited for the witness to apply the removal. The leader had not, so the holder got the write and answered with the current value | It waits for all remaining voters |
+| `TestApplyFailureOnAllReplicasNeverServesEmptyState` | A replica that applies late sent a snapshot, which rightly replaced the discarded database for a moment | It waits for the final state: the replica recovers, and the discarded database is on disk |
+| `TestMetadataOutageExpiresNoTask`, `TestLongTaskIsNotRepeatedForASuccessor`, `TestOutputOfExpiredWriterIsProducedAgain` | Each had 2 to 3 s to inject its fault before its job ended, and killing a leader takes 0.5 s and a flush. This is a possible cause of the first one's [single failure](fault-review.md), which did not recur | A task waits for a file that the test creates after the fault. No assertion changed |
+| The test of salvage | Twice, a hedged write of the fixture left a surplus copy, which salvage rightly recovered | One storage node in each site, so no write is hedged |
+| `TestRemovalOfTheLastHolderNeedsConsent` | Without root, it could not damage a read-only copy | It makes the file writable first |
+
+## Duration
+
+`test/topology` mostly waits: its tests take 720 s in all, at 0.8 cores each. A machine with fewer than 16 cores ran one at a time, which exceeds the 10 minutes of `go test`.
+A cluster without tasks now counts as half, and the documented command has `-timeout 30m`. No test was shortened. The package takes 369 s on two cores.
