@@ -46,7 +46,7 @@ The next steps were measured later, on a VM that kept its CPU. Each pair is the 
 
 A third run of the last pair lost CPU to the host and is left out. Serving proposals without goroutines showed no gain by itself, in runs that were too noisy to rule one out.
 
-On 300 real storage nodes, single runs that include other changes, a write cost the metadata machines 1.32 ms before the pacing and 1.1 ms with it, of which the processes 0.69. So the aim is missed.
+On 300 real storage nodes, single runs that include other changes, a write cost the metadata machines 1.32 ms before the pacing and 1.1 ms with it, of which the processes 0.69. So the aim is missed; [host-cycle.md](host-cycle.md) continues.
 The rest is mostly packets: each passes a tunnel on the host's own cores, and a write still needs about 0.5 requests, 0.75 replies and 0.66 Raft packets, each sent and received.
 
 ### The open batch

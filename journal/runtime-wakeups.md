@@ -34,6 +34,6 @@ The third option is not to wake the thread: sockets are non-blocking, so their r
 ## Chosen
 
 Raw calls for nodes with neither the storage nor the metadata role. On the others each fsync wakes the thread anyway, and a monitor that had backed off to 10 ms would be slow to take
-a processor from a blocked write.
+a processor from a blocked write. Metadata nodes followed once they synced only every 4 ms; see [host-cycle.md](host-cycle.md).
 
 The rest of a gateway's profile is flat: socket writes 13%, reads 8%, allocation 6%, parsing HTTP 6%, the signature 3.5%, MD5 2.5%, and the check that the client is still connected 1.5%.

@@ -5,7 +5,7 @@
 // One event loop for each Host owns every replica, its RawNode and its in-memory log. It never
 // blocks and does no disk I/O. Each iteration handles all that has queued, and then emits one
 // request to the log writer and one packet for each peer, unless no request waits for that packet: then
-// it grows until a tick. The log writer syncs the records of all
+// it grows until a tick. Under load, pacing.go spreads those steps over a cycle. The log writer syncs the records of all
 // groups together. Each group has an applier, the only goroutine that changes its database.
 // Protocol timeouts count ticks of the loop, so they do not expire while the process is paused.
 // Leases use the boot clock instead, so they do.

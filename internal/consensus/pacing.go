@@ -9,7 +9,7 @@ package consensus
 //   - Either may commit entries. One more iteration follows when all their appliers have finished, so the replies share packets.
 //
 // Reads and ticks start an iteration at any time, and only appends, acknowledgements and proposals wait for a send.
-// The load is the rate of log bytes, which pacing does not change. See journal/metadata-write-cost.md.
+// The load is the rate of log bytes, which pacing does not change. See journal/host-cycle.md.
 
 import (
 	"sync/atomic"

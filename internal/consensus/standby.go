@@ -2,7 +2,7 @@ package consensus
 
 // A commit needs the leader, the lease holder and the leader's neighbour in its site. The other voters are standbys, which
 // deferStandbys selects. Appends to them wait for a tick, and under load so do their acknowledgements: two hosts that are
-// standbys of each other's groups would otherwise release each other's appends without end. See journal/standby-replicas.md.
+// standbys of each other's groups would otherwise release each other's appends without end. See journal/host-cycle.md.
 
 // siteLagTimeout is the time in which the leader and its neighbour normally sync an entry twice over.
 const siteLagTimeout = 5 * PacingInterval
