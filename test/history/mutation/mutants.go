@@ -1,6 +1,10 @@
 package mutation
 
-import "github.com/mobula-store/mobula/test/history"
+import (
+	"slices"
+
+	"github.com/mobula-store/mobula/test/history"
+)
 
 var (
 	lostWriteChecks   = []history.Check{history.CheckLinearizability, history.CheckDurability}
@@ -8,7 +12,9 @@ var (
 )
 
 // Mutants lists the deliberate bugs.
-var Mutants = []Mutant{
+var Mutants = slices.Concat(historyMutants, packageMutants)
+
+var historyMutants = []Mutant{
 	{
 		Name:   "no-segment-sync",
 		Edits:  []Edit{{"internal/blob/appender.go", "g.file.SyncData()", "error(nil)"}},
@@ -196,5 +202,11 @@ var Mutants = []Mutant{
 		Name:   "no-mark-barrier",
 		Edits:  []Edit{{"internal/consensus/marks.go", "if err := g.Read(ctx, view); err != nil {", "if err := g.View(ctx, 0, view); err != nil {"}},
 		Checks: []history.Check{history.CheckAvailability}, Faults: []string{"cut-metadata"},
+	},
+	{
+		// An abandoned attempt is staged although its retry has been answered.
+		Name:   "no-fence-at-staging",
+		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "if isStaged(mutation) && !m.mayStageAttempt(mutation) {", "if false {"}},
+		Checks: lostWriteChecks, Faults: []string{"gateway-burst"}, EventFaults: []string{"at-retry", "at-staged-put"},
 	},
 }

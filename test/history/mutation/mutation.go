@@ -3,11 +3,15 @@
 package mutation
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -34,6 +38,27 @@ type Mutant struct {
 	// Faults work on processes and in simulation. EventFaults replace them in simulation. One of the two may be empty.
 	Faults, EventFaults []string
 	Checks              []history.Check
+	// Tests, if set, must fail in place of a history.
+	Tests PackageTests
+}
+
+// PackageTests are the tests in the directory Path that match Pattern.
+type PackageTests struct{ Path, Pattern string }
+
+var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\S+)`)
+
+// FindFailingTest returns the name of one of tests that fails with edits.
+func FindFailingTest(ctx context.Context, tests PackageTests, edits ...Edit) (name string, err error) {
+	err = buildWithOverlay(edits, func(overlayPath string) error {
+		command := exec.CommandContext(ctx, "go", "test", "-vet=off", "-trimpath", "-overlay", overlayPath, "-failfast", "-run", tests.Pattern, modulePath+"/"+tests.Path)
+		output, err := command.CombinedOutput()
+		if match := failedTestPattern.FindSubmatch(output); match != nil {
+			name = string(match[1])
+			return nil
+		}
+		return errors.Join(fmt.Errorf("no test has failed: %s", bytes.TrimSpace(output)), err)
+	})
+	return name, err
 }
 
 // volatileEdits make a killed node lose its unsynced writes.

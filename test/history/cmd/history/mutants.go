@@ -59,7 +59,7 @@ func newMutantsCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&parallelCount, "parallel", 1, "number of clusters at a time")
-	command.Flags().BoolVar(&usesProcesses, "processes", false, "use clusters of real processes, not the simulation; skips the mutants that need its event faults")
+	command.Flags().BoolVar(&usesProcesses, "processes", false, "use clusters of real processes, not the simulation; skips the mutants that have no fault for them")
 	return command
 }
 
@@ -67,6 +67,13 @@ func newMutantsCommand() *cobra.Command {
 type mutantRun func(ctx context.Context, runNumber int) ([]history.Violation, error)
 
 func detectMutant(ctx context.Context, mutant mutation.Mutant, usesProcesses bool) error {
+	if mutant.Tests.Path != "" {
+		name, err := mutation.FindFailingTest(ctx, mutant.Tests, mutant.Edits...)
+		if err == nil {
+			fmt.Printf("DETECTED %s by %s in %s\n", mutant.Name, name, mutant.Tests.Path)
+		}
+		return err
+	}
 	directory, err := os.MkdirTemp("", "mobula-mutant-")
 	if err != nil {
 		return err

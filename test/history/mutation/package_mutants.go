@@ -1,0 +1,33 @@
+package mutation
+
+// The workload cannot show the loss of these safeguards: it takes a restore, 45 minutes, or a client that
+// overwrites, deletes or selects a job's outputs. So the tests of one package must fail instead.
+
+var (
+	shardTests       = PackageTests{"internal/metadata/shard", "."}
+	markTests        = PackageTests{"internal/consensus", "Mark|Confirmed|Outvote"}
+	restoreTests     = PackageTests{"internal/maintenance", "Mark|Restore|RolledBack"}
+	lostResultsTests = PackageTests{"internal/job", "Restore"}
+)
+
+var packageMutants = []Mutant{
+	{Name: "no-batch-hold", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/barrier.go", "return mutation.Bucket != nil && mayPinPrefix(", "return false && mayPinPrefix("}}},
+	{Name: "no-staged-output-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if w.pending.queues[", "if false && w.pending.queues["}}},
+	{Name: "no-output-placement-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if result.PlacementEpoch < w.header.PlacementEpoch {", "if false {"}}},
+	{Name: "no-closed-job-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "!state.Open && len(batch.Results) > 0", "false"}}},
+	{Name: "no-publication-epoch", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/objects.go", `jobID != "" && condition.JobEpoch <`, "false && condition.JobEpoch <"}}},
+	{Name: "no-final-count", Tests: lostResultsTests, Edits: []Edit{{"internal/job/scheduler/end.go", "; storedCount < expectedCount {", "; false {"}}},
+
+	{Name: "no-deadline", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.isLate(mutation) {", "if false {"}}},
+	{Name: "no-refusal-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "if refusal != nil && isRefused(attempt, refusal) {", "if false && refusal != nil {"}}},
+	{Name: "no-conditional-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "isRetry || isConditional &&", "isRetry || false && isConditional &&"}}},
+	{Name: "no-expired-fence-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "return attempt.SignedUnixS <= m.header", "return false && attempt.SignedUnixS <= m.header"}}},
+
+	{Name: "no-mark-collection", Tests: markTests, Edits: []Edit{{"internal/consensus/marks.go", "if !r.group.host.config.RequireMarks ||", "if true ||"}}},
+	{Name: "no-mark-nonce", Tests: markTests, Edits: []Edit{{"internal/consensus/history.go", "case mark.GetNonce() == 0 ||", "case true ||"}}},
+	{Name: "no-mark-tag", Tests: markTests, Edits: []Edit{{"internal/consensus/marks.go", "|| hmac.Equal(", "|| true || hmac.Equal("}}},
+	{Name: "no-later-mark", Tests: markTests, Edits: []Edit{{"internal/consensus/history.go", "{mark, mark.Later}", "{mark}"}}},
+	{Name: "one-site-mark", Tests: markTests, Edits: []Edit{{"internal/consensus/marks.go", "min(state.index, g.GetStatus().SiteIndex)", "state.index"}}},
+	{Name: "no-check-before-deletion", Tests: restoreTests, Edits: []Edit{{"internal/maintenance/orphans.go", "return w.marks.checkShard(ctx, id.Shard)", "_ = ctx; return nil"}}},
+	{Name: "no-kept-copies", Tests: restoreTests, Edits: []Edit{{"internal/maintenance/marks.go", "k.store != nil && !isContinuous(", "false && !isContinuous("}}},
+}
