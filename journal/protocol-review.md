@@ -111,6 +111,7 @@ All were traced in the code, not tested.
 
 Their transitions match the code. None has a scan, which is where two findings were. `leases.pml` has three voters, no membership
 change, no reboot of the clock and no notices; `notice.pml` has no leases and no forwarded notice. Those combinations were only traced.
+`combined.pml` later checked leases, notices, the forwarded notice and one restart together: 4.7 million states with an empty disk, and 4.3 million with `-DINTACT_RESTART`, which the test does not run. It has no clocks, no second restart and no membership change.
 
 ## Open, by reasoning only
 

@@ -18,18 +18,54 @@ A fault that empties or rolls back a data directory works unchanged, because the
 
 ## What it costs
 
-We aimed for thousands of fault schedules a minute and missed that by far. One core runs about 15 faults a minute, each with about
-2,000 checked operations and 8 jobs; `job-burst` injects 12 interruptions in one. A simulated second costs half a second of CPU.
-The time goes to the workload, not to waiting: copying in the in-memory file system's sync 12%, TLS 14%, apply 7%, MD5 of the large objects 5%.
-A failover of five idle consensus hosts is cheap, but a history without traffic checks nothing. Runs are independent, so they scale with the cores.
+The first version ran about 15 faults a minute on an idle core, against an aim of thousands of schedules. Its profile had no single cause: copies and allocation in
+`MemFS`, which copies a whole file at each sync, 16%; `net.Pipe` with two relay goroutines for each direction 13%; TLS 14%; MD5 4%; and 2,000 operations and 8 jobs for each fault.
 
+| Step | Effect |
+| --- | --- |
+| A connection is a queue and its reader's timer | A message costs one wake-up instead of five, and a connection no goroutine |
+| Files are pages that a sync and a crash image share | Neither copies bytes. It also allowed syncs that take time, and flipped bits |
+| No TLS between simulated nodes | About 1.5 ms for each handshake, of which a restart of all nodes needs some hundreds. The network can then see decoded requests |
+| With those three, no traffic | 12 ms of CPU for a simulated second of 19 nodes, and 0.11 s to restart them all |
+| Clients at full rate only from up to 150 ms before a fault's start or end until 50 ms after it; few large objects | 320 operations and 4 jobs for each fault |
+| 15 nodes and 2 shards, unless a fault needs a spare; one seed in eight keeps 19 and 3 | Not measured alone |
+| Checkpoints every 64 to 512 KiB of log | A restart had replayed the whole run: 400,000 rows in a seed, now 160,000. Until then no simulated host had ever truncated its log |
+| `GOGC=500` | `GOGC=400` took 4.8 s where 100 took 6.5 s, and 1,500 gained a further 9% |
+
+The steps were not timed one by one on a quiet machine. Together, for one seed with the same twelve faults on an otherwise idle AMD EPYC sandbox, alternately:
+
+| Version | CPU seconds of three runs | Operations | Jobs |
+| --- | --- | --- | --- |
+| c83ecbe | 84.9, 87.2, 73.5 | 23,100 | 140 |
+| With all steps | 6.8, 10.3, 7.1 | 3,800 | 44 |
+
+That is 12 times the faults for each core, but only twice the operations: most of the gain is traffic that no longer runs between the faults. So the mutants decide whether
+anything was lost; see below. A seed is 12 faults and the final passes, so thousands of whole schedules a minute would still take hundreds of cores. Thousands of faults take about 24.
+
+What remains is flat: the Raft loop 11%, apply 10%, the gateways' HTTP 7%, queries 7%, and 200,000 messages in a seed, of which a third are Raft packets and a quarter heartbeats and marks.
 The clients are closed loops. With no delay on their links they would spend all CPU at one simulated instant, so each chunk takes 0 to 30 ms.
+
+Not taken: a `-overlay` of the runtime that seeds its scheduler and lets the clock pass a `sync.Mutex`. It would make seeds repeatable, but `go test` cannot use it, and it ties the test to one Go version.
+
+## Faults at events
+
+A random time rarely falls inside a commit. `rpc.SimulatedConn` shows the network each decoded request, so a fault can hold one, and interrupt its sender or receiver around it.
+That alone was not enough. Three mutants needed a sequence:
+
+| Mutant | With an interruption at a batch, or a plain late batch | Why | Sequence | Then |
+| --- | --- | --- | --- | --- |
+| `no-result-bitmap` | Survived 40 seeds | A resend under the same ticket is absorbed before the bitmap, and a successor scans first. Only an outage longer than the call's timeout reaches it | `unconfirmed-batch` | First seed |
+| `no-epoch-check` | Seed 33 | The successor adopts the same attempt from its node, so the late result equals its own. A difference shows only in named files | `late-file-batch`, which also restarts the storage nodes | First seed |
+| `no-predecessor-fence` | Survived 40 seeds | The fault waited for the fence that the mutant omits | It waits for the successor's first batch | First seed |
 
 ## What went wrong
 
 - The first long run stopped at 51 simulated seconds. The scheduler held a `sync.Mutex` across a call to a shard, and a second goroutine waited for it.
   That wait is not durable, so the clock stood still and the call never returned. Such locks are now `wait.Mutex`.
 - Pebble keeps objects with channels in `sync.Pool`s, and a channel belongs to one bubble. The test empties the pools between runs.
+- A simulated map output was meant to lie on both sides of the inline limit, but its six lines never had fewer than 500 bytes. Half of the attempts now print two.
+- Syncs that take time stopped the clock at three more mutexes. Two became `wait.Mutex`. The third is Pebble's, so its files sync at once. The default test has no such delay.
+- The client measured time from its package's initialization, which lies in a bubble's future. Once a new field used zero for "never", a third of the seeds failed their health checks.
 
 ## What it found
 
