@@ -44,6 +44,10 @@ Three rules keep a replica's own trouble from being blamed on others:
 A simulation test found one bug: after both replicas of a site had restarted in turn, a dead node's down time started again
 from zero. A replica now takes that time from its peers. Restarting both at once can still shorten it.
 
+The simulation of a whole cluster found a second. A node that reaches no replica of its site sends its heartbeats to another site. If that replica then restarted, its peers kept
+its last report, and the new incarnation never mentioned the node. So the node stayed live at those peers for ever, and when it died, the shards that they led repaired none of its copies.
+An entry of an earlier incarnation now expires with the new one's warm-up. Dropping it at once would mark healthy nodes as down whenever both replicas of a site restart.
+
 Only a change of liveness or incarnation ends a poll. Free space and task counts change constantly, so they travel with the next
 response: every 0.4 s to gateways and schedulers, and every 5 s to other nodes.
 

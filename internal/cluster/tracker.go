@@ -37,6 +37,10 @@ type peerReport struct {
 	peer  rpc.NodeID
 	tick  uint64
 	nodes map[rpc.NodeID]liveness
+	// table identifies the peer's incarnation. A new one may never mention a node that its predecessor
+	// reported as live, so expiryTicks holds the last tick at which each such entry counts.
+	table       uint64
+	expiryTicks map[rpc.NodeID]uint64
 }
 
 func newTracker(site string) *tracker {
@@ -58,11 +62,20 @@ func (t *tracker) recordHeartbeat(id rpc.NodeID, heartbeat *clusterpb.Heartbeat,
 func (t *tracker) recordReport(peer rpc.NodeID, delta *clusterpb.LivenessDelta, now time.Time) {
 	index := slices.IndexFunc(t.reports, func(report *peerReport) bool { return report.peer == peer })
 	if index < 0 {
-		index, t.reports = len(t.reports), append(t.reports, &peerReport{peer: peer, nodes: map[rpc.NodeID]liveness{}})
+		index, t.reports = len(t.reports), append(t.reports, &peerReport{peer: peer, nodes: map[rpc.NodeID]liveness{}, expiryTicks: map[rpc.NodeID]uint64{}})
 	}
-	t.reports[index].tick = t.tick
-	applyLivenessDelta(t.reports[index].nodes, delta, now)
+	report := t.reports[index]
+	if report.tick = t.tick; delta.GetCursor().GetTable() != report.table {
+		report.table = delta.GetCursor().GetTable()
+		for id, entry := range report.nodes {
+			if entry.live && report.expiryTicks[id] == 0 {
+				report.expiryTicks[id] = t.tick + warmUpTicks
+			}
+		}
+	}
+	applyLivenessDelta(report.nodes, delta, now)
 	for _, entry := range delta.GetEntries() {
+		delete(report.expiryTicks, rpc.NodeID(entry.Node))
 		t.mergeNode(rpc.NodeID(entry.Node), now)
 	}
 }
@@ -75,6 +88,14 @@ func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
 		if t.tick > tick {
 			t.direct.set(id, down)
 			delete(t.expiryTicks, id)
+		}
+	}
+	for _, report := range t.reports {
+		for id, tick := range report.expiryTicks {
+			if t.tick > tick {
+				report.nodes[id] = down
+				delete(report.expiryTicks, id)
+			}
 		}
 	}
 	for id := range t.merged.entries {

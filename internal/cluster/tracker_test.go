@@ -248,3 +248,14 @@ func BenchmarkTrackerTick(b *testing.B) {
 func formatStorageName(site string, index int) string {
 	return fmt.Sprintf("%s-storage-%d", site, index)
 }
+
+// A node that reaches no tracker of its own site sends its heartbeats to another site.
+func TestDeadNodeIsDownAfterARestartOfTheRemoteTrackerThatLastHeardIt(t *testing.T) {
+	s := newLivenessSimulation()
+	s.trackers[3].recordHeartbeat(eastStorageID, &clusterpb.Heartbeat{}, s.now)
+	s.run(2, nil)
+	s.stopped[eastStorageID] = true
+	s.restartTracker(3)
+	s.run(warmUpTicks+livenessTimeoutTicks, nil)
+	s.requireDown(t, allObservers, eastStorageID)
+}
