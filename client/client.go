@@ -32,7 +32,7 @@ const (
 	// maxIdleConnections is for each endpoint. It exceeds any useful request concurrency,
 	// so that connections are reused instead of redialed.
 	maxIdleConnections = 8192
-	// idleConnectionTimeout is shorter than the gateways' own.
+	// idleConnectionTimeout is shorter than the gateways' own, also than their wait for the first request of a connection.
 	idleConnectionTimeout = 50 * time.Second
 	connectionBufferBytes = 16 << 10
 )

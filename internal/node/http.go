@@ -36,8 +36,9 @@ const (
 )
 
 const (
-	readinessTimeout  = 2 * time.Second
-	readHeaderTimeout = 30 * time.Second
+	readinessTimeout = 2 * time.Second
+	// readHeaderTimeout also ends a connection that a client has opened and not used yet, so it exceeds the client's idle timeout.
+	readHeaderTimeout = time.Minute
 	idleTimeout       = 5 * time.Minute
 )
 
