@@ -27,6 +27,8 @@ const (
 	signingRegion = "mobula"
 	// smallBodyBytes is the largest body whose transmission is too brief to need progress tracking.
 	smallBodyBytes = 64 << 10
+	// socketBufferBytes is about what the kernels accept of a body on behalf of a paused gateway.
+	socketBufferBytes = 4 << 20
 )
 
 var errUnresponsive = errors.New("no reply to a health check")
@@ -120,7 +122,8 @@ func (a *attempt) checkProgress() {
 	case a.ctx.Err() != nil:
 	case since != 0 && measureAge(since) > a.timeout:
 		a.cancel(fmt.Errorf("no progress for %v", a.timeout))
-	case since != 0 && a.client.isUnresponsive(a.endpoint, since):
+	// An upload can delay the health check behind its own bytes, so the verdict applies only while the attempt makes no progress.
+	case since != 0 && a.client.isUnresponsive(a.endpoint, since) && a.waitingSince.Load() == since:
 		a.cancel(errUnresponsive)
 	default:
 		a.timer.Reset(silenceInterval)
@@ -171,14 +174,18 @@ func (a *attempt) openBody(r *request) io.ReadCloser {
 	return io.NopCloser(bytes.NewReader(r.data))
 }
 
-// bodyReader counts each read of a request body as progress.
+// bodyReader counts each read of a request body as progress, and beyond socketBufferBytes as a reply from the gateway.
 type bodyReader struct {
-	attempt *attempt
-	source  io.Reader
+	attempt   *attempt
+	source    io.Reader
+	readCount int64
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
+	if r.readCount += int64(count); r.readCount > socketBufferBytes {
+		r.attempt.endpoint.lastReply.Store(readClock())
+	}
 	if since := r.attempt.waitingSince.Load(); since != 0 {
 		r.attempt.waitingSince.CompareAndSwap(since, readClock())
 	}

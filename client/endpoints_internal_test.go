@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"io"
 	"testing"
 	"time"
 
@@ -49,4 +51,15 @@ func TestFailedHealthCheckAppliesToAttemptsThatWereWaiting(t *testing.T) {
 	require.True(t, c.isUnresponsive(target, longAgo+1))
 	target.lastReply.Store(readClock() + int64(time.Hour))
 	require.False(t, c.isUnresponsive(target, longAgo+1), "a later reply cancels the verdict")
+}
+
+func TestUploadBeyondTheSocketBuffersShowsThatTheGatewayIsAlive(t *testing.T) {
+	target := &endpoint{}
+	body := &bodyReader{attempt: &attempt{endpoint: target}, source: bytes.NewReader(make([]byte, socketBufferBytes+1))}
+	_, err := io.CopyN(io.Discard, body, socketBufferBytes)
+	require.NoError(t, err)
+	require.Zero(t, target.lastReply.Load())
+	_, err = io.CopyN(io.Discard, body, 1)
+	require.NoError(t, err)
+	require.NotZero(t, target.lastReply.Load())
 }

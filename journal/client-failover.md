@@ -50,4 +50,10 @@ A suspect node still gets 0.3 s, because a relay in the third site may reach it.
 Six processes with all roles on eight cores, 6,000 PUT/s, one paused for 5 s, all changes together: the longest stall fell from 2.28 and 2.47 s to 1.81 and 1.80 s, and the
 p99 of the 13 s from 852 and 875 ms to 518 and 530 ms.
 
+## An upload that hides its own gateway
+
+On a client whose link carried 45 MB/s, `mobula cp` of 800 MB failed with "no reply to a health check". The probe of the other gateways was meant to rule out the client's own link,
+but this link queued by destination: the probe waited behind the upload, and the others passed. Every gateway in turn was given up. A body that still advances now
+overrules the verdict, and one that has passed the socket buffers counts as a reply. In two uploads of 400 MB each, the client had sent 483 and 402 MB before, and 402 MB twice after.
+
 An abandoned PUT can sit in a paused gateway's socket buffer until it wakes; [resent-writes.md](resent-writes.md) covers that.
