@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// applyBatchBytes is the growth of the open batch after which the applier reports its progress.
+	// applyBatchBytes is the size at which a batch takes no further entry.
 	applyBatchBytes = 256 << 10
 	// discardInterval is the least time between two discards, in case a rebuild fails in the same way.
 	discardInterval = time.Second
@@ -52,8 +52,6 @@ type applier struct {
 	generation  uint64
 	state       appliedState
 	lastDiscard time.Time
-	// isInCycle is set if the last entries had a round: the host is busy, and requests wait for this replica.
-	isInCycle bool
 	openBatch
 }
 
@@ -63,18 +61,18 @@ func (a *applier) run() {
 	var tasks []applyTask
 	defer a.dropBatch()
 	for {
+		isCommitForced := false
 		select {
 		case <-a.tasks.Ready:
 		case <-a.expired:
-			a.expired, a.isExpired = nil, true
-		case <-a.commitDone:
+			isCommitForced = true
 		case <-a.group.ctx.Done():
 			_ = a.commitIfDue(a.group.store.database, true) // After an error the log still has the entries.
 			return
 		}
 		tasks = a.tasks.Drain(tasks)
 		release := a.waitForBackgroundSlot(&tasks)
-		err := a.handleTasks(tasks)
+		err := a.handleTasks(tasks, isCommitForced)
 		if release(); err != nil {
 			a.group.logger.Error("replica is out of service until the node restarts", "error", err)
 			failure := rpc.Errorf(rpc.NotReady, "database of group %d on node %s failed: %w", a.group.config.ID, a.group.host.self.Name, err)
@@ -106,15 +104,15 @@ func (a *applier) waitForBackgroundSlot(tasks *[]applyTask) (release func()) {
 }
 
 // handleTasks returns an error only if the database can neither be used nor replaced.
-func (a *applier) handleTasks(tasks []applyTask) error {
+func (a *applier) handleTasks(tasks []applyTask, isCommitForced bool) error {
 	var entries []*raftpb.Entry
 	var install applyTask
 	for _, task := range tasks {
 		if task.installed != nil {
 			install = task
 			defer close(task.installed)
-		} else if task.generation == a.generation && len(task.entries) > 0 {
-			entries, a.isInCycle = append(entries, task.entries...), task.round != nil
+		} else if task.generation == a.generation {
+			entries = append(entries, task.entries...)
 		}
 	}
 	d := a.group.store.database
@@ -125,7 +123,7 @@ func (a *applier) handleTasks(tasks []applyTask) error {
 			tasks = nil
 		}
 		if err == nil {
-			err = a.commitIfDue(d, false)
+			err = a.commitIfDue(d, isCommitForced)
 		}
 		if err != nil {
 			a.dropBatch()
@@ -169,14 +167,10 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 	if len(entries) == 0 {
 		return 0, nil
 	}
-	if err := a.finishCommit(d, false); err != nil {
-		return 0, err
-	}
 	batch := a.ensureBatch(d)
 	report := applyReport{membership: a.state.membership}
 	state, isHashDue := appliedState{entryID: a.state.entryID, history: a.state.history}, false
-	maxBytes := batch.Len() + applyBatchBytes
-	for count < len(entries) && batch.Len() < maxBytes && !isHashDue {
+	for count < len(entries) && batch.Len() < applyBatchBytes && !isHashDue {
 		entry := entries[count]
 		isApplied, err := a.advanceHistory(batch, &state, entry)
 		if err == nil && !isApplied {

@@ -75,22 +75,6 @@ func (counterMachine) AppendWrittenSpans(spans []Span, command []byte) []Span {
 	return append(spans, NewKeySpan([]byte(key)))
 }
 
-// batchingMachine calls the node's onPublish, if any, after each commit.
-type batchingMachine struct {
-	counterMachine
-	node *testNode
-}
-
-func (batchingMachine) FinishBatch(*pebble.Batch) error { return nil }
-
-func (m batchingMachine) PreparePublish(uint64) (publish func()) {
-	return func() {
-		if onPublish := m.node.onPublish.Load(); onPublish != nil {
-			(*onPublish)()
-		}
-	}
-}
-
 func getCounter(reader pebble.Reader, key string) (uint64, error) {
 	value, closer, err := reader.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -114,7 +98,6 @@ func (fs cloneSafeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 
 // testNode is one machine. Its name starts with its site.
 type testNode struct {
-	onPublish atomic.Pointer[func()]
 	name      string
 	id        rpc.NodeID
 	disk      *vfs.MemFS
@@ -158,7 +141,7 @@ type testCluster struct {
 	dataSites     []string
 	// preferredLeader, if not zero, is the result of GroupConfig.GetPreferredLeader.
 	preferredLeader atomic.Uint32
-	// smallLimits makes checkpoints and snapshots frequent, paces the loop under any load, and keeps batches open.
+	// smallLimits makes checkpoints and snapshots frequent, and paces the loop under any load.
 	smallLimits bool
 	// adjustConfig, if set, runs at each start of a node.
 	adjustConfig func(node *testNode, config *Config)
@@ -237,11 +220,7 @@ func (c *testCluster) start(names ...string) {
 }
 
 func (c *testCluster) startGroup(node *testNode) {
-	var machine StateMachine = counterMachine{&node.failApply, &node.applyDelay}
-	if c.smallLimits {
-		machine = batchingMachine{machine.(counterMachine), node}
-	}
-	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, GetPreferredLeader: c.getPreferredLeader, StateMachine: machine})
+	group, err := node.host.StartGroup(GroupConfig{ID: testGroup, InitialVoters: c.initialVoters, GetReplicas: c.getReplicas, GetPreferredLeader: c.getPreferredLeader, StateMachine: counterMachine{&node.failApply, &node.applyDelay}})
 	require.NoError(c.t, err)
 	node.group.Store(group)
 }

@@ -187,8 +187,6 @@ func (s *store) load() (appliedState, error) {
 		return appliedState{}, errors.Join(err, d.Close())
 	}
 	s.database = d
-	s.group.config.StateMachine.Publish(state.index)
-	s.executedIndex.Store(state.index)
 	s.publishIndex(state.index)
 	return state, nil
 }

@@ -38,17 +38,11 @@ func (c *shardClock) convertTime(local time.Time) (timeMs int64, isKnown bool) {
 }
 
 // Publish implements consensus.StateMachine.
-func (m *replicaMachine) Publish(appliedIndex uint64) { m.PreparePublish(appliedIndex)() }
-
-// PreparePublish implements consensus.BatchingStateMachine.
-func (m *replicaMachine) PreparePublish(appliedIndex uint64) (publish func()) {
-	publishState := m.Machine.PreparePublish(appliedIndex)
-	return func() {
-		publishState()
-		timeMs := m.GetPublished().TimeMs
-		if estimateMs, isKnown := m.clock.convertTime(time.Now()); !isKnown || timeMs > estimateMs {
-			m.clock.recordTime(timeMs)
-		}
+func (m *replicaMachine) Publish(appliedIndex uint64) {
+	m.Machine.Publish(appliedIndex)
+	timeMs := m.GetPublished().TimeMs
+	if estimateMs, isKnown := m.clock.convertTime(time.Now()); !isKnown || timeMs > estimateMs {
+		m.clock.recordTime(timeMs)
 	}
 }
 

@@ -16,7 +16,7 @@
 //
 // # Concurrency
 //
-// Load, Apply, FinishBatch and PreparePublish run on one goroutine. Memory holds only what Load rebuilds from the rows.
+// Load, Apply, FinishBatch and Publish run on one goroutine. Memory holds only what Load rebuilds from the rows.
 // Queries read the database and Published, and never the Machine.
 //
 // # Layout
@@ -211,35 +211,27 @@ func (m *Machine) FinishBatch(batch *pebble.Batch) error {
 }
 
 // Publish makes the state as of appliedIndex visible to GetPublished.
-func (m *Machine) Publish(appliedIndex uint64) { m.PreparePublish(appliedIndex)() }
-
-// PreparePublish implements consensus.BatchingStateMachine. The previous publish must have returned.
-func (m *Machine) PreparePublish(appliedIndex uint64) (publish func()) {
-	next := m.GetPublished()
-	next.AppliedIndex, next.CleanupRevision, next.TimeMs, next.IncompleteFilter = appliedIndex, m.cleanupRevision, m.header.GetTimeMs(), m.filters.next
+func (m *Machine) Publish(appliedIndex uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.published.AppliedIndex, m.published.CleanupRevision = appliedIndex, m.cleanupRevision
+	m.published.TimeMs = m.header.GetTimeMs()
+	if m.published.IncompleteFilter != m.filters.next {
+		m.published.IncompleteFilter = m.filters.next
+		wait.Notify(m.FilterBegun)
+	}
 	if m.pending.changed {
-		m.pending.changed, next.Pending = false, m.pending.listViews()
+		m.pending.changed, m.published.Pending = false, m.pending.listViews()
 	}
-	holdsChanged := m.holdsChanged
-	if holdsChanged {
-		m.holdsChanged, next.Holds = false, m.listHolds()
+	if m.publishedAgain != nil {
+		close(m.publishedAgain)
+		m.publishedAgain = nil
 	}
-	return func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		if m.published.IncompleteFilter != next.IncompleteFilter {
-			wait.Notify(m.FilterBegun)
-		}
-		if m.publishedAgain != nil {
-			close(m.publishedAgain)
-			m.publishedAgain = nil
-		}
-		if holdsChanged {
-			close(m.changed)
-			m.changed = make(chan struct{})
-			next.HoldsChanged = m.changed
-		}
-		m.published = next
+	if m.holdsChanged {
+		m.holdsChanged = false
+		close(m.changed)
+		m.changed = make(chan struct{})
+		m.published.Holds, m.published.HoldsChanged = m.listHolds(), m.changed
 	}
 }
 
