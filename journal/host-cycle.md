@@ -67,6 +67,7 @@ Only a connection's dialer detects its failure, so the other node uses it only w
 | An interval of 6 ms, for hosts and gateways | 629 µs (process 410), for p50 46.5 and p99 66.1 ms. So about 360 of the 750 µs are paid for each cycle, and 390 for each write. The p99 beside a job has less room than the CPU has |
 | Transparent huge pages | A dependent load from memory takes 190 instead of 390 ns here, so we expected a tenth. On the VMs it was 739 and 747 against 753 µs. A first touch also stalls for up to 7 ms |
 | Handing over the Go processor before `fdatasync` (`entersyscallblock`), so that the runtime's monitor sleeps | 394, 379, 399 against 390, 368, 373 µs: the handover costs the wake-ups that it saves |
+| Committing the database batch on another goroutine, while the applier continues on the original | Built in the commit "Commit a busy replica's database batch in the background", and removed in the next. Of the batches that a reply waited for, 0.31% took over 5 ms and 0.020% over 10 ms with it, and 0.16% and 0.014% without (one 34 s run each, 12,000 writes/s, hosts on eight reserved cores). It was meant for Pebble's growing memtables, whose clearing took 90 ms of one 4 s profile on a VM with cold memory. It was not run on such VMs or beside a job |
 | One entry or one call for all of a host's shards | Their frames already share packets, syncs and wake-ups (reasoned) |
 | Applying still later on standbys | A witness, which applies once in 50 ms, pays three quarters of what the average replica does. The cost is cache misses in the memtable, not the calls |
 | One garbage row for each command | Four of a deleted object's ten rows; about 6% of a server with all roles (reasoned from a profile). The classification of copies would lose its shortcut through the queue |

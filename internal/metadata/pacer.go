@@ -60,14 +60,6 @@ func (p *pacer) schedule(isLast bool, prepare preparation) {
 	}
 }
 
-// IsBusy reports whether the client's commands wait for a tick. It counts nothing.
-func (c *Client) IsBusy() bool { return c.pacer.recordItems(0) }
-
-// RunAtTick runs task, which must not block, within consensus.PacingInterval, on the goroutine that sends that tick's commands.
-func (c *Client) RunAtTick(task func()) {
-	c.pacer.schedule(true, func() []func() { return []func(){task} })
-}
-
 // runTick builds all requests before it queues any, so that other senders' frames are held back only briefly.
 func (p *pacer) runTick() {
 	p.mutex.Lock()
