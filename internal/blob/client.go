@@ -30,6 +30,9 @@ type Client struct {
 	incarnations sync.Map
 
 	writeWindowBytes, readWindowBytes atomic.Int64
+	// nodeWindows maps an rpc.NodeID to its *nodeWindow. lastPutTime is that of the last small copy.
+	nodeWindows sync.Map
+	lastPutTime atomic.Pointer[time.Time]
 }
 
 // NewClient returns a client that calls other nodes through transport.
@@ -54,6 +57,7 @@ func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, chec
 // StartPuts is StartPut for copies that share one message and one fsync. done runs once for each index of copies.
 func (c *Client) StartPuts(node rpc.NodeID, copies []*blobpb.SmallCopy, done func(index int, incarnation uint64, err error)) {
 	count := len(copies)
+	c.lastPutTime.Store(new(time.Now()))
 	putMethod.Start(c.transport, node, &blobpb.PutRequest{Copies: copies}, func(response *blobpb.BatchResponse, err error) {
 		if err == nil && len(response.Results) != count {
 			err = rpc.Errorf(rpc.Internal, "node %v answered %d copies with %d results", c.getNodeName(node), count, len(response.Results))

@@ -57,7 +57,8 @@ func (w *Writer) WriteChunk(chunk []byte) error {
 	if w.ctx.Err() != nil || size == 0 {
 		return w.getError()
 	}
-	acknowledged := make(chan struct{})
+	window := w.client.acquireNodeWindow(w.ctx, w.lease.node)
+	acknowledged, sendTime := make(chan struct{}), time.Now()
 	w.acknowledgements = append(w.acknowledgements, acknowledged)
 	request := &blobpb.ChunkRequest{
 		Lease: w.lease.request.Lease, Offset: w.size, SizeHint: w.sizeHint, Established: w.established.Load(), Data: chunk,
@@ -67,6 +68,11 @@ func (w *Writer) WriteChunk(chunk []byte) error {
 	w.client.writeWindowBytes.Add(size)
 	chunkMethod.Start(w.client.transport, w.lease.node, request, func(response *blobpb.ChunkResponse, err error) {
 		w.client.writeWindowBytes.Add(-size)
+		var latency time.Duration
+		if err == nil && size == chunkSize {
+			latency = time.Since(sendTime)
+		}
+		window.releaseSlot(latency)
 		if err != nil {
 			w.cancel(err)
 		} else {
