@@ -48,7 +48,8 @@ A suspect node still gets 0.3 s, because a relay in the third site may reach it.
   was rejected: during an election every gateway holds a third of its requests, so a paused one would keep about half of its share.
 
 Six processes with all roles on eight cores, 6,000 PUT/s, one paused for 5 s, all changes together: the longest stall fell from 2.28 and 2.47 s to 1.81 and 1.80 s, and the
-p99 of the 13 s from 852 and 875 ms to 518 and 530 ms.
+p99 of the 13 s from 852 and 875 ms to 518 and 530 ms. On the six servers at 15,000 PUT/s the longest stall was 2.19 s, against a target of 2.
+The leader now also resolves such writes before their retries arrive; the stall was 2.19 s again.
 
 ## An upload that hides its own gateway
 

@@ -38,7 +38,26 @@ A store that has made a group commit in the last 250 ms now writes one chunk at 
 | **One chunk** | 27.5 to 27.7 | 34.5 to 35.6 | 837 to 890 |
 
 On tmpfs the p99 was 42 to 48 ms too, which had once been taken to clear the disk. That case is unexplained; the first touch of each new page is the suspect.
-An upload that fills a real link would also delay small writes in that link's queue. The link emulator has no bandwidth limit, so that was neither measured nor treated.
+
+### A window for each node beside small writes
+
+Each stream could have 32 chunks in flight, and a gateway 64 MiB. On a path of 125 MB/s that is a queue of up to half a second, in front of small copies and Raft packets.
+
+| Option | Verdict |
+| --- | --- |
+| A smaller fixed window | Not built. One that suits 125 MB/s halves the rate at 10 Gbit/s. |
+| Slow uploads while small writes are slow | Not built. It throttles for delay that the upload does not cause, as [job admission](admission.md) once did. |
+| Mark bulk packets with a low priority | Not built. It does nothing for disks, and our networks could not show its effect. |
+| **One window for each node, which shrinks while the chunks' own latency is 10 ms above its minimum** | Below. It applies only while the gateway also sends small copies. |
+
+| Alternating runs, one upload beside PUTs of 4 KB | PUT p99 before, ms | After | Upload before, MB/s | After |
+| --- | --- | --- | --- | --- |
+| Local cluster on eight cores and tmpfs, 500 PUT/s, two runs | 103, 105 | 63, 47 | 272, 280 | 213, 230 |
+| Six servers, 1,500 PUT/s, by 2 s interval | 56 to 95 | 40 to 42 | 24 | 22 |
+| The same, uploading from another client | 102 to 165 | 65 to 136 | 64 | 64 |
+
+So it costs up to a fifth of the upload's rate. The first runs on the servers showed a p99 of 400 ms with and without it: the uploading client also sent a quarter of the
+PUTs, and they queued in its own link, which no gateway can help.
 
 ## Over the network
 
