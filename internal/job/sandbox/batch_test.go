@@ -30,6 +30,7 @@ func TestBatchGivesEachTaskItsOwnResult(t *testing.T) {
 	t.Parallel()
 	// At its normal priority, no task of a busy machine is declined for its duration.
 	s := newFixture(t, Config{DisableCgroups: true}).newSandbox(Spec{keepsPriority: true})
+	require.Equal(t, []string{"1\n", "2\n"}, s.runBatch("wc -l", "a\n", "b\nc\n"))
 	for command, expected := range map[string][]string{
 		"tr a-z A-Z": {"A\n", "BB\n", "C\n"},
 		`sed "s/^/$MOBULA_INPUT /" "$MOBULA_INPUT_FILE"`: {"url0 a\n", "url1 bb\n", "url2 c\n"},
@@ -40,13 +41,12 @@ func TestBatchGivesEachTaskItsOwnResult(t *testing.T) {
 			require.Equal(t, expected[:len(outputs)], append([]string{}, outputs...), command)
 		}
 	}
-	require.Len(t, s.runBatch("wc -l", "a\n", "b\n"), 2)
 }
 
 func TestBatchDeclinesAllButPlainSuccesses(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
-	for _, action := range []string{"exit 3", `echo >"$MOBULA_OUTPUT_DIR/file"`, "sleep 1000", "head -c 3000000 /dev/zero"} {
+	for _, action := range []string{"exit 3", `echo >"$MOBULA_OUTPUT_DIR/file"`, "sleep 1000", "echo Killed >&2", "head -c 3000000 /dev/zero"} {
 		require.Empty(t, s.runBatch("sh", action, "echo later"), action)
 		s.requireOutput(`ls -A . "$MOBULA_OUTPUT_DIR" | wc -l`, "3\n")
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"time"
@@ -46,7 +47,7 @@ type execution struct {
 	isProvisional, isInterpreted bool
 	// isSequential is set once a process has had to end before a later stage of its pipeline could start.
 	isSequential bool
-	// isBatched makes the execution provisional. If it is void, fails or leaves output files, run returns no reply.
+	// isBatched makes the execution provisional. If it is void, fails, leaves output files or may have lost a process to the OOM killer, run returns no reply.
 	isBatched bool
 	// hasWrittenFiles is set once the interpreter has opened a file for writing.
 	hasWrittenFiles bool
@@ -120,7 +121,7 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.needsRerun && e.isSequential {
 		e.planner.current.sequencing.backOff()
 	}
-	if e.needsRerun || e.isBatched && (failure != nil || left.hasOutputFiles) {
+	if e.needsRerun || e.isBatched && (failure != nil || left.hasOutputFiles || bytes.Contains(e.stderr, killedMessage)) {
 		if left.hasOutputFiles {
 			if err := runPrivileged(e.workspace.output.clean); err != nil {
 				return nil, err

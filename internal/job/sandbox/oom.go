@@ -82,6 +82,9 @@ func (m *machineKills) getCount(maxAge time.Duration) int64 {
 	return m.count
 }
 
+// killedMessage is what a shell prints for a process that SIGKILL has ended.
+var killedMessage = []byte("Killed")
+
 // wasKilledByMachine reports whether the machine's lack of memory, and not the task's limit, killed one of its processes.
 // killBaseline is the machine's count of OOM kills before the task.
 func (s *Sandbox) wasKilledByMachine(failure *sandboxpb.Failure, killBaseline int64) bool {
@@ -90,7 +93,7 @@ func (s *Sandbox) wasKilledByMachine(failure *sandboxpb.Failure, killBaseline in
 		return code == api.MemoryLimitExceeded && !runner.cgroup.hasReachedLimit()
 	}
 	// The kernel does not say whom it killed, so the task must show a SIGKILL: in its status, or in a shell's message.
-	killedStage, killedMessage := []byte(shell.DescribeStatus(shell.SignalStatusBase+int(unix.SIGKILL))), []byte("Killed")
+	killedStage := []byte(shell.DescribeStatus(shell.SignalStatusBase + int(unix.SIGKILL)))
 	showsKill := failure == nil && bytes.Contains(runner.lastReply.Stderr, killedMessage) ||
 		code == api.NonZeroExit && (bytes.HasSuffix(failure.Message, killedStage) || bytes.Contains(failure.Stderr, killedMessage))
 	return showsKill && s.manager.machineKills.getCount(0) > killBaseline

@@ -54,6 +54,10 @@ func (c *filterCache) getFilter(name string, arguments []string, inputFile strin
 // runStages runs one pipeline, and sets e.stages and e.processes. With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
 func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
 	e.stages, e.processes = stages, e.processes[:0]
+	// Filters never wait for a process, which is when the watchdog otherwise runs.
+	if (e.isInterpreted || len(e.pool.stages) > 0) && !time.Now().Before(e.watchdog.nextCheck) {
+		err = e.enforceLimits()
+	}
 	var input *shell.Channel
 	hasRunProcesses := false
 	for step := 0; len(e.processes) < len(stages) && err == nil && !e.needsRerun && e.limitFailure == nil; step++ {
@@ -62,8 +66,6 @@ func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
 		isFiltered := e.runFilter(remaining[0], input, output)
 		if !isFiltered {
 			err = e.runProcesses(remaining[:e.prepareGroup(remaining)], input, output)
-		} else if e.isInterpreted && !time.Now().Before(e.watchdog.nextCheck) {
-			err = e.enforceLimits()
 		}
 		// SIGPIPE could have ended the earlier stages. For a filter, that changes only its status and how much it has read.
 		if input != nil && input.MayBlockWriter() {

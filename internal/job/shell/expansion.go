@@ -83,7 +83,9 @@ func (i *interpreter) appendFields(fields []string, word *syntax.Word) []string 
 	if parameter, ok := getSolePart(word).(*syntax.ParamExp); ok && parameter != parts[0] && !parameter.Length && isList(parameter, "@") {
 		values := i.getValues(parameter)
 		i.require(!hasOperator(parameter))
-		i.addWork(statementWork * len(values))
+		for _, value := range values {
+			i.addWork(statementWork + len(value))
+		}
 		return append(fields, values...)
 	}
 	var field string

@@ -62,3 +62,16 @@ func TestParseWrapper(t *testing.T) {
 	}
 	require.Nil(t, ParseWrapper("#!/bin/zsh\nexec gzip \"$@\""))
 }
+
+// No limit applies to the interpreter's memory and time, so it must refuse these by itself. None of them needs a host.
+func TestInterpreterBoundsItsWork(t *testing.T) {
+	for _, text := range []string{
+		"while :; do :; done", "f() { f; }; f", "x=a; while :; do x=$x$x; done", "for a in {1..99999}; do for b in {1..99999}; do :; done; done",
+		`x=a; for k in {1..19}; do x=$x$x; done; list=("$x"); for k in {1..14}; do list=("${list[@]}" "${list[@]}"); done; : "${#list[@]}"`,
+		"x=a; for k in {1..18}; do x=$x$x; done; : ${x//a*b/c}",
+	} {
+		command, err := Parse(text)
+		require.NoError(t, err)
+		require.False(t, command.Interpret(Variables{Environment: map[string]string{"LC_ALL": "C"}}, Channels{{}, {}, {}}, nil), text)
+	}
+}
