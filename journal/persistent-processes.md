@@ -106,3 +106,4 @@ Two streamed runs equalled the file's. A compressing `gzip` stores the time of a
 
 grep spends about 60 µs reading `/proc/self/maps` for its stack overflow handler. Sending the runner several tasks at once would save at most the node's 40 µs, and was not built.
 A command outside the interpreter's subset, or a script, still pays for bash and every `execve`: 7 to 10 ms for `wc -l < <(grep X)`, with the checks of its stages, against 5 to 6 under xargs. arm64 has no stub.
+`runner-filters.md`, `shell-interpreter.md` and `task-batches.md` go on from here.

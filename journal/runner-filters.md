@@ -42,3 +42,22 @@ Running filters in the node would save the last two context switches. It was rej
 | `zcat \| sed -n 2~4p \| tr -cd GC \| wc -c` | 9,283 | 8,319 | 7,982 |
 
 The last row showed a fault of another kind: any unquoted `~` sent the command to bash, although only one at the start of a word or after `=` or `:` expands.
+
+## The filters' own speed
+
+Decompression and the search were then three quarters of the runner. Each row is one change; three alternating runs of `zcat | grep -c X` on one core, the runner's µs a task.
+
+| | |
+| --- | --- |
+| Before | 102, 97, 99 |
+| One 16-byte move for a match, and a loop only for long or overlapping ones | 91, 95, 95 |
+| The search compares four bytes at eight offsets; `bytes.Index` looks for the first byte, which in DNA is everywhere | 86, 87, 90 |
+
+By itself the decoder went from 396 to 516 MB/s at level 1, and stayed at 640 at level 6. A version with raw pointers and no bounds checks reached 471 and 637, and was dropped:
+85% of the symbols are matches, and the time is their chain of three dependent loads.
+
+The main job on a 32-vCPU guest, beside its writes, then took 4.9, 4.1, 4.2 and 4.1 s, and 3.2 and 3.0 s without them. It had taken 10 s.
+
+## What is left
+
+In `gzip -cd | awk`, gawk itself is two thirds of the task, and 8% is its reading of `/proc/self/maps`. Serving it a stored copy would mean patching the program, and was not built.

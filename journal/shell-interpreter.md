@@ -32,6 +32,8 @@ The runner opens an interpreted command's files itself. It can open `/proc/1/mem
 | `bash count.sh`, with `set -euo pipefail`, basename and awk | 11,031 | 7,275 | 706 |
 | `zcat \| sed -n 2~4p \| tr -cd GC \| wc -c` | 9,283 | 7,967 | 347 |
 
+A command that still needs bash costs what it does under xargs: the checks of its stages add 0.1 to 0.7 ms to 1 to 4 ms of plain bash (`BenchmarkJudging`).
+
 ## Checking it
 
 A grammar generates commands at the edge of the subset. Each runs as a command and as a script, interpreted and in bash, and stdout, stderr and success must agree. Of 2,400

@@ -24,3 +24,20 @@ job's next 64 tasks start alone too. So no error path exists twice. A batch is w
 | --- | --- | --- | --- | --- |
 | One task a request | 2.34, 2.03, 1.96 | 90, 74, 72 | 164, 149, 148 | 1.3 |
 | Batches | 1.67, 1.46, 1.62 | 40, 39, 38 | 138, 123, 129 | 0.24 |
+
+## What went wrong
+
+Without cgroups, the node discards a successful task whose stderr shows a kill during a shortage of memory. It did not look into a batch's replies, which reading the code found. Such a task is now declined.
+
+## Other jobs
+
+On four cores, before and after filters, the larger interpreter and batches; one run each unless noted.
+
+| | Before | After |
+| --- | --- | --- |
+| 10 inputs behind another user's 100 ms tasks, p50 in ms | 162 | 125 |
+| 100 users' awk jobs of 300 inputs, 4 at a time; all at once, s | 28; 32 | 27; 31 |
+| `busy-node --tasks 100`, p99 of a PUT in ms, three runs | 40, 34, 52 | 57, 36, 47 |
+| Until a killed node's tasks run again, s, two runs | 2.05, 2.06 | 2.04, 2.06 |
+
+The small jobs gain little: the clients and the jobs' metadata take over half of those cores. A new cluster's first job reached 1% as soon as its later ones, after 0.25 s.

@@ -15,8 +15,26 @@ import (
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
-// maxReadLineBytes bounds a line that the interpreter reads from a file.
-const maxReadLineBytes = 4 << 10
+const (
+	// maxReadLineBytes bounds a line that the interpreter reads from a file.
+	maxReadLineBytes = 4 << 10
+	// maxCachedScripts bounds a plan's scripts, since the text of bash -c may differ in each task.
+	maxCachedScripts = 16
+)
+
+type scriptKind int
+
+const (
+	executedScript scriptKind = iota
+	operandScript
+	inlineScript
+)
+
+type scriptKey struct {
+	// source is the text of an inlineScript, and otherwise a path.
+	source string
+	kind   scriptKind
+}
 
 // bashShebangs start a script that bash runs without options.
 var bashShebangs = []string{"#!/bin/bash\n", "#!/usr/bin/bash\n", "#!/usr/bin/env bash\n"}
@@ -79,27 +97,44 @@ func (e *execution) runsScript(stage shell.Stage) bool {
 	return script != nil
 }
 
-// FindScript accepts an asset that is the operand of bash, or is executed and has one of bashShebangs.
+// FindScript accepts bash -c TEXT, and an asset that is the operand of bash, or is executed and has one of bashShebangs.
 func (r *runner) FindScript(arguments []string) (*shell.Script, []string) {
-	isOperand := arguments[0] == "bash" && len(arguments) > 1 && !strings.ContainsAny(arguments[1][:min(1, len(arguments[1]))], "-+")
-	if isOperand {
-		arguments = arguments[1:]
+	isOperand := func(index int) bool {
+		return arguments[0] == "bash" && index < len(arguments) && arguments[index] != "" && arguments[index][0] != '-' && arguments[index][0] != '+'
 	}
-	path := arguments[0]
-	if !isOperand && !strings.Contains(path, "/") || !r.isAssetPath(path) || !r.planner.searchesNodeOnly {
+	key := scriptKey{source: arguments[0], kind: executedScript}
+	switch {
+	case isOperand(1):
+		key, arguments = scriptKey{source: arguments[1], kind: operandScript}, arguments[1:]
+	case isOperand(2) && arguments[1] == "-c":
+		if key = (scriptKey{source: arguments[2], kind: inlineScript}); len(arguments) > 3 {
+			arguments = arguments[3:]
+		} else {
+			arguments = arguments[:1]
+		}
+	case !strings.Contains(key.source, "/"):
 		return nil, nil
 	}
-	key := scriptKey{path, isOperand}
-	script, isCached := r.planner.current.scripts[key]
-	if !isCached {
-		text := readHeader(path, shell.MaxCommandBytes)
-		hasShebang := slices.ContainsFunc(bashShebangs, func(line string) bool { return strings.HasPrefix(text, line) })
-		if text != "" && len(text) < shell.MaxCommandBytes && (isOperand || hasShebang) && findProgram(r.planner.searchPath, "bash") == r.planner.bashPath {
-			script = shell.ParseScript(text)
-		}
-		r.planner.current.scripts[key] = script
+	scripts := r.planner.current.scripts
+	script, isCached := scripts[key]
+	if !isCached && len(scripts) < maxCachedScripts && (key.kind == inlineScript || r.isAssetPath(key.source)) {
+		script = r.loadScript(key)
+		scripts[key] = script
 	}
 	return script, arguments
+}
+
+func (r *runner) loadScript(key scriptKey) *shell.Script {
+	text := key.source
+	if key.kind != inlineScript {
+		text = readHeader(key.source, shell.MaxCommandBytes)
+	}
+	hasShebang := slices.ContainsFunc(bashShebangs, func(line string) bool { return strings.HasPrefix(text, line) })
+	if text == "" || len(text) >= shell.MaxCommandBytes || key.kind == executedScript && !hasShebang ||
+		!r.planner.searchesNodeOnly || findProgram(r.planner.searchPath, "bash") != r.planner.bashPath {
+		return nil
+	}
+	return shell.ParseScript(text)
 }
 
 // openTaskFile opens a file as the task would. It follows no symbolic link and stays in the

@@ -127,7 +127,13 @@ func TestInterpreterEqualsBash(t *testing.T) {
 		}
 		s := f.newSandbox(Spec{Assets: scripts, keepsPriority: true})
 		for _, script := range scripts {
-			for _, command := range []string{string(script.Data), "bash " + script.Name + " first 'second word' || echo $? # " + strconv.Quote(string(script.Data))} {
+			text := string(script.Data)
+			// The comment shows the script in a failure's message.
+			call := "bash " + script.Name + " first 'second word' || echo $? # " + strconv.Quote(text)
+			if len(text)%2 == 0 {
+				call = "bash -c '" + strings.ReplaceAll(text, "'", `'\''`) + "' name first || echo $?"
+			}
+			for _, command := range []string{text, call} {
 				if s.compareInterpreterWithBash(command, []byte(input)) {
 					interpretedCount++
 				}
@@ -154,7 +160,7 @@ func TestInterpreterOpensOnlyTheTasksFiles(t *testing.T) {
 
 func TestInterpreterKeepsNoState(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Init: "echo original >shared"})
+	s := newFixture(t, Config{DisableCgroups: true}).newSandbox(Spec{Init: "echo original >shared", keepsPriority: true})
 	const command = `echo "[$x]"; x=1; export Y=$Y.; printenv Y; echo a >>file; echo a >>/tmp/file; echo a >>shared; cat file /tmp/file shared`
 	require.False(t, s.startsBash(command, []byte("input")))
 	for range 4 {

@@ -56,12 +56,6 @@ type plan struct {
 	interpretation, sequencing shortcutPolicy
 }
 
-type scriptKey struct {
-	path string
-	// isOperand is set if bash is given the path. Otherwise the script is executed.
-	isOperand bool
-}
-
 type stageKey struct {
 	script *shell.Script
 	offset int

@@ -13,9 +13,10 @@ import (
 // A command that ends in parentProbe prints runnerAsParent if it ran without bash.
 const parentProbe, runnerAsParent = "\ngrep PPid /proc/self/status | cat", "PPid:\t1\n"
 
-// startsBash reports whether bash runs command once the sandbox knows it.
+// startsBash reports whether bash runs command once the sandbox knows it. On a busy machine a try can exceed
+// maxSequentialDuration, so there are enough runs for the back-off after three of those.
 func (s testSandbox) startsBash(command string, input []byte) bool {
-	for range 50 {
+	for range 700 {
 		if stdout, _ := s.runTask(newTask(command+parentProbe, input)); strings.HasSuffix(stdout, runnerAsParent) {
 			return false
 		}
@@ -25,7 +26,7 @@ func (s testSandbox) startsBash(command string, input []byte) bool {
 
 func TestCommonIdiomsRunWithoutBash(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Config{})
+	f := newFixture(t, Config{DisableCgroups: true})
 	intact := compressBytes(generateReads(1, 400))
 	for _, command := range []string{
 		`n=$(zcat | grep -c GATTACA); echo "$MOBULA_INPUT $n"`,
@@ -43,9 +44,9 @@ func TestCommonIdiomsRunWithoutBash(t *testing.T) {
 		`n=0; while read -r first _; do ((n++)); done < <(zcat); for ((k = 0; k < 3; k++)); do printf '%05d %-3s|\n' $((n * k)) $k; done`,
 		`zcat >reads; [ -s reads ] && grep -c AAAA reads >>/tmp/counts; read -r n </tmp/counts; case $n in 0) echo none >&2;; *) cat <<<"$n";; esac`,
 		`export MOTIF=AAAA; zcat | awk '$0 ~ ENVIRON["MOTIF"]' | wc -l`,
-		`bash count.sh "$MOBULA_INPUT_FILE"`, `./count.sh "$MOBULA_INPUT_FILE" | tr a-z A-Z`,
+		`bash -c 'echo "$0 $#"; zcat | wc -l'`, `bash count.sh "$MOBULA_INPUT_FILE"`, `./count.sh "$MOBULA_INPUT_FILE" | tr a-z A-Z`,
 	} {
-		s := f.newSandbox(Spec{Assets: []File{{Name: "count.sh", Data: []byte(benchmarkScript)}}})
+		s := f.newSandbox(Spec{Assets: []File{{Name: "count.sh", Data: []byte(benchmarkScript)}}, keepsPriority: true})
 		require.False(t, s.startsBash(command, intact), command)
 		for _, input := range [][]byte{intact, intact, intact, compressBytes(nil), intact[:len(intact)/2], []byte("plain\n")} {
 			s.requireSameAsNewProcesses(command, "two words*.gz", input)
