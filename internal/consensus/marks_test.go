@@ -244,3 +244,22 @@ func TestConfirmedEntryOfALaterTermStopsARolledBackGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestMarkOmitsAnEntryThatOneSiteLacks(t *testing.T) {
+	c := startMarkedCluster(t)
+	mark := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+	leader := c.waitForPreferredLeader(fiveVoters...)
+	otherSite := getOtherDataSite(leader.getSite())
+	stallLog(t, c.nodes[otherSite+"-1"])
+	stallLog(t, c.nodes[otherSite+"-2"])
+	c.write(leader.name, "key", Majority)
+	var commitIndex uint64
+	leader.inspect(func(r *replica) { commitIndex = r.log.commit })
+	c.waitUntil("the mark is renewed", func() bool {
+		reply, err := c.sendReport(leader.name, "east", mark, true)
+		if err == nil {
+			require.Less(t, reply.Marks[0].Index, commitIndex)
+		}
+		return err == nil
+	})
+}

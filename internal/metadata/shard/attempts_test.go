@@ -161,3 +161,23 @@ func TestAttemptIsNotStagedBehindItsQueuedRetry(t *testing.T) {
 	f.resolveStaged(3, metadatapb.Verdict_VERDICT_FINALIZE)
 	require.EqualValues(t, 2, f.getCurrentSequence())
 }
+
+func TestRefusalVoidsOnlyTheEarlierAttempts(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendMutation(newAttempt(2), newRefusal()).GetCode())
+	require.Equal(t, metadatapb.Code_CODE_ATTEMPT_VOID, f.sendPut(newAttempt(1)))
+	require.Zero(t, f.getCurrentSequence())
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(3)))
+}
+
+func TestRetryOfAConditionalWriteFindsItsOutcomeAfterAnotherWrite(t *testing.T) {
+	f := newAttemptFixture(t)
+	sendCreation := func(attempt *metadatapb.Attempt) metadatapb.Code {
+		mutation := newPut(f.sequence+1, "key")
+		mutation.GetPutObject().Condition = &metadatapb.Condition{MustNotExist: true}
+		return f.sendMutation(attempt, mutation).GetCode()
+	}
+	require.Equal(t, metadatapb.Code_CODE_OK, sendCreation(newAttempt(1)))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+	require.Equal(t, metadatapb.Code_CODE_ALREADY_APPLIED, sendCreation(newAttempt(2)))
+}

@@ -236,3 +236,14 @@ func BenchmarkScanResults(b *testing.B) {
 		})
 	}
 }
+
+func TestFencedSchedulerPublishesNoFile(t *testing.T) {
+	w, fence := newBatchWriter(t), newBatch()
+	fence.GetCommitBatch().Epoch = 2
+	w.sendMutation(fence)
+	for epoch, expected := range []metadatapb.Code{metadatapb.Code_CODE_JOB_REVISION, metadatapb.Code_CODE_OK} {
+		object := newObject(1, w.lastSequence+1, "file")
+		put := &metadatapb.PutObject{Object: object, Condition: &metadatapb.Condition{MustNotExist: true, JobId: "job", JobEpoch: uint64(epoch + 1)}}
+		require.Equal(t, expected, w.sendMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_PutObject{PutObject: put}}).GetCode())
+	}
+}

@@ -121,7 +121,7 @@ var historyMutants = []Mutant{
 		// Each shard pins its own instant, and holds no writes.
 		Name:   "no-snapshot-barrier",
 		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "isHeld := m.findYoungestBlocker(mutation) != nil", "isHeld := false"}},
-		Checks: []history.Check{history.CheckSnapshot}, Faults: []string{"pause-metadata"},
+		Checks: []history.Check{history.CheckSnapshot}, Faults: []string{"pause-metadata"}, EventFaults: []string{"late-hold"},
 	},
 	{
 		// A retry stores no fence, so an abandoned attempt is a write of its own.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/test/history"
 )
 
 const maxFlipsPerFile = 4
@@ -135,6 +136,7 @@ func (r *run) emptyWitnessDuringCut() error {
 	site := chooseItem(r, dataSites)
 	r.noteTargets("cut " + site)
 	err := r.cluster.Partition(r.ctx, "east:west")
+	r.workload.StartBurst(500*time.Millisecond, history.RequestClients) // These clients write and read the entries.
 	r.sleepBetween(200*time.Millisecond, 1500*time.Millisecond)
 	err = errors.Join(err, r.killNodes(devcluster.Witness), r.cluster.Partition(r.ctx, listLinks(site)...))
 	for _, node := range r.nodes {

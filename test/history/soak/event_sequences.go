@@ -12,8 +12,12 @@ import (
 	"github.com/mobula-store/mobula/test/history"
 )
 
-// callTimeout exceeds the time after which a node gives a proposal up, and sends it again under a new ticket.
-const callTimeout = 11 * time.Second
+const (
+	// callTimeout exceeds the time after which a node gives a proposal up, and sends it again under a new ticket.
+	callTimeout = 11 * time.Second
+	// maxHoldDelay spans several writes of each client.
+	maxHoldDelay = 500 * time.Millisecond
+)
 
 var isFromSuccessor = matchMutation(func(m *metadatapb.Mutation) bool {
 	return max(m.GetCommitBatch().GetEpoch(), m.GetPutObject().GetCondition().GetJobEpoch()) > 1
@@ -46,6 +50,16 @@ func (r *run) deliverAfterTakeover(e event) error {
 	}
 	r.sleepBetween(10*time.Millisecond, time.Second)
 	return errors.Join(err, r.cluster.Resume(request.Sender))
+}
+
+// delayHold keeps a submission's barrier from one shard for a while, during which the clients write.
+func (r *run) delayHold() error {
+	if request := r.interceptEvent(holdBegin); request != nil {
+		defer request.Release()
+		r.workload.StartBurst(maxHoldDelay, history.RequestClients)
+		r.sleepBetween(maxHoldDelay/2, maxHoldDelay)
+	}
+	return nil
 }
 
 // withholdConfirmation lets a batch commit in one data site and the witness, and separates the data sites until its sender has given it up.

@@ -55,6 +55,7 @@ var (
 		return m.GetCommitBatch() != nil && len(m.GetCommitBatch().Results) == 0
 	}), history.RequestClients}
 	publication = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetPutObject().GetCondition().GetJobId() != "" }), history.JobClients}
+	holdBegin   = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetBeginHold() != nil }), history.JobClients}
 	holdEnd     = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetEndHold() != nil }), history.JobClients}
 
 	events = map[string]event{
@@ -62,7 +63,7 @@ var (
 		"file-batch":   fileBatch,
 		"publication":  publication,
 		"hold-end":     holdEnd,
-		"hold-begin":   {matchMutation(func(m *metadatapb.Mutation) bool { return m.GetBeginHold() != nil }), history.JobClients},
+		"hold-begin":   holdBegin,
 		"job-record":   {matchMutation(func(m *metadatapb.Mutation) bool { return m.GetPutJob() != nil }), history.JobClients},
 		"task":         {matchType[*jobpb.ExchangeRequest], history.JobClients},
 		"piece":        {matchType[*jobpb.PieceRequest], history.JobClients},
@@ -83,6 +84,7 @@ func buildEventFaults() map[string]func(*run) error {
 		"unconfirmed-batch": (*run).withholdConfirmation,
 		"late-publication":  func(r *run) error { return r.deliverAfterTakeover(publication) },
 		"at-snapshot":       (*run).interruptSnapshot,
+		"late-hold":         (*run).delayHold,
 		"batch-under-hold":  (*run).deliverBatchUnderHold,
 	}
 	for name, e := range events {
