@@ -29,7 +29,7 @@ The first version ran about 15 faults a minute on an idle core, against an aim o
 | With those three, no traffic | 12 ms of CPU for a simulated second of 19 nodes, and 0.11 s to restart them all |
 | Clients at full rate only from up to 150 ms before a fault's start or end until 50 ms after it; few large objects | 320 operations and 4 jobs for each fault |
 | 15 nodes and 2 shards, unless a fault needs a spare; one seed in eight keeps 19 and 3 | Not measured alone |
-| Checkpoints every 64 to 512 KiB of log | A restart had replayed the whole run: 400,000 rows in a seed, now 160,000. Until then no simulated host had ever truncated its log |
+| Checkpoints every 64 to 512 KiB of log | A restart had replayed the whole run: 400,000 rows in a seed, and 160,000 afterwards, with other faults and shorter directories. Until then no simulated host had ever truncated its log |
 | `GOGC=500` | `GOGC=400` took 4.8 s where 100 took 6.5 s, and 1,500 gained a further 9% |
 
 The steps were not timed one by one on a quiet machine. Together, for one seed with the same twelve faults on an otherwise idle AMD EPYC sandbox, alternately:
@@ -72,6 +72,7 @@ That alone was not enough. Three mutants needed a sequence:
 - A dead storage node could stay live at some control replicas for ever, so that its copies were not repaired. See `map-and-liveness.md`. One seed in about 300 showed it, and that seed did so in 4 of 4 runs.
 - A PUT failed with EOF on a healthy gateway. Go's client parks a connection that it has dialed and no longer needs, and the gateway closed it after 30 s without a first request, before the client's
   idle timeout of 50 s. That cause is inferred from the two timeouts. Only a client without retries notices. The gateway now waits 60 s.
+  Since a correct system can lose such a race, the default test now leaves `timing` to `history simulate`.
 - In its first 12-fault runs, one seed in six never finished a `site add`. A replica had logged that metadata was lost, so we took it for a false
   alarm of the marks. That line was spurious and stopped nothing. The real cause was that the restoration waited for copies of inline outputs, which have none.
   Both are fixed.

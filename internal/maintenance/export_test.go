@@ -17,3 +17,12 @@ func ReadSavedMarks(directory string) []*consensuspb.Mark {
 	_, saved := openMarkFile(vfs.Default, directory)
 	return saved.Marks
 }
+
+// RaiseSavedMarks adds to the index of each mark in a stopped node's data directory, which also voids its tag.
+func RaiseSavedMarks(directory string, addition uint64) error {
+	file, saved := openMarkFile(vfs.Default, directory)
+	for _, mark := range saved.Marks {
+		mark.Index += addition
+	}
+	return file.saveState(saved)
+}

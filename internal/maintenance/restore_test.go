@@ -231,3 +231,24 @@ func TestGatewayNoticesTheLossOfAMapChangeThatItHasJustConfirmed(t *testing.T) {
 		assert.True(c, status.Groups[0].MetadataLost)
 	})
 }
+
+func TestMarkWithoutAValidTagStopsOnlyItsHoldersDeletions(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.waitUntil(func(c *assert.CollectT) {
+		for _, name := range f.listStorageNodes() {
+			marks := maintenance.ReadSavedMarks(f.GetConfig(name).DataDirectory)
+			require.Len(c, marks, 2)
+			assert.NotZero(c, marks[1].Nonce)
+		}
+	})
+	ticket, _ := f.storeUncommitted(f.objects.Metadata, "orphan", []byte("data"))
+	f.restartNodes(clusterpb.Role_ROLE_STORAGE, func(_, directory string) {
+		require.NoError(t, maintenance.RaiseSavedMarks(directory, 1<<20))
+	})
+	f.WaitReady()
+	ticket.Close()
+	_, err := maintenance.Collect(f.ctx, f.objects, false)
+	require.Error(t, err)
+	require.EqualValues(t, 2, f.countStoredCopies())
+	f.putObject("key", []byte("data"))
+}
