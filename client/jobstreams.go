@@ -55,9 +55,11 @@ func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool,
 		return url.Values{"failed": {strconv.FormatBool(failedOnly)}, "skip": {strconv.FormatInt(max(0, visitedCount-1), 10)}}
 	}
 	return c.streamJob(ctx, id, "/results", buildQuery, func(response *http.Response) (progressed bool, err error) {
-		expectRepeat := visitedCount > 0
+		expectRepeat, hasEnded := visitedCount > 0, false
 		for line, err := range decodeLines[api.ResultLine](response.Body) {
 			switch {
+			case hasEnded: // The body has been read to its end, so the connection can be reused.
+				return progressed, nil
 			case err != nil:
 				return progressed, err
 			case line.Error != nil:
@@ -73,8 +75,7 @@ func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool,
 					return true, callbackError{err}
 				}
 			case line.End:
-				_, _ = io.Copy(io.Discard, response.Body) // Lets the connection be reused.
-				return progressed, nil
+				hasEnded = true
 			}
 		}
 		return progressed, io.ErrUnexpectedEOF
