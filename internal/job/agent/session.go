@@ -24,7 +24,7 @@ const (
 	backlogReportDelay = 75 * time.Millisecond
 	// The window lets the queue hold queueDuration of work, and at most maxQueuedPerSlot tasks for each slot.
 	queueDuration    = 250 * time.Millisecond
-	maxQueuedPerSlot = 256
+	maxQueuedPerSlot = 1024
 	// waitingLifetime is how long responses repeat the reason of a failed store.
 	waitingLifetime = 2 * time.Second
 )
