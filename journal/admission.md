@@ -5,6 +5,8 @@
 Job commits bypassed the gateways' limiter. With metadata hosts short of CPU, tasks ran on at full speed, the users' writes were refused,
 and hedges and retries more than doubled the requests until shards lost their leaders. Spacing commits and retries by the node count had not helped.
 
+The first design followed the queueing delay of writes. It failed on real machines, and [the second](#spare-cpu-instead-of-delay) follows spare CPU. Both are recorded here.
+
 ## The rig
 
 A local cluster of four shards on four cores, with all seven metadata processes pinned to two of them (or to one), and the scheduler elsewhere.
@@ -104,3 +106,44 @@ On the noisy machines, just after a restart, the 200,000-input job then took 3.0
 **What failed.** A minimum rate of 10,000 instead of 1,000 was meant to bound the cost of a wrong verdict. The simulated host reached it in ordinary congestion, learned the job's own
 delay as background, and the users' p99 rose from 55 to 321 ms at a share of 70%; and in an overload the bound in flight still held the job at 2,900. It was not kept. So a background
 delay beyond four times the threshold still holds a job at about 1,000 results a second for each shard, 13 s or more for 200,000 inputs.
+
+## Spare CPU instead of delay
+
+The background estimate was a patch. On a quiet set of 300 storage nodes the job took 3.0, 3.6 and 4.7 s with a write p99 of 126 to 156 ms, and 1.6 to 1.8 s
+without admission, with a p99 of 191 to 213; the writes alone had 74. Delay has two faults as a signal. It does not say who caused it. And it appears only after the harm: the
+controller needed 100 ms and more to react, and a second to recover, in a job that should take one or two. The slow "first job of a cluster" was mostly this too.
+
+| Option | Verdict |
+| --- | --- |
+| Delay, with a high guaranteed rate | Not built: a noisy host would always be at that rate, and a quiet one still reacts late |
+| The Go scheduler's latency, as in CockroachDB's elastic CPU | Not built: stolen time raises it too, and it misses the kernel's and other processes' share, here half of the load |
+| A fixed share of the cores | Not built by itself: an idle cluster would be as slow as a busy one. It is the floor below |
+| Recent usage plus the busiest host's distance from 75% of its cores (chosen) | Known before the job starts, linear in the job's rate, and without state to recover |
+
+Stolen time counts as neither busy nor idle. In the simulated host, a hypervisor that takes 30% leaves the job 57% of its rate. If a result costs half or twice the
+estimate of 20 µs, the users' p99 stays within 12 ms of the round trip. On VMs, traces gave 7 to 15 µs for applying a result. CPU says nothing of a disk or a link; there the 1,536 results in flight for each shard bound the queue. That was not measured.
+
+### Bytes and slices
+
+With that signal alone (batches of 256), on Medium's metadata hosts and gateways with eight large storage nodes, four runs gave 1.6 to 2.3 s and a p99 of 88 to 105 ms. In six others the p99 was 158 to 261 ms; where we had counters, the copies were slow: eight
+storage nodes are too few for the writes. The job raised a Raft connection from 0.5 to 4 MB/s. An execution trace showed no single culprit: an applier's longest run went from 3 to 7 ms to 11 to 18,
+every wake-up waited about twice as long, and a collection took 8 to 20 ms once a second. TCP was a wrong guess: under CUBIC no socket had unsent bytes, and BBR was not clearly worse.
+
+So each piece of a job's work should be small. S2 leaves 38% of the bytes of pages, assignments, results and Raft packets. It works on the RPC frame, not the log entry: a leader then compresses for each follower, but no stored format changes,
+and one mechanism covers all four. Zstandard was not tried. The table has 200,000 tiny inputs beside 15,000 writes a second, on 48 two-core storage nodes, in three alternating rounds.
+
+| Variant | Job, s | Write p99, ms | Staged writes over 60 ms (0.6% without a job) |
+| --- | --- | --- | --- |
+| Batches of 256, uncompressed | 1.32, 1.68, 1.47 | 91, 74, 76 | 11.5, 4.5, 5.9% |
+| **Batches of 128, compressed** | 1.23, 1.41, 1.56 | 72, 73, 72 | 4.0, 3.6, 3.2% |
+| Batches of 64 | 1.61, 3.42, 2.02 | 90, 79, 88 | 7.1, 7.2, 10.0% |
+| 128, filling to 60% with a floor of 12% instead of 75% and 20% | 1.48, 2.41, 5.07 | 62, 69, 71 | 0.9, 1.6, 3.1% |
+| 128, without admission | 0.93, 1.22, 1.18 | 70, 86, 83 | 2.5, 6.9, 9.4% |
+
+Compression and the batch size were not measured apart. That cluster's first job took 1.56 s, with a p99 of 81 ms. A job falls to the floor while some host compacts, so the floor became 25%, at which 200,000 results take 2.3 s on four cores.
+
+A million inputs, with the metadata processes on three cores, had no failed write and no election. They took 7.4 and 7.7 s with a p99 of 86 and 90 ms in the two runs without compactions, and 14.7 and 13.2 s
+with 120 and 484 ms in the two with them. See [compaction.md](compaction.md#pacing).
+
+**A rig that failed.** Seven metadata processes on three cores each of one 32-core VM, with a real-time process that took half of two hosts' cores. The VM's own hypervisor withheld about half of its time, half of the runs timed out, and
+the rest varied tenfold. Both controllers let writes fail under the thief in one run each. Processes that share cores are no rig for this signal either: each of them claims the same spare CPU.

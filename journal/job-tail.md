@@ -53,3 +53,15 @@ pages of 4,096 inputs, a dozen allocations each, in memory that had to be faulte
 On 300 machines, beside 15,000 writes a second, the job then took 1.2 to 1.8 s. The first job of that cluster, which was being profiled, took 3.0 s; the cause was not found.
 
 The tasks themselves are still allocated one by one. In blocks, one slow node's tasks would retain all the others.
+
+## Timers that went
+
+- **The 20 ms between a shard's batches.** As in Nagle's algorithm, a batch now leaves when it is full or the shard has no other. A busy job fills its batches anyway, and a light one sends one for each round trip.
+- **The poll for restores.** It only saved work after a restore; the count at the end of each stage decides.
+- **One round trip at the end.** The increment of the record's revision travels beside the last batches. It protects the final record only from a backup that lacks the increment, so one that is older than 250 ms at the count is repeated.
+  Binding the final proposal to the replica that answered the count would also have worked, with a new field and a new refusal.
+
+A node that waited for the commit window looked slow, and up to 2,156 of its inputs were copied to others. Its rate is now measured anew when the window opens.
+
+Sending tasks before the claim was rejected again: an agent keeps the first plan that it gets for a job's ID, and the loser of the claim may have another snapshot.
+The scheduler's CPU was left alone. It is 5 µs a task, 8 on VMs, of which the loop has 1.2, and no function stands out.

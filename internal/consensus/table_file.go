@@ -9,6 +9,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,14 +19,20 @@ const (
 	tableBufferBytes = 128 << 10
 	// coresPerSlot gives each kind of background work up to a quarter of the cores, and at least one.
 	coresPerSlot = 4
-	// flushCategory is the category in which Pebble creates the tables of a flush.
-	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+	// The categories in which Pebble creates tables.
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
 
 // tableSlots holds a semaphore for flushes and one for compactions.
-type tableSlots struct{ flushes, compactions chan struct{} }
+type tableSlots struct {
+	flushes, compactions chan struct{}
+	pacer                *compactionPacer
+}
 
-func newTableSlots() tableSlots { return tableSlots{flushes: newSlots(), compactions: newSlots()} }
+func newTableSlots() tableSlots {
+	return tableSlots{flushes: newSlots(), compactions: newSlots(), pacer: new(compactionPacer)}
+}
 
 // newSlots returns the semaphore of one kind of background work.
 func newSlots() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerSlot, 1)) }
@@ -43,7 +50,11 @@ func (s tableSlots) createTable(category vfs.DiskWriteCategory, create func() (v
 		release()
 		return nil, err
 	}
-	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), releaseSlot: release}, nil
+	table := &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), releaseSlot: release}
+	if category == compactionCategory {
+		table.pacer, table.sliceStart = s.pacer, time.Now()
+	}
+	return table, nil
 }
 
 // tableFile buffers a new table, which Pebble writes in order and with a system call for each 4 KiB.
@@ -52,9 +63,17 @@ type tableFile struct {
 	vfs.File
 	buffer      *bufio.Writer
 	releaseSlot func()
+	// pacer is nil unless a compaction writes the table.
+	pacer      *compactionPacer
+	sliceStart time.Time
 }
 
-func (f *tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *tableFile) Write(data []byte) (int, error) {
+	if f.pacer != nil {
+		f.sliceStart = f.pacer.pauseIfDue(f.sliceStart)
+	}
+	return f.buffer.Write(data)
+}
 
 // checkSync frees the slot after a failure, because Pebble then never closes the file.
 func (f *tableFile) checkSync(err error) error {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// DefaultMinCPUPercent is the default share of a host's cores that deferrable work gets however busy they are.
-	DefaultMinCPUPercent = 20
+	DefaultMinCPUPercent = 25
 	// targetUtilization is the load up to which deferrable work fills a host. Beyond it, users' requests queue for a core.
 	targetUtilization = 0.75
 	// costsPerCoreSecond converts cores to a rate of cost.
