@@ -60,3 +60,20 @@ work was wrong: each compaction out of L0 rewrites all of it. Compression is a f
 A shard of 19 million records was not measured again.
 
 Each group keeps two memtables, and Pebble takes them from the block cache. So their size is a 48th of the cache, and the default cache grew from a sixteenth of the memory to a twelfth.
+
+## Pacing
+
+A slot is a whole core, a third of a three-core host, and all databases queue for it at once: in every third job of a million inputs. Beside 15,000 writes a second those jobs took 14.7 and 13.2 s
+instead of 7.5, and the write p99 was 120 and 484 ms instead of 88. A compaction now sleeps 4 ms after each 2 ms of work, during the first 20 s of a burst.
+
+| Another set of VMs, seven jobs in a row | Job, s | Write p99, ms |
+| --- | --- | --- |
+| No compaction | 7.1, 7.4, 6.0, 6.4 | 96, 99, 94, 88 |
+| Compactions at full speed | 10.0 | 110 |
+| Paced | 10.4, 10.7 | 98, 98 |
+
+That is little evidence, and the job is no faster. The paced compactions ended after their jobs, so no counter shows them; we infer them from the period of three jobs and the job's time.
+In the first job four shards changed their leader, and changed back 30 s later, with no failed write. The cause was not recorded; hosts with stolen time hand their leaders over.
+
+Taking credit for compactions was rejected: a server with several roles is always above the target load, and its writes would stall once level 0 had filled.
+The limit of 20 s bounds that debt to 13 s of work. Sustained overload was not measured again.

@@ -17,9 +17,10 @@ const (
 	testRoundTrip = 20 * time.Millisecond
 	testCoreCount = 4
 	// The host can do hostRate of cost per second.
-	hostRate  = testCoreCount * costsPerCoreSecond
-	minRate   = hostRate * DefaultMinCPUPercent / 100
-	batchCost = 256
+	hostRate      = testCoreCount * costsPerCoreSecond
+	minCPUPercent = 20
+	minRate       = hostRate * minCPUPercent / 100
+	batchCost     = 256
 )
 
 // testHost is one first-in-first-out processor behind a Gate, in simulated time.
@@ -40,7 +41,7 @@ type testHost struct {
 }
 
 func newTestHost() *testHost {
-	budget := NewBudget(0)
+	budget := NewBudget(minCPUPercent)
 	return &testHost{budget: budget, gate: budget.NewGate(), batchCost: batchCost, costDuration: time.Second / hostRate}
 }
 
