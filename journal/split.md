@@ -31,3 +31,9 @@ On 3 GB that gives 71% with awk (76 s against 54) and 33% with grep, again in on
 unexplained, and within this machine's variation.
 
 Pieces are cut in the node's own process, at its priority, although each holds a task's slot. Its effect on the node's read latency has not been measured.
+
+## The gap, measured on quiet cores
+
+With four cores to itself, `--split` over 1 GB of text as BGZF reaches 96% of `parallel --pipepart` with awk (9.4 and 9.5 s against 9.0 and 9.1), with no change to the splitting. So the
+unexplained part was probably the shared machine; the 3 GB file was not run again. With grep it is 42% (1.7 s against 0.7). The node's profile is 66% inflating, at 2.6 s a gigabyte against
+2.0 for `bgzip` with libdeflate, and grep needs 1.3. Even libdeflate and free copies would leave 0.83 s of CPU time on each core and 0.2 s of round trips, or 70%. The like comparison is `bgzip -dc | parallel --pipe`, which takes 3.1 s.
