@@ -25,6 +25,13 @@ job's next 64 tasks start alone too. So no error path exists twice. A batch is w
 | One task a request | 2.34, 2.03, 1.96 | 90, 74, 72 | 164, 149, 148 | 1.3 |
 | Batches | 1.67, 1.46, 1.62 | 40, 39, 38 | 138, 123, 129 | 0.24 |
 
+The main job beside its 1,500 writes a second on a 32-vCPU guest: three alternating clusters with two jobs each. The host took about 8% of the CPU time from the first row's runs, and 3% from the second's.
+
+| | Job, s | Write p99, ms | Node, with the writes, µs a task | Runner |
+| --- | --- | --- | --- | --- |
+| One task a request | 7.0, 6.3, 5.8, 5.5, 5.4, 5.1 | 49 to 58, once 83 | 171 to 219 | 220 to 283 |
+| Batches | 3.0, 2.9, 2.9, 2.6, 3.2, 2.9 | 53 to 60 | 66 to 81 | 158 to 178 |
+
 ## What went wrong
 
 Without cgroups, the node discards a successful task whose stderr shows a kill during a shortage of memory. It did not look into a batch's replies, which reading the code found. Such a task is now declined.
