@@ -52,3 +52,9 @@ Two of the six declared themselves slow within 3 s of a load's start, with 10 an
 - Such a server's own gateway and store stay on the path of a third of its site's writes, so moving its leaders cannot lower the p99, and it loads the others. A node
   with the gateway role now needs 32 late ticks in 128.
 - One slow host handed three shards to the other, because the healthy candidates were briefly behind. A leader that can still lead now never hands over to a slow host.
+
+## During a large job
+
+In a job of a million inputs on noisy machines, four shards changed their leader and changed back 30 s later, which was the hold-down. The log was not kept, but it was
+probably this rule. Such a burst ends before a handover pays, and a job must cause no election. So a host now has to be an outlier for 20 s, unless half of its ticks are late, and the
+hold-down starts at 2 minutes. The measurement above predates that: its gain now comes 20 s later.

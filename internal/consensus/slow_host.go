@@ -19,13 +19,18 @@ import (
 const (
 	// A tick is late if the loop takes it after lateTickDelay, or if the log's current sync is that old.
 	lateTickDelay = 10 * time.Millisecond
-	// A host is slow if, of its last 128 ticks, at least Config.MinLateTickCount and lateTickFactor times the median of its peers were late.
+	// A host is an outlier if, of its last 128 ticks, at least Config.MinLateTickCount and lateTickFactor times the median of its peers were late.
 	lateTickFactor = 4
+	// A handover delays its shard's writes too, so a host must stay an outlier for outlierDuration, which exceeds the burst
+	// of a job or a compaction, with no gap above maxOutlierGap. One with severeLateTickCount late ticks need not.
+	outlierDuration     = 20 * time.Second
+	maxOutlierGap       = 5 * time.Second
+	severeLateTickCount = 64
 	// minJudgedByteRate is the log's growth at about 600 small writes a second.
 	minJudgedByteRate = 150_000
 	// The load that a slow host sheds may have been the cause, so it returns only after a hold-down.
-	minSlowHoldDown = 30 * time.Second
-	maxSlowHoldDown = 10 * time.Minute
+	minSlowHoldDown = 2 * time.Minute
+	maxSlowHoldDown = 30 * time.Minute
 )
 
 var lateTickCount = counter.Get("raft_late_ticks")
@@ -35,9 +40,11 @@ type hostHealth struct {
 	// syncStartTime is nil between syncs.
 	syncStartTime atomic.Pointer[time.Time]
 	// lateTicks has a bit for each recent tick.
-	lateTicks    [2]uint64
-	slowHoldDown holdDown
-	peerHealth   map[rpc.NodeID]peerHealth
+	lateTicks [2]uint64
+	// The host has been an outlier since outlierStart, unless outlierDeadline has passed.
+	outlierStart, outlierDeadline time.Duration
+	slowHoldDown                  holdDown
+	peerHealth                    map[rpc.NodeID]peerHealth
 }
 
 type peerHealth struct {
@@ -69,13 +76,22 @@ func (h *hostHealth) recordTick(isLate bool, minLateTickCount uint32, now time.D
 	return minLateTickCount > 0 && len(counts) > 0 && h.countLateTicks() >= max(minLateTickCount, lateTickFactor*counts[len(counts)/2])
 }
 
+// recordOutlier reports whether the host is slow.
+func (h *hostHealth) recordOutlier(now time.Duration) (isSlow bool) {
+	if now >= h.outlierDeadline {
+		h.outlierStart = now
+	}
+	h.outlierDeadline = now + maxOutlierGap
+	return now-h.outlierStart >= outlierDuration || h.countLateTicks() >= severeLateTickCount || h.slowHoldDown.isActive(now)
+}
+
 // tickHealth takes the time at which the tick was due. An idle host is never slow: it delays few writes, and its ticks say little.
 func (l *eventLoop) tickHealth(dueTime time.Time) {
 	if start := l.syncStartTime.Load(); start != nil && start.Before(dueTime) {
 		dueTime = *start
 	}
 	if l.recordTick(time.Since(dueTime) > lateTickDelay, l.host.config.MinLateTickCount, l.now) && l.byteRate >= minJudgedByteRate &&
-		l.slowHoldDown.extend(l.now, minSlowHoldDown, maxSlowHoldDown) {
+		l.recordOutlier(l.now) && l.slowHoldDown.extend(l.now, minSlowHoldDown, maxSlowHoldDown) {
 		l.host.config.Logger.Warn("node is slower than its peers, and hands over its leaderships and leases",
 			"late_tick_count", l.countLateTicks(), "hold_down", l.slowHoldDown.duration)
 	}

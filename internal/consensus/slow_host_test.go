@@ -36,6 +36,18 @@ func TestHostIsAnOutlierOnlyWithFarMoreLateTicksThanItsPeers(t *testing.T) {
 	}
 }
 
+func TestOutlierIsSlowOnlyIfThatLastsOrIsSevere(t *testing.T) {
+	var health hostHealth
+	for now := time.Duration(0); now < 3*outlierDuration; now += maxOutlierGap {
+		require.False(t, health.recordOutlier(now), "separate bursts")
+	}
+	for elapsed := time.Duration(0); elapsed <= outlierDuration; elapsed += time.Second {
+		require.Equal(t, elapsed == outlierDuration, health.recordOutlier(time.Hour+elapsed), "after %v", elapsed)
+	}
+	health.lateTicks[0] = 1<<severeLateTickCount - 1
+	require.True(t, health.recordOutlier(2*time.Hour))
+}
+
 func TestHoldDownGrowsWhileItsFaultRecurs(t *testing.T) {
 	var period holdDown
 	require.True(t, period.extend(0, time.Second, time.Minute))
