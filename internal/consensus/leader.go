@@ -91,12 +91,14 @@ func (r *replica) startLeading() {
 func (r *replica) tickLeader() {
 	matches := map[rpc.NodeID]uint64{}
 	var needSnapshot []uint64
+	isRebuilding := false
 	r.replicatedIndex, r.liveReplicatedIndex = math.MaxUint64, math.MaxUint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		matches[rpc.NodeID(id)] = progress.Match
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
 		if p := r.peers[rpc.NodeID(id)]; p != nil && p.isLive() {
 			r.liveReplicatedIndex = min(r.liveReplicatedIndex, r.limitRetention(p, progress.Match))
+			isRebuilding = isRebuilding || progress.Match < r.log.base.index
 		}
 		if progress.State == tracker.StateSnapshot {
 			needSnapshot = append(needSnapshot, id)
@@ -115,7 +117,10 @@ func (r *replica) tickLeader() {
 	r.offerLeases()
 	r.deferStandbys()
 	r.reconcileMembership(isCaughtUp)
-	r.balanceLeadership(isCaughtUp)
+	// A successor may lack the entries after the snapshot that a replica is fetching, which would then need another.
+	if !isRebuilding || !r.isSuitableLeader() {
+		r.balanceLeadership(isCaughtUp)
+	}
 	r.scheduleStateHash()
 	r.catchUpIndex = r.log.commit
 }
@@ -224,6 +229,11 @@ func (r *replica) rankVoters() []rpc.NodeID {
 	preferred = slices.Concat(sameSite[position:position+1], otherSite[holder:], otherSite[:holder], sameSite[position+1:], sameSite[:position])
 	r.demoteSlowHosts(preferred)
 	return slices.Concat(preferred, others, leaving)
+}
+
+// isSuitableLeader reports whether a transfer would only spread the leaders.
+func (r *replica) isSuitableLeader() bool {
+	return r.canLead() && r.confirmsWrites() && !r.loop.isHostSlow(r.self) && slices.Contains(r.desiredVoters, uint64(r.self))
 }
 
 // balanceLeadership transfers leadership to a preferred replica, or to any if this one is unfit.
