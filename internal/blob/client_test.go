@@ -122,6 +122,8 @@ func TestComposeOnDisk(t *testing.T) {
 		}
 	}
 	require.Len(t, listFiles(vfs.Default, node.store.largeDirectory, ""), 3*5)
+	// A reader ends its lease in the background, and a leased copy keeps its files.
+	waitUntil(t, "every lease is released", func() bool { return countOpenCopies(node.store) == 0 })
 	require.NoError(t, node.store.DeleteCopies(makeIDs(10, 11, 12, 13, 14, 15, 16)))
 	require.NoError(t, node.store.Compact(t.Context()))
 	require.Empty(t, listDataFiles(node.store))
