@@ -12,14 +12,14 @@ All ran on a machine that other work kept at a load average of 25 to 300. The de
 | Method | Found |
 | --- | --- |
 | Repeating whole packages, shuffled, with `GOMAXPROCS` from 2 to 32 | The console's reload; the surplus copy in a salvage |
-| Random delays in the system: up to 20 ms before 2.5% of packets, log writes, blob syncs and apply batches, and up to 250 ms before one in 4,000 | The control group's mark; the witness's election; the removed holder |
-| Random delays of up to 400 ms in the test's goroutine, at its assertions | Nothing |
-| Four idle cores, with the data directories on tmpfs | Reproduced the control group's mark |
+| Random delays in the system: up to 20 ms before 2.5% of packets, log writes, blob syncs and apply batches, and up to 250 ms before one in 4,000 | The control group's mark; the witness's election; the removed holder; a spare copy that stayed |
+| Random delays of up to 400 ms in the test's goroutine, at its assertions | The console's scroll position |
+| Four idle cores, with the data directories on tmpfs | A lease that outlasts its reader. Reproduced the control group's mark |
 | Repeating only the two steps that a failure suspects | Reproduced the stale scan in seconds |
-| Reading every test that starts a cluster | Two more stale reads; three faults that raced a task's `sleep` |
+| Reading most tests that start a cluster | Two more stale reads; three faults that raced a task's `sleep` |
 | The whole suite without root on two cores | A write to a read-only copy; a package that needed more than the default timeout |
 
-A wrong guess: that load reproduces every race. The rollback test failed once under load, and then passed 568 times under load. The suspected cause was
+A wrong guess: that load reproduces every race. The rollback test failed once under load, and then two shortened forms of it passed 568 times under load. The suspected cause was
 right, but it needs a *fast* machine: the test must finish its writes between two renewals of a mark. On idle cores and tmpfs it failed 20 times in at most 150 runs.
 
 ## A fault of the system
@@ -36,6 +36,11 @@ group's, ignored the group's next changes, and the next bucket got the lost one'
 
 The test is unchanged. `TestGatewayNoticesTheLossOfAMapChangeThatItHasJustConfirmed` forces the order; without the fix it failed 6 times in 6.
 
+## A fault of the console
+
+`TestConsoleNavigatesLongListsAndKeepsItsState` once came back to a list at the top instead of its saved position. The history entry changes before the `hashchange` event,
+and a scroll timer that runs between the two stores the previous view's position in it. The console now saves a position only for the view that it shows, and the test forces that order.
+
 ## Changed tests
 
 | Test | Failure and cause | Change, and why it is as strict |
@@ -47,6 +52,7 @@ The test is unchanged. `TestGatewayNoticesTheLossOfAMapChangeThatItHasJustConfir
 | `TestRestartedOrRemovedHolderHasNoLease` | It waited for the witness to apply the removal. The leader had not, so the holder got the write and answered with the current value | It waits for all remaining voters |
 | `TestApplyFailureOnAllReplicasNeverServesEmptyState` | A replica that applies late sent a snapshot, which rightly replaced the discarded database for a moment | It waits for the final state: the replica recovers, and the discarded database is on disk |
 | `TestMetadataOutageExpiresNoTask`, `TestLongTaskIsNotRepeatedForASuccessor`, `TestOutputOfExpiredWriterIsProducedAgain` | Each had 2 to 3 s to inject its fault before its job ended, and killing a leader takes 0.5 s and a flush. This is a possible cause of the first one's [single failure](fault-review.md), which did not recur | A task waits for a file that the test creates after the fault. No assertion changed |
+| `TestComposeOnDisk` | A reader ends its lease in the background, so a deleted copy kept its files for a moment | It waits for the leases before the deletion, whose effect is still asserted without a wait |
 | The test of salvage | Twice, a hedged write of the fixture left a surplus copy, which salvage rightly recovered | One storage node in each site, so no write is hedged |
 | `TestRemovalOfTheLastHolderNeedsConsent` | Without root, it could not damage a read-only copy | It makes the file writable first |
 

@@ -54,7 +54,8 @@ func TestConsoleNavigatesLongListsAndKeepsItsState(t *testing.T) {
 	b.waitForText("1–100 of 103", "reducing: 0 of 1 reducers", "1 of 1 reducers, 1 failed")
 	b.evaluateText("scrollTo(0, 900), document.querySelector('tr:nth-child(20) a').click()")
 	b.waitForText("InputNotFound")
-	b.evaluateText("history.back()")
+	// The click saves the position between the traversal and its hashchange event, as the scroll timer can.
+	b.evaluateText(`addEventListener("popstate", () => document.body.click(), { once: true }), history.back()`)
 	b.waitForValue("scrollY", "900")
 	b.reloadPage()
 	b.waitForValue("scrollY", "900")

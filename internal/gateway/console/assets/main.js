@@ -71,8 +71,9 @@ function enterRoute() {
   refreshView();
 }
 
+// The history entry changes before the hashchange event, and must not get the previous view's position.
 function saveScrollPosition() {
-  if (pendingScrollY === undefined) history.replaceState({ scrollY }, "");
+  if (pendingScrollY === undefined && parseRoute().path === renderedPath) history.replaceState({ scrollY }, "");
 }
 
 function setSession(next, message) {
