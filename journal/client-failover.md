@@ -49,7 +49,9 @@ A suspect node still gets 0.3 s, because a relay in the third site may reach it.
 
 Six processes with all roles on eight cores, 6,000 PUT/s, one paused for 5 s, all changes together: the longest stall fell from 2.28 and 2.47 s to 1.81 and 1.80 s, and the
 p99 of the 13 s from 852 and 875 ms to 518 and 530 ms. On the six servers at 15,000 PUT/s the longest stall was 2.19 s, against a target of 2.
-The leader now also resolves such writes before their retries arrive; the stall was 2.19 s again.
+The leader now also resolves such writes before their retries arrive; the stall was 2.19 s again, and 1.57 s on one machine. The slowest writes that remain
+are in shards that the paused node blocked, so their staged records are applied only after 0.9 s and look young. A record that names a suspect store
+is therefore resolved at once too. That was not timed on the servers.
 
 ## An upload that hides its own gateway
 

@@ -85,7 +85,7 @@ func newResolver(server *Server, shardID uint32, local *replica) *resolver {
 }
 
 // waitForPending returns once each of blockers has changed, once decisive, which may be nil, is confirmed, or after blockedResolutionDelay.
-// With resolve, it has the undecided writes of their keys resolved after that delay, or at once if one of those is older.
+// With resolve, it has the undecided writes of their keys resolved after that delay, or at once if one of those is overdue.
 func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending, decisive *shard.Pending, resolve bool) error {
 	unchanged := make(map[*shard.Pending]bool, len(blockers))
 	for _, write := range blockers {
@@ -94,7 +94,7 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 	timeout := time.NewTimer(blockedResolutionDelay)
 	defer timeout.Stop()
 	var requests chan<- []*shard.Pending
-	if resolve && r.resolver.hasOldPredecessor(blockers) {
+	if resolve && r.resolver.hasOverduePredecessor(blockers) {
 		requests = r.resolver.requests
 	}
 	for {
@@ -126,14 +126,15 @@ func (r *replica) waitForPending(ctx context.Context, blockers []*shard.Pending,
 	}
 }
 
-// hasOldPredecessor reports whether the key of one of blockers has had an undecided write for blockedResolutionDelay.
-func (r *resolver) hasOldPredecessor(blockers []*shard.Pending) bool {
+// hasOverduePredecessor reports whether the key of one of blockers has an undecided write that is blockedResolutionDelay old, or names a suspect node.
+func (r *resolver) hasOverduePredecessor(blockers []*shard.Pending) bool {
 	oldIndex := r.oldIndex.Load()
 	return slices.ContainsFunc(r.local.machine.GetPublished().Pending, func(write *shard.Pending) bool {
-		return write.Index <= oldIndex && write.IsUndecided() &&
-			slices.ContainsFunc(blockers, func(blocker *shard.Pending) bool {
-				return blocker.Key == write.Key && blocker.BucketID == write.BucketID
-			})
+		hasSameKey := func(blocker *shard.Pending) bool {
+			return blocker.Key == write.Key && blocker.BucketID == write.BucketID
+		}
+		return write.IsUndecided() && slices.ContainsFunc(blockers, hasSameKey) &&
+			(write.Index <= oldIndex || slices.ContainsFunc(write.Blob.Copies, r.isOnSuspectNode))
 	})
 }
 
