@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -280,9 +281,10 @@ func TestResolverReplacesTheCopyOfAFailedNode(t *testing.T) {
 }
 
 func (f *stagingFixture) waitForBothSites(key string) {
-	require.Eventually(f.t, func() bool {
+	require.EventuallyWithT(f.t, func(collect *assert.CollectT) {
 		version, err := f.east.GetObject(f.t.Context(), f.bucket, key)
-		return err == nil && slices.Equal(bothSites, f.listCopySites(version))
+		require.NoError(collect, err)
+		require.Equal(collect, bothSites, f.listCopySites(version))
 	}, clustertest.Timeout, 20*time.Millisecond)
 }
 
