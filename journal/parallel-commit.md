@@ -106,3 +106,9 @@ An idle machine, 1,000 PUT/s, three runs; the method is in `docs/performance.md`
 and from 65.8 to 44.2 ms in west. The nodes' CPU for 4,000 PUTs and reading them back rises from 27.8 s (27.7 to 28.0)
 to 31.2 s (29.6 to 31.4), or 12%. A GET directly after its key's PUT takes 22 ms, where another takes 1.2 ms.
 With all steps on, ten job submissions a second on the written directory raise the write p99 from 30 to 77 ms.
+
+## A spare that stayed
+
+After a cut, a test sometimes found three copies for good. A leader in the isolated site had begun to resolve the write before the other site added its spare. When the
+cut ended, it verified the two copies that it knew of and finalized, so nobody removed the third. Resolving earlier made that more frequent: 3 runs in 36, against 1. The
+resolver now reads the record again before it removes spares, and the shard still requires all the verified copies to be linked.

@@ -297,22 +297,35 @@ func (r *resolver) ensureTwoCopies(ctx context.Context, write *shard.Pending, du
 }
 
 // removeSpareCopies follows the verification of durable, a full set. A spare that it leaves only takes space.
+// It reads the record again, because another replica may have added a spare since this resolution began.
 func (r *resolver) removeSpareCopies(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) error {
 	clusterMap := r.server.member.GetMap()
-	copiesPerSite, copyCounts := max(int(clusterMap.GetBucketByID(write.BucketID).GetCopiesPerSite()), 1), map[string]int{}
-	for _, stored := range slices.Clone(durable.Copies) {
-		site := clusterMap.GetNode(rpc.NodeID(stored.Node)).GetSite()
-		if copyCounts[site]++; copyCounts[site] <= copiesPerSite || len(durable.Copies) <= 2*copiesPerSite {
+	copiesPerSite, keptCounts := max(int(clusterMap.GetBucketByID(write.BucketID).GetCopiesPerSite()), 1), map[string]int{}
+	getSite := func(stored *blobpb.Copy) string { return clusterMap.GetNode(rpc.NodeID(stored.Node)).GetSite() }
+	kept, surplusCount := &blobpb.Blob{Id: durable.Id, Size: durable.Size, Checksum: durable.Checksum}, len(durable.Copies)-2*copiesPerSite
+	if surplusCount < 0 {
+		return nil
+	}
+	for _, stored := range durable.Copies {
+		if keptCounts[getSite(stored)] >= copiesPerSite && surplusCount > 0 {
+			surplusCount--
 			continue
 		}
-		ticket := r.server.records.OpenTicket(r.shardID)
-		err := r.commitChange(ctx, ticket, &metadatapb.ChangeCopy{Blob: durable, Remove: stored})
-		if ticket.Close(); err != nil {
-			return err
-		}
-		durable.Copies = slices.DeleteFunc(durable.Copies, func(other *blobpb.Copy) bool { return other == stored })
+		keptCounts[getSite(stored)]++
+		kept.Copies = append(kept.Copies, stored)
 	}
-	return nil
+	record, err := r.server.records.GetCopyRecord(ctx, kept.Copies[0])
+	for _, stored := range record.GetBlob().GetCopies() {
+		isKept := slices.ContainsFunc(kept.Copies, func(other *blobpb.Copy) bool { return other.Node == stored.Node })
+		if err != nil || isKept || keptCounts[getSite(stored)] < copiesPerSite {
+			continue
+		}
+		// The shard removes the spare only while the record has all of kept.
+		ticket := r.server.records.OpenTicket(r.shardID)
+		err = r.commitChange(ctx, ticket, &metadatapb.ChangeCopy{Blob: kept, Remove: stored})
+		ticket.Close()
+	}
+	return err
 }
 
 // probeCopies also asks through the replicas of the third site, so that a cut between the data sites hides no node.
