@@ -77,6 +77,14 @@ The worry was a cliff at 257 bytes. The rig with real blob stores in memory, 60 
 On a local cluster whose six nodes each ran 390 tasks a second, as one-core nodes do, a task cost 0.07, 0.09 and 0.79 fsyncs at 1, 10 and 100 KB, and 0.07, 0.09 and 2 `Put` calls. A node
 sends only to its 8 to 20 partners, so none of these counts depends on the cluster's size. Packs would save at most the 24 µs by which the metadata nodes' share rose, and were not built.
 
+The cliff was elsewhere. With 200,000 outputs of 100 KB on one disk, a task made 6.5 `Put` calls instead of 2: each node queued up to 128 MiB, its own backlog outlasted the hedge delay, and the
+hedges lengthened it. 8,000 outputs had not shown that. A node now queues 32 MiB, and above 4 MiB replaces only nodes that are silent. The two changes were measured together, at 50,000 outputs, alternating:
+
+| | `Put` calls for a task | Maps, s |
+| --- | --- | --- |
+| Before | 3.9, 3.0, 3.1 | 15.0, 7.6, 7.4 |
+| After | 2.0, 2.0, 2.0 | 7.5, 6.7, 6.6 |
+
 One cost does grow with the cluster: a second after its last export, each node tells each shard that its tickets are closed, which is 4,800 proposals at once for 300 nodes.
 Those reports are now spread, at 32 nodes for each half second. That is reasoned from the code; the rig runs out of file descriptors at 100 nodes with stored outputs.
 

@@ -2,6 +2,7 @@ package object
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -36,6 +37,8 @@ type copyBatcher struct {
 	// arrivalTimes is a ring, whose oldest element is at arrivalCount modulo its length.
 	arrivalTimes [rateSampleCount]time.Time
 	arrivalCount uint
+	// outputSize sums the small job outputs that are being stored, in batches or alone.
+	outputSize atomic.Int64
 }
 
 type unansweredBatches struct {

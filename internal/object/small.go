@@ -18,6 +18,9 @@ const (
 	maxHedgeDelay      = 2 * time.Second
 	// maxCopiesInFlight bounds one blob's unanswered copies, hedges included.
 	maxCopiesInFlight = 8
+	// A node that is storing more than maxHedgedOutputSize bytes of job outputs has caused their delay itself, and hedges
+	// would multiply its writes (journal/bulk-commit.md). It replaces only the nodes that do not answer at all.
+	maxHedgedOutputSize = 4 << 20
 )
 
 // latencyEstimate is a moving average. A lost concurrent update is harmless.
@@ -57,6 +60,12 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 	start, hedgeDelay := time.Now(), c.service.storeLatency.getHedgeDelay()
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
+	transport, outputSize := c.service.Member.GetTransport(), &c.service.batcher.outputSize
+	isOutput := len(preferred) == 1 && preferred[0] == transport.Self().ID && c.part.Number == 0
+	if isOutput {
+		outputSize.Add(int64(len(data)))
+		defer outputSize.Add(-int64(len(data)))
+	}
 	if preferred = c.selectPreferred(preferred); len(c.attempted) > 0 || !store.joinBatch(preferred) {
 		store.startCopies(preferred)
 	}
@@ -80,6 +89,9 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 			c.durable = append(c.durable, outcome.node)
 		case <-hedge.C:
 			staged.abort()
+			if isOutput && outputSize.Load() > maxHedgedOutputSize && store.placementErr == nil && !slices.ContainsFunc(store.inFlight, transport.IsSuspect) {
+				continue
+			}
 			if store.placementErr != nil {
 				c.excluded = nil // Every node has failed once; they may have recovered.
 			}

@@ -23,7 +23,7 @@ const (
 	storeBatchCount = 96
 	// Admission pauses while this many outputs, or bytes of their buffers, wait to be stored.
 	maxStoringCount    = 2048
-	maxStoringSize     = 128 << 20
+	maxStoringSize     = 32 << 20
 	storeRetryInterval = 200 * time.Millisecond
 	// storeTimeout ends an attempt whose output cannot be stored, for a reason that may be particular to this node.
 	storeTimeout = 30 * time.Second
