@@ -182,6 +182,10 @@ func (h *Host) serveMarks(ctx context.Context, _ rpc.NodeID, report *consensuspb
 // waitForMark returns the index of mark if this replica applies it soon, and otherwise 0. A writer's mark is an entry that has
 // just been confirmed, and a linearizable read for it would cost a standby's group ten packets.
 func (g *Group) waitForMark(ctx context.Context, mark *consensuspb.Mark) (appliedIndex uint64) {
+	// A rolled-back group repeats the mark's term with another nonce, and must halt without delay.
+	if applied := g.appliedTerm.Load(); applied == nil || applied.nonce != mark.Nonce {
+		return 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, lossTimeout)
 	defer cancel()
 	_ = g.waitForStatus(ctx, func(status *Status) bool { // Without the index, checkMark asks the leader.

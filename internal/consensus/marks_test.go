@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -262,4 +264,27 @@ func TestMarkOmitsAnEntryThatOneSiteLacks(t *testing.T) {
 		}
 		return err == nil
 	})
+}
+
+func TestReplicaWaitsOnlyForAMarkOfItsOwnHistory(t *testing.T) {
+	const applyDelay = lossTimeout / 2
+	for name, test := range map[string]struct {
+		nonce, index, expectedIndex uint64
+		expectedWait                time.Duration
+	}{
+		"applied":     {nonce: 7, index: 10, expectedIndex: 10},
+		"in flight":   {nonce: 7, index: 11, expectedIndex: 11, expectedWait: applyDelay},
+		"far ahead":   {nonce: 7, index: 12, expectedWait: lossTimeout},
+		"rolled back": {nonce: 9, index: 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, start := &Group{status: Status{Term: 3, AppliedIndex: 10}}, time.Now()
+				g.appliedTerm.Store(&termNonce{term: 3, nonce: 7})
+				defer time.AfterFunc(applyDelay, func() { g.publishStatus(&Status{Term: 3, AppliedIndex: 11}, leaseView{}) }).Stop()
+				require.Equal(t, test.expectedIndex, g.waitForMark(t.Context(), &consensuspb.Mark{Term: 3, Nonce: test.nonce, Index: test.index}))
+				require.Equal(t, test.expectedWait, time.Since(start))
+			})
+		})
+	}
 }
