@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -29,6 +30,12 @@ func (s *Service) ResolveBucket(ctx context.Context, name string) (*clusterpb.Bu
 func (s *Service) CreateBucket(ctx context.Context, name string, ownerID uint64) (*clusterpb.Bucket, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	// A copy proves that its shard has existed, and an empty shard then reports lost metadata. So the first bucket follows a read of every shard.
+	if len(s.Member.GetMap().ListBuckets()) == 0 {
+		if _, _, err := s.Metadata.GetUsage(ctx); err != nil {
+			return nil, fmt.Errorf("the first bucket needs every metadata shard: %w", err)
+		}
+	}
 	bucket, err := s.Member.CreateBucket(ctx, name, ownerID)
 	if rpc.GetCode(err) == rpc.Conflict {
 		return nil, ErrBucketExists

@@ -50,10 +50,13 @@ func FormatNodeName(site string, role clusterpb.Role, number int) string {
 }
 
 // NewConfig returns the configuration of five metadata nodes. getAddress returns a node's address.
-func NewConfig(t testing.TB, shardCount uint32, getAddress func(name string) string) *cluster.Config {
+// Each of extraSites adds a metadata node to that site.
+func NewConfig(t testing.TB, shardCount uint32, getAddress func(name string) string, extraSites ...string) *cluster.Config {
 	var nodes []cluster.MetadataNode
-	for index, site := range []string{East, East, West, West, Witness} {
-		name := FormatNodeName(site, clusterpb.Role_ROLE_METADATA, index%2+1)
+	nodeCounts := map[string]int{}
+	for _, site := range append([]string{East, East, West, West, Witness}, extraSites...) {
+		nodeCounts[site]++
+		name := FormatNodeName(site, clusterpb.Role_ROLE_METADATA, nodeCounts[site])
 		nodes = append(nodes, cluster.MetadataNode{Name: name, Site: site, Address: getAddress(name)})
 	}
 	config, err := cluster.NewConfig(nodes, Witness, shardCount)

@@ -36,6 +36,10 @@ type Options struct {
 	// ShardCount and StorageNodesPerSite are 2 by default.
 	ShardCount          uint32
 	StorageNodesPerSite int
+	// Each of ExtraMetadataSites adds a metadata node to that site.
+	ExtraMetadataSites []string
+	// StartsNoNode leaves the first start of each node to StartNode.
+	StartsNoNode bool
 	// RoundTrip is the delay between sites.
 	RoundTrip time.Duration
 	// Jobs starts schedulers and sandboxes. The package's TestMain must call sandbox.RunChildIfRequested first.
@@ -92,7 +96,7 @@ func New(t testing.TB, options Options) *Cluster {
 		}
 		return listeners[name].Addr().String()
 	}
-	clusterConfig, configDirectory := clustertest.NewConfig(t, options.ShardCount, openListener), filepath.Join(directory, "config")
+	clusterConfig, configDirectory := clustertest.NewConfig(t, options.ShardCount, openListener, options.ExtraMetadataSites...), filepath.Join(directory, "config")
 	require.NoError(t, node.WriteClusterFiles(configDirectory, clusterConfig))
 	c.AccessKey, c.SecretKey = clusterConfig.Administrator.AccessKey, clusterConfig.Administrator.SecretKey
 
@@ -111,8 +115,10 @@ func New(t testing.TB, options Options) *Cluster {
 			options.Configure(&config)
 		}
 		c.configs[name] = config
-		config.Listener, config.HTTPListener = listeners[name], listeners[name+"/http"]
-		c.startNode(config)
+		if !options.StartsNoNode {
+			config.Listener, config.HTTPListener = listeners[name], listeners[name+"/http"]
+			c.startNode(config)
+		}
 	}
 	for _, metadataNode := range clusterConfig.MetadataNodes {
 		addNode(metadataNode.Name, metadataNode.Site, clusterpb.Role_ROLE_METADATA)
@@ -129,6 +135,12 @@ func New(t testing.TB, options Options) *Cluster {
 	}
 	c.EastURL = "http://" + c.configs[formatGatewayName(clustertest.East)].HTTPListenAddress
 	c.WestURL = "http://" + c.configs[formatGatewayName(clustertest.West)].HTTPListenAddress
+	if options.StartsNoNode {
+		for _, listener := range listeners {
+			require.NoError(t, listener.Close())
+		}
+		return c
+	}
 	c.WaitReady()
 	return c
 }
@@ -165,6 +177,9 @@ func (c *Cluster) GetNode(name string) *node.Node {
 
 // GetGateway returns a site's gateway, whose Member, Objects and Jobs tests may call.
 func (c *Cluster) GetGateway(site string) *node.Node { return c.GetNode(formatGatewayName(site)) }
+
+// ListNodeNames returns the sorted names of all nodes, running or not.
+func (c *Cluster) ListNodeNames() []string { return slices.Sorted(maps.Keys(c.configs)) }
 
 // GetConfig returns the configuration with which StartNode starts a node.
 func (c *Cluster) GetConfig(name string) node.Config { return c.configs[name] }
