@@ -77,7 +77,7 @@ func (r *replica) startLeading() {
 	for _, p := range r.peers {
 		p.probeReadID, p.peerProgress = 0, peerProgress{}
 	}
-	r.notices = notices{}
+	r.notices, r.acceptedSequences = notices{}, map[uint64]uint64{}
 	r.startLeasing()
 	r.proposeNonce()
 	// Followers do not hear each other, so only a site that was already silent counts as silent.

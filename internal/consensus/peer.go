@@ -41,9 +41,7 @@ type peer struct {
 	// defersThisReplica is set while the peer leads and needs no prompt acknowledgements.
 	defersThisReplica bool
 
-	// The last proposal that this replica, as leader, appended for the peer.
-	proposalIncarnation, proposalSequence uint64
-	stateHash                             *consensuspb.StateHash
+	stateHash *consensuspb.StateHash
 	peerProgress
 	peerLease
 }

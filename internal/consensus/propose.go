@@ -73,6 +73,8 @@ type proposer struct {
 	unsent, sent, applied, confirmed []*proposalBatch
 	lastSequence                     uint64
 	lastProposalProgress             time.Duration
+	// acceptedSequences has the last batch that this leader has accepted in its term from each incarnation. Their packets may interleave.
+	acceptedSequences map[uint64]uint64
 	// appendQueue holds the entries that this leader has accepted in this iteration, or during an appendPause.
 	appendQueue []*raftpb.Entry
 	// The last clock command was appended at clockCommandTime, in clockCommandTerm.
@@ -173,14 +175,14 @@ func (r *replica) queueEntry(data []byte) {
 func (r *replica) receiveProposals(p *peer, proposals []*consensuspb.Proposal) {
 	for _, proposal := range proposals {
 		incarnation, sequence, valid := decodeCommandHeader(proposal.Data)
-		if !valid || !r.canAppend() || proposal.Term != r.status.Term || incarnation == p.proposalIncarnation && sequence <= p.proposalSequence {
+		if !valid || !r.canAppend() || proposal.Term != r.status.Term || sequence <= r.acceptedSequences[incarnation] {
 			continue
 		}
 		// The proposer has not heard of the silent site yet, and will refuse the batch when it does.
 		if proposal.AllSites && r.status.SilentSite != "" {
 			continue
 		}
-		p.proposalIncarnation, p.proposalSequence = incarnation, sequence
+		r.acceptedSequences[incarnation] = sequence
 		r.queueEntry(proposal.Data)
 		r.group.observeProposals(proposal.Data[commandHeaderBytes:])
 		p.awaitedIndex = r.log.getLastIndex() + uint64(len(r.appendQueue))
