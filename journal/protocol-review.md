@@ -153,3 +153,52 @@ The price is a leak: a disk that holds an unregistered writer's orphan before it
 - If all replicas of a shard are rolled back, its marks and writers survive, and later copies are collected as orphans.
 - A shard that loses its state between a node's check and its first mark, one request later, is marked wrongly.
 - A deleted file whose only descriptor is in transit on a Unix socket escapes the disk limit and the reserve.
+
+# Review of the host's cycle, the shared connection and the marks
+
+A model that wrote none of the code read the changes of [host-cycle.md](host-cycle.md) and [slow-hosts.md](slow-hosts.md), the earlier resolution of staged
+writes, the marks over a change of term, and the partial decoding of listings. It found no lost write, stale read, wrong deletion or deadlock.
+
+## Findings
+
+| Fault | Before the fix | Test |
+| --- | --- | --- |
+| A new cluster lacks one metadata node, which the control group does not need. A PUT stores its copies and gets 503. Then the storage nodes restart. | A copy without a mark counted as proof that its shard had existed. So the shard reported lost metadata at its first start, until a restore. | `TestRestartsBeforeAndAfterTheFirstStartOfAShardReportNoLoss` |
+| A follower restarts, two of its packets change order, and one of its previous incarnation arrives between them. | The leader remembered one incarnation's sequence, and appended the overtaken batch. Its proposer had resent it, so its commands were applied twice. | `TestProposalOfAnotherIncarnationDoesNotAdmitAnOvertakenOne` |
+| A mark reaches rolled-back groups after their election, which has repeated the mark's term. | Each replica waited 300 ms for the entry, one group after the other, while they served their old state. After five the report's deadline had passed. The test shows the wait; the rest was traced. | `TestReplicaWaitsOnlyForAMarkOfItsOwnHistory` |
+
+**Reordering.** The review first dismissed the repeated batch as too rare, and eight runs of 30 crashes with a quarter of all packets up to 300 ms late seemed to agree.
+But their check compared a counter with the number of proposals, and every failed proposal hides one repetition. With two crashes it failed in 3 of 224 runs.
+A temporary check of unique commands in the applier then counted 407 repetitions over all replicas in 600 crashes, and none after the fix.
+`TestReorderedPacketsKeepTheHistoryLinearizable` keeps the workload. A shard's tickets would have absorbed a repeated mutation; the rule of `propose.go` was broken all the same.
+
+**The first start.** The first bucket now follows a read of every shard, so the proof is true. The other option was to trust a mark file that lists no
+mark of the shard. That would also have silenced a true alarm, from a node that stored confirmed copies and crashed before its first mark.
+
+**Wiping a cluster.** A script that emptied and restarted each node by itself also ended in lost metadata. That alarm is right. Either an old node reports its marks to the empty
+replicas, or an emptied node takes marks from the old groups and saves them. A mark is otherwise an entry that a majority has synced, and a probe hears a majority.
+The replicas pass a mark on among themselves, so it outlives its holder: stop every node before emptying any.
+
+## Suspicions that proved false
+
+The first three were tested, and the others were traced in the code.
+
+- A reordered offer or reply could revive a lease. A grant for a request before the last release is void, and the reordered runs had no stale read.
+- A stalled applier could keep the others from their slot, or their tasks could change order (`TestBackgroundApplierWaitsForASlotOnlyBriefly`).
+- A partial write of the loop could be overtaken, or block it. `TestSendTogetherNeitherBlocksNorReorders` already covered that.
+- A cycle could acknowledge an entry whose record still waits for the next sync. Votes and acknowledgements are callbacks of that record, and later ones queue behind it.
+- A delayed envelope could carry a notice or a grant under a later epoch. Both are still made only in an iteration that sends them.
+- A holder could acknowledge an entry that its readers do not see yet. It publishes the entry at least one iteration before the sync ends.
+- An applier's report could be left without a wake-up. A round that never completes delays it until the next cycle or tick.
+- A dead dialer's connection could swallow packets for good. It is used for one second after its last packet, and a restarted dialer's first probe replaces it.
+- A standby's late acknowledgements could keep it from ever counting as caught up. A heartbeat's response takes them along, and a transfer tries at every heartbeat.
+- If all hosts are slow, or two disagree about a third, leaders could circle. Equal penalties keep the order, a slow host gets no transfer, and each leader backs off.
+- A probe that ends after 300 ms could abort a confirmed write. Silence never aborts; only a refusal does, or the answer of every store.
+- A gateway could pair a confirmed index with the wrong nonce. A nonce is reported only with its own term, and precedes that term's proposals.
+- A listing's caller could need the blob's ID, or a row of the release its stored key. None reads the ID, and the row's key is the same.
+
+## Open, by reasoning only
+
+- During a cut between the data sites every remote store is suspect, so a relay has 300 ms. If the witness is further away, or must dial first, a write that was
+  staged at the cut and got 503 can be finalized as unverified instead of aborted.
+- The host with the higher ID no longer pings the other for its Raft packets. Without calls of its own, it suspects a paused peer a second later.
