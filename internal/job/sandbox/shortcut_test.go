@@ -108,3 +108,24 @@ func TestBackslashDoesNotContinueAComment(t *testing.T) {
 		s.requireFailure("echo a # comment \\\ncat missing | wc -l", api.NonZeroExit, "cat (stage 1 of 2)")
 	}
 }
+
+// The parser reads these differently from bash, or bash evaluates them in another process.
+func TestInterpreterFollowsBashAndNotTheParser(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	for command, expected := range map[string]string{
+		`[[ a == b && a == a && a == a || a == a ]] && echo true`: "true\n",
+		`[[ a == b && ! a == a || a == a ]] && echo true`:         "true\n",
+		`f() { echo called; } && echo defined; f`:                 "defined\ncalled\n",
+		"x=$(echo 'a'#b\n); echo $x":                              "a#b\n",
+		`s=ab n=0; cat <<<${s:n++:1}; echo $n`:                    "a\n0\n",
+		"s=(a b) n=0; cat <<E\n${s[n++]}\nE\necho $n":             "a\n0\n",
+	} {
+		s := f.newSandbox(Spec{Assets: []File{{Name: "script.sh", Data: []byte(command)}}})
+		for range 3 {
+			s.requireOutput(command, expected)
+			s.requireOutput("bash script.sh", expected)
+		}
+		s.Close()
+	}
+}

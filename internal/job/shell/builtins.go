@@ -29,7 +29,7 @@ func (i *interpreter) runBuiltin(stage Stage, isTested bool) (status int) {
 	case "set":
 		i.setOptions(arguments)
 	case "shift":
-		if i.require(len(arguments) == 0 && len(i.arguments) > 1) {
+		if i.require(len(arguments) == 0 && len(i.arguments) > 1) && i.addWork(len(i.arguments)) {
 			i.arguments = slices.Concat(i.arguments[:1], i.arguments[2:])
 		}
 	case "echo":

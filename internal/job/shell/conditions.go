@@ -53,8 +53,7 @@ func (i *interpreter) evaluateCondition(expression syntax.TestExpr) bool {
 		return i.require(isWord) && i.evaluateUnaryTest(expression.Op.String(), i.expandText(word))
 	case *syntax.BinaryTest:
 		if operator := getLogicalOperator(expression); operator != 0 {
-			next := getLogicalOperator(expression.Y)
-			i.require(getLogicalOperator(expression.X) == 0 && (next == 0 || next == operator))
+			i.require(isUniformChain(expression, operator))
 			if isTrue := i.evaluateCondition(expression.X); isTrue == (operator == syntax.OrTest) {
 				return isTrue
 			}
@@ -65,6 +64,19 @@ func (i *interpreter) evaluateCondition(expression syntax.TestExpr) bool {
 		return i.require(isLeftWord && isRightWord) && i.compareWords(expression.Op, i.expandText(left), right)
 	}
 	return i.require(false)
+}
+
+// isUniformChain reports whether operator is the only logical operator outside parentheses, and no ! precedes it. It covers the operands that evaluation skips.
+func isUniformChain(expression syntax.TestExpr, operator syntax.BinTestOperator) bool {
+	if negation, ok := expression.(*syntax.UnaryTest); ok && negation.Op == syntax.TsNot {
+		return isUniformChain(negation.X, 0)
+	}
+	found := getLogicalOperator(expression)
+	if found == 0 {
+		return true
+	}
+	binary := expression.(*syntax.BinaryTest)
+	return found == operator && isUniformChain(binary.X, 0) && isUniformChain(binary.Y, operator)
 }
 
 // getLogicalOperator returns 0 unless the expression is a conjunction or a disjunction.

@@ -238,6 +238,8 @@ func (i *interpreter) getValues(parameter *syntax.ParamExp) []string {
 		values, index = i.arguments, i.parseNumber(name)
 	}
 	if isList(parameter, "@*") {
+		// The parser also accepts ${list[ @ ]}.
+		i.require(!strings.ContainsAny(i.getSource(parameter), defaultSeparators))
 		return values
 	}
 	if !i.require(index >= 0) || index >= int64(len(values)) {
@@ -253,12 +255,13 @@ func (i *interpreter) getLastStatus() int {
 
 func (i *interpreter) expandParameter(parameter *syntax.ParamExp) string {
 	values := i.getValues(parameter)
+	if isList(parameter, "@*") && i.require(!hasOperator(parameter)) && parameter.Length {
+		return strconv.Itoa(len(values))
+	}
 	text := strings.Join(values, " ")
 	if isList(parameter, "@*") {
 		// Bash has changed how it joins and splits empty elements.
-		if i.require(!hasOperator(parameter) && (parameter.Length || text == strings.Join(strings.Fields(text), " "))); parameter.Length {
-			return strconv.Itoa(len(values))
-		}
+		i.require(text == strings.Join(strings.Fields(text), " "))
 		return text
 	}
 	if operation := parameter.Exp; operation != nil && i.require(!parameter.Length) {

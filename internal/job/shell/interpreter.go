@@ -47,11 +47,26 @@ func ParseScript(source string) *Script {
 		return nil
 	}
 	for node := range syntax.Preorder(parsed.file) {
-		if _, needsOption := node.(*syntax.ExtGlob); needsOption {
+		if mayFailInBash(node) {
 			return nil
 		}
 	}
 	return &Script{source, parsed.file}
+}
+
+// mayFailInBash reports whether node may be a syntax error for bash with its default options, although the parser accepts it.
+func mayFailInBash(node syntax.Node) bool {
+	switch node := node.(type) {
+	case *syntax.ExtGlob:
+		return true
+	case *syntax.CallExpr:
+		return len(node.Args) > 0 && node.Args[0].Lit() == "in"
+	case *syntax.FuncDecl:
+		_, isBlock := node.Body.Cmd.(*syntax.Block)
+		_, isSubshell := node.Body.Cmd.(*syntax.Subshell)
+		return node.Body.Negated || !isBlock && !isSubshell
+	}
+	return false
 }
 
 // Interpret runs a command without bash, for as long as it uses only what docs/sandbox.md lists and nothing fails. If it returns true, the task has
@@ -104,6 +119,8 @@ type interpreter struct {
 	lastStatus, substitutionStatus int
 	// holdsSubstitution is set while the descriptor of a process substitution may be open.
 	holdsSubstitution bool
+	// isRedirecting refuses assignments such as <<<${list[n++]}, since bash expands a program's redirections in the program's process.
+	isRedirecting bool
 
 	// call is nil outside functions. loopDepth counts the loops within this call and this process.
 	call      *functionCall
@@ -141,6 +158,7 @@ func (i *interpreter) getSource(node syntax.Node) string { return getSource(i.sc
 
 func (i *interpreter) newSubshell() *interpreter {
 	child := *i
+	child.isRedirecting = false
 	child.variables, child.functions, child.call, child.loopDepth = maps.Clone(i.variables), maps.Clone(i.functions), nil, 0
 	return &child
 }
@@ -253,7 +271,7 @@ func (i *interpreter) runFor(clause *syntax.ForClause) int {
 	index := -1
 	switch loop := clause.Loop.(type) {
 	case *syntax.WordIter:
-		i.require(loop.InPos.IsValid() && !clause.Select)
+		i.require(loop.InPos.IsValid() && syntax.ValidName(loop.Name.Value) && !clause.Select)
 		values := i.expandWords(loop.Items)
 		return i.runLoop(clause.Do, func() bool {
 			if index++; index < len(values) {

@@ -30,6 +30,8 @@ var (
 	hereDocumentPattern = regexp.MustCompile("^unclosed here-document [`\"'](.*)[`\"']$")
 	// continuedCommentPattern matches what may be a comment that ends in a backslash.
 	continuedCommentPattern = regexp.MustCompile(`(?m)((?:^|[ \t;&|()])#.*)\\\n`)
+	// attachedHashPattern matches a # that follows a quote or a parameter, and so starts no comment.
+	attachedHashPattern = regexp.MustCompile(`(["'}]|\$\w+)#`)
 	// constructPattern matches the start of what a repair can mask.
 	constructPattern = regexp.MustCompile(`\$\{|\$?\(\(|\$?\[\[?|\b(let|declare|export|local|readonly|typeset|nameref)\b|! +!`)
 )
@@ -69,7 +71,19 @@ func parseCommand(source string) (current parsedCommand, err error) {
 	// The parser takes a carriage return for white space, and bash does not.
 	current = parsedCommand{source: source, masked: strings.ReplaceAll(source, "\r", "_")}
 	current.file, err = parseFile(current.masked)
-	for parsedBytes := 0; err != nil; {
+	for parsedBytes := 0; ; {
+		if err == nil {
+			corrected := current.correctMisparse()
+			if corrected == nil {
+				break
+			}
+			if parsedBytes += len(corrected.masked); parsedBytes > maxParsedBytes {
+				return current, errors.New("too many function definitions or words with # need a second parse: pass a script as an asset")
+			}
+			current = *corrected
+			current.file, err = parseFile(current.masked)
+			continue
+		}
 		isRepaired := false
 		for _, repaired := range current.listRepairs(err) {
 			if parsedBytes += len(repaired.masked); parsedBytes > maxParsedBytes {
@@ -92,6 +106,29 @@ func parseCommand(source string) (current parsedCommand, err error) {
 		}
 	}
 	return current, nil
+}
+
+// correctMisparse returns a variant without the first construct that the parser accepts with another meaning than bash, or nil.
+func (p parsedCommand) correctMisparse() *parsedCommand {
+	for node := range syntax.Preorder(p.file) {
+		switch node := node.(type) {
+		case *syntax.Word:
+			// In a substitution or an array, the parser starts a comment at the # of "a"#b.
+			if end := int(node.End().Offset()); strings.HasPrefix(p.masked[min(end, len(p.masked)):], "#") {
+				return new(p.mask(end, end+1, '%'))
+			}
+		case *syntax.FuncDecl:
+			// The parser takes all of f() { a; } && b for the definition.
+			body := node.Body
+			for binary, ok := body.Cmd.(*syntax.BinaryCmd); ok; binary, ok = body.Cmd.(*syntax.BinaryCmd) {
+				body = binary.X
+			}
+			if body != node.Body {
+				return new(p.insert(int(getEndOffset(body)), "; }").insert(int(node.Pos().Offset()), "{ "))
+			}
+		}
+	}
+	return nil
 }
 
 func getErrorOffset(err error) int {
@@ -136,6 +173,10 @@ func (p parsedCommand) listRepairs(err error) (repairs []parsedCommand) {
 		default:
 			repairs = append(repairs, p.mask(bodyStart, end, '0'), p.mask(start, end+1, '_'))
 		}
+	}
+	// A false comment may have hidden the end of a substitution or an array.
+	if masked := attachedHashPattern.ReplaceAllString(p.masked, "${1}%"); masked != p.masked {
+		repairs = append(repairs, parsedCommand{source: p.source, masked: masked})
 	}
 	return repairs
 }

@@ -107,6 +107,8 @@ func (i *interpreter) isProgram(name string) bool {
 
 // applyRedirects changes i.channels, and returns the channels that it has created.
 func (i *interpreter) applyRedirects(redirects []*syntax.Redirect) (created []*Channel) {
+	i.isRedirecting = true
+	defer func() { i.isRedirecting = false }()
 	for _, redirect := range redirects {
 		descriptors := []int{1}
 		switch redirect.Op {
@@ -118,9 +120,8 @@ func (i *interpreter) applyRedirects(redirects []*syntax.Redirect) (created []*C
 		if redirect.N != nil && i.require(len(descriptors) == 1 && descriptors[0] == 1 && (redirect.N.Value == "1" || redirect.N.Value == "2")) {
 			descriptors[0] = int(redirect.N.Value[0] - '0')
 		}
-		// Bash expands a program's redirections in its own process, and after the earlier ones have been applied.
 		_, isSubstitution := redirect.Word.Parts[0].(*syntax.ProcSubst)
-		i.require(isSubstitution && len(redirects) == 1 || !strings.Contains(i.getSource(redirect.Word), "((") && !isSubstitution)
+		i.require(!isSubstitution || len(redirects) == 1)
 		channel := i.openRedirect(redirect)
 		if !i.require(channel != nil) {
 			break

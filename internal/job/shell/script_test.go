@@ -57,6 +57,9 @@ func TestPassingCommandsBehaveAsInBash(t *testing.T) {
 		"n=$((echo y; echo x) | sort -u | wc -l); echo $n; ((echo a; echo b) | wc -l); ((echo c) )",
 		"op=+ x=ff; echo $((1 $op 2)) $((16#$x)) $[1 + 2] $(( )); ((y = 1 $op 1)); let z=1 'w = 2' v=$y$op$y; echo $y $z $w $v",
 		"if false; then echo ${a b} ${1x} $((a b)); a[1] b; fi; echo end",
+		"f() { echo in; } && echo defined; f; true || g() { :; } && h() { i() (echo i) && i; } >&1 && h; j() { :; } | echo piped",
+		"f() { cat; } <<A && f\na\nA",
+		"a=1; x=$(echo \"$a\"#b $a#c\n); echo $x $(echo ${a}#d '#'#e) $(echo $(echo f)#g\n); list=(\"$a\"#h i\n); echo ${list[@]}",
 		strings.Repeat("echo a;", 5000) + "echo $# \"$IFS\"",
 		// Stages that pass.
 		"zcat | head -1", "true | yes | head -1; echo $?", "yes > >(head -1); echo $?",

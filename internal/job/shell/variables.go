@@ -98,6 +98,7 @@ func (i *interpreter) getVariable(name string) variable {
 }
 
 func (i *interpreter) setVariable(name string, value variable) {
+	i.require(!i.isRedirecting)
 	if previous := i.getVariable(name); isSpecialName(name) {
 		i.require(!value.isArray && slices.Equal(value.values, previous.values))
 	} else if value.isExported = value.isExported || previous.isExported; i.require(!value.isExported || !value.isArray && len(value.values) > 0) {
