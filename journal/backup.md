@@ -73,21 +73,21 @@ revoked readers would see the newer objects, and jobs over a whole bucket would 
 
 ## A full shard
 
-`go test ./test/scale -run - -bench Backup -records 19000000 -cache-bytes 195000000`: five replicas in one process, 20 ms apart, on tmpfs, on a machine with 24 cores and a load average of 100 to 220. The times are upper bounds.
+`go test ./test/scale -run - -bench Backup -records 19000000 -cache-bytes 195000000`: five replicas in one process, 20 ms apart, on tmpfs, on a machine with 24 cores and a load average of 100 to 220. The times are upper bounds, and the backup's effect on the p99 cannot be told from that load.
 
-| | First run | Second run |
-| --- | --- | --- |
-| Backup, 2.2 GB | 10 min 40 s | 4 min 6 s |
-| PUT p50 / p99 at 1,000 a second, before and during it, ms | 202 / 676 and 99 / 4,249 | 31 / 83 and 29 / 263 |
-| Peak live heap of all nodes, before and during it, MB | 254 and 340 | 234 and 300 |
-| Restore, until reads succeed | A tenth in 9 min; stopped | 3 min 33 s, at 282 MB |
-| Then, until writes succeed | | 9 min 15 s |
+| | First run | With the first fix | With both |
+| --- | --- | --- | --- |
+| Backup, 2.2 GB | 10 min 40 s | 4 min 6 s | 6 min 21 s |
+| PUT p50 / p99 at 1,000 a second, before and during it, ms | 202 / 676 and 99 / 4,249 | 31 / 83 and 29 / 263 | 31 / 175 and 36 / 799 |
+| Peak live heap of all nodes, before and during it, MB | 254 and 340 | 234 and 300 | 233 and 316 |
+| Restore, until reads succeed | A tenth in 9 min; stopped | 3 min 33 s | 3 min 44 s |
+| Then, until writes succeed | | 9 min 15 s | 3 min 39 s |
 
 It found two faults that small tests could not show.
 
 - **Each chunk of a restore waited 1 s** for a recent cluster map, which a lost control group cannot give. A shard has 4,500 chunks. They now skip that wait.
 - **Three replicas fetched the restored shard twice.** Each new replica's snapshot has its own index. The first to finish became the leader, by preference, and its log began after the others' snapshots.
-  That is inferred from the directories and from a smaller run's log. A suitable leader now keeps its role while a live replica needs a snapshot.
+  A suitable leader now keeps its role while a live replica needs a snapshot. In the last run the replica with the highest index again finished first, and each fetched once.
 
 Chunks travel one at a time for each group, so a round trip and the JSON coding bound both directions. Groups run in parallel, and that was not measured at this size.
 

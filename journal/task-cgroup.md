@@ -32,5 +32,5 @@ its attempts were discarded as faults of the machine. The package loaded the App
 
 A wrong guess: a memory hog that ran for two minutes looked like a hang at the limit. It was far below its limit, and starved, because emulated idle nodes used every core.
 
-The sandbox's own tests did not finish there in 12 minutes, and those of persistent processes and of the interpreter cannot pass, because no emulated stage runs in under 100 ms.
-So those paths are not shown under cgroup v2. One failure was real: a tool directory below `/var/tmp` was mounted through a link that led to the host's `/tmp`, and tasks ran the system's programs instead.
+No emulated stage runs in under 100 ms, so the sandbox's tests were built with a higher bound for persistent processes and the interpreter. As an ordinary user in a delegated
+cgroup, 62 of them pass and none fails; Java's and seven slow ones were left out. An earlier run found one real fault: a tool directory below `/var/tmp` was mounted through a link that led to the host's `/tmp`, and tasks ran the system's programs instead.
