@@ -195,6 +195,8 @@ The first three were tested, and the others were traced in the code.
 - If all hosts are slow, or two disagree about a third, leaders could circle. Equal penalties keep the order, a slow host gets no transfer, and each leader backs off.
 - A probe that ends after 300 ms could abort a confirmed write. Silence never aborts; only a refusal does, or the answer of every store.
 - A gateway could pair a confirmed index with the wrong nonce. A nonce is reported only with its own term, and precedes that term's proposals.
+- Two resolvers could each remove the copy that the other keeps. The shard removes a spare only while the record has every kept copy.
+- A job's output that is no longer hedged could wait for a stalled disk without end. That store fails its requests after 3 s, and is then replaced.
 - A listing's caller could need the blob's ID, or a row of the release its stored key. None reads the ID, and the row's key is the same.
 
 ## Open, by reasoning only
