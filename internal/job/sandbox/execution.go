@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -110,6 +111,8 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.hasOpenPipes {
 		if isOutOfMemory, err := e.hasNewOOMKills(); err != nil {
 			return nil, err
+		} else if isOutOfMemory && e.isInterpreted {
+			e.needsRerun = true // The interpreter's buffers may have been the cause.
 		} else if isOutOfMemory {
 			e.limitFailure = newMemoryFailure(e.setup.MemoryLimitBytes)
 		}
@@ -126,6 +129,9 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 			if err := runPrivileged(e.workspace.output.clean); err != nil {
 				return nil, err
 			}
+		}
+		if e.isInterpreted {
+			debug.FreeOSMemory() // Bash gets the whole memory limit.
 		}
 		if e.isBatched {
 			return nil, nil

@@ -50,7 +50,7 @@ type interpreterHost struct {
 func (e *execution) interpretCommand(standard shell.Channels) error {
 	plan, host := e.planner.current, &interpreterHost{execution: e}
 	e.isProvisional, e.isInterpreted = true, true
-	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, standard, host) {
+	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, standard, host, e.setup.MemoryLimitBytes) {
 		e.needsRerun = true
 		plan.interpretation.backOff()
 	}

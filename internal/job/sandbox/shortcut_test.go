@@ -129,3 +129,21 @@ func TestInterpreterFollowsBashAndNotTheParser(t *testing.T) {
 		s.Close()
 	}
 }
+
+func TestInterpreterKeepsTheLimitsOfBash(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	input := compressBytes(bytes.Repeat(generateReads(1, 15), 1000))
+	for _, command := range []string{
+		// The interpreter would hold each level's output in memory, where bash streams it.
+		`f() { if (($1 > 0)); then zcat "$MOBULA_INPUT_FILE" | { f $(($1 - 1)); wc -l; }; fi; }; f 3`,
+		`f() { if (($1 > 0)); then { zcat "$MOBULA_INPUT_FILE"; f $(($1 - 1)) >&2; } | wc -l; fi; }; f 3 2>&1`,
+		// The kernel refuses an argument or a variable of this size.
+		`zcat "$MOBULA_INPUT_FILE" | grep -cF "$(zcat "$MOBULA_INPUT_FILE" | head -3000 | tr -d '\n')"`,
+		`export TEXT=$(zcat | head -3000); wc -l <"$MOBULA_INPUT_FILE"`,
+	} {
+		s := f.newSandbox(Spec{Limits: Limits{MemoryBytes: 32 << 20}})
+		require.False(t, s.compareInterpreterWithBash(command, input), command)
+		s.Close()
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// maxWork bounds the bytes that the interpreter handles. A statement counts as statementWork of them.
 	maxWork       = 8 << 20
 	statementWork = 64
+	// The runner's heap counts as the task's memory, and with its garbage reaches several times the work. So the work is also at most the limit divided by memoryPerWork.
+	memoryPerWork = 16
 	// maxDepth bounds the nesting of statements, and so of calls.
 	maxDepth = 200
 )
@@ -71,11 +73,12 @@ func mayFailInBash(node syntax.Node) bool {
 
 // Interpret runs a command without bash, for as long as it uses only what docs/sandbox.md lists and nothing fails. If it returns true, the task has
 // succeeded with bash's output. Otherwise the caller must undo what has run, and run bash, so nothing here handles or reports an error.
-func (c *Command) Interpret(variables Variables, standard Channels, host Host) bool {
+func (c *Command) Interpret(variables Variables, standard Channels, host Host, memoryLimitBytes int64) bool {
 	if c.script == nil {
 		return false
 	}
 	i := newInterpreter(c.script, variables, standard, host)
+	i.remainingWork = int(min(maxWork, memoryLimitBytes/memoryPerWork))
 	i.requireCLocale()
 	i.runList(c.script.file.Stmts, false)
 	return !i.needsBash
@@ -84,9 +87,9 @@ func (c *Command) Interpret(variables Variables, standard Channels, host Host) b
 // interpretation is what all shells of one run share.
 type interpretation struct {
 	// host is nil while a pipeline is only expanded.
-	host        Host
-	task        Variables
-	work, depth int
+	host                 Host
+	task                 Variables
+	remainingWork, depth int
 	// needsBash is final. Once it is set, no program starts and all results are meaningless.
 	needsBash bool
 }
@@ -136,7 +139,7 @@ type functionCall struct {
 
 func newInterpreter(script *Script, task Variables, standard Channels, host Host) *interpreter {
 	return &interpreter{
-		interpretation: &interpretation{host: host, task: task}, script: script, channels: standard, isJudged: true, shellLevel: 1, arguments: []string{"bash"},
+		interpretation: &interpretation{host: host, task: task, remainingWork: maxWork}, script: script, channels: standard, isJudged: true, shellLevel: 1, arguments: []string{"bash"},
 	}
 }
 
@@ -147,8 +150,8 @@ func (i *interpretation) require(condition bool) bool {
 }
 
 func (i *interpretation) addWork(amount int) bool {
-	i.work += amount
-	return i.require(i.work <= maxWork)
+	i.remainingWork -= amount
+	return i.require(i.remainingWork >= 0)
 }
 
 // requireCLocale precedes whatever takes a byte for a character.

@@ -98,6 +98,9 @@ func (i *interpreter) expandCall(statement *syntax.Stmt, call *syntax.CallExpr) 
 		i.require(isProgram && (!isSpecialName(name) || slices.Contains(assignableVariables, name)) || !isProgram && name == "IFS")
 		stage.Assignments = append(stage.Assignments, name+"="+i.expandText(assignment.Value))
 	}
+	// A filter or a persistent process would accept what execve refuses.
+	isTooLong := func(text string) bool { return len(text) > maxArgumentBytes }
+	i.require(!isProgram || !slices.ContainsFunc(stage.Arguments, isTooLong) && !slices.ContainsFunc(stage.Assignments, isTooLong))
 	return stage
 }
 
@@ -187,7 +190,6 @@ func (i *interpreter) releaseChannels(channels ...*Channel) {
 		}
 		if channel.Kind == Buffer {
 			i.require(!channel.MayBlockWriter())
-			i.addWork(len(channel.Data))
 		}
 	}
 }
@@ -282,8 +284,9 @@ func (r *pipelineRun) runPrograms() {
 	output, last := &Channel{Kind: Buffer}, len(programs)-1
 	programs[0].Channels = programs[0].Channels.Resolve(r.input, adjacentStage)
 	programs[last].Channels = programs[last].Channels.Resolve(adjacentStage, output)
+	previousSize := sumBufferedOutput(programs)
 	statuses, ok := r.host.RunPipeline(programs, r.failsWithAnyStage)
-	if !r.require(ok) {
+	if !r.require(ok) || !r.addWork(sumBufferedOutput(programs)-previousSize) {
 		return
 	}
 	for index, status := range statuses {
@@ -297,6 +300,16 @@ func (r *pipelineRun) runPrograms() {
 		r.checkStatus(statuses[0], r.isTested)
 	}
 	r.finishStep(output, statuses...)
+}
+
+// sumBufferedOutput returns the size of the buffers to which the programs write.
+func sumBufferedOutput(programs []Stage) (size int) {
+	for _, program := range programs {
+		if size += len(program.Channels[1].Data); program.Channels[2] != program.Channels[1] {
+			size += len(program.Channels[2].Data)
+		}
+	}
+	return size
 }
 
 func (r *pipelineRun) finishStep(output *Channel, statuses ...int) {
@@ -329,7 +342,9 @@ func (i *interpreter) substituteProcess(substitution *syntax.ProcSubst) *Channel
 
 // substituteCommand returns what the statements print, without its last newlines.
 func (i *interpreter) substituteCommand(substitution *syntax.CmdSubst, isTested bool) string {
-	i.require(!substitution.TempFile && !substitution.ReplyVar && (!substitution.Backquotes || !strings.ContainsAny(i.getSource(substitution), `\#`)))
+	// Bash finds the closing backquote without regard to quotes and comments.
+	source := i.getSource(substitution)
+	i.require(!substitution.TempFile && !substitution.ReplyVar && (!substitution.Backquotes || !strings.ContainsAny(source[1:len(source)-1], "\\#`")))
 	var output *Channel
 	output, i.substitutionStatus = i.captureOutput(substitution.Stmts, false, isTested)
 	return strings.TrimRight(string(output.Data), "\n")

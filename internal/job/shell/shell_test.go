@@ -72,6 +72,6 @@ func TestInterpreterBoundsItsWork(t *testing.T) {
 	} {
 		command, err := Parse(text)
 		require.NoError(t, err)
-		require.False(t, command.Interpret(Variables{Environment: map[string]string{"LC_ALL": "C"}}, Channels{{}, {}, {}}, nil), text)
+		require.False(t, command.Interpret(Variables{Environment: map[string]string{"LC_ALL": "C"}}, Channels{{}, {}, {}}, nil, 1<<30), text)
 	}
 }

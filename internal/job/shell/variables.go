@@ -59,7 +59,7 @@ var (
 	// assignableVariables are special, but may be set for one program: they do not change how bash starts it.
 	assignableVariables = []string{"LC_ALL", "LC_COLLATE", "LANG", "TZ", "TMPDIR"}
 	// startupVariables change how bash runs a command if they are in its environment, or are changed by it.
-	startupVariables = newSet("SHELLOPTS POSIXLY_CORRECT EXECIGNORE FUNCNEST IFS SHLVL PWD OLDPWD PS1 PS2 PS4 OPTIND OPTERR LINENO RANDOM SECONDS TMOUT _")
+	startupVariables = newSet("SHELLOPTS POSIXLY_CORRECT EXECIGNORE FUNCNEST IFS SHLVL PPID PWD OLDPWD PS1 PS2 PS4 OPTIND OPTERR LINENO RANDOM SECONDS TMOUT _")
 )
 
 func newSet(words string) map[string]bool {
@@ -170,6 +170,9 @@ func getSolePart(word *syntax.Word) syntax.WordPart {
 }
 
 func (i *interpreter) assignArray(assignment *syntax.Assign) {
+	// Bash takes list=(a)b for a scalar.
+	rest := i.script.source[assignment.End().Offset():]
+	i.require(rest == "" || strings.IndexByte(" \t\n;&|)", rest[0]) >= 0)
 	var values []string
 	for _, element := range assignment.Array.Elems {
 		if i.require(element.Index == nil) {
