@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -274,5 +275,14 @@ func (w *Workload) StartReadBurst(gateways []int, duration time.Duration) {
 				w.clients.Go(func() { s.headObject(key) })
 			}
 		})
+	}
+}
+
+// StartDeletions deletes the deletable keys through gateway without waiting. Unlike a PUT, a DELETE reaches the log while the other site is cut off.
+func (w *Workload) StartDeletions(gateway int) {
+	for _, g := range w.groups {
+		for _, name := range slices.Compact(slices.Clone(keyNames[firstDeletableKey:])) {
+			w.clients.Go(func() { g.noteReply(w.newSession(gateway).deleteObject(g.getDirectory() + name)) })
+		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/devcluster"
-	"github.com/mobula-store/mobula/test/history"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const maxFlipsPerFile = 4
@@ -133,11 +133,18 @@ func editFiles(directory string, edit func(data []byte)) error {
 // emptyWitnessDuringCut lets one data site and the witness commit entries that the other site lacks. The witness then
 // loses its disk and can reach only the other site, so those two form a majority that must not serve the older state.
 func (r *run) emptyWitnessDuringCut() error {
+	const readDuration = 400 * time.Millisecond
 	site := chooseItem(r, dataSites)
 	r.noteTargets("cut " + site)
 	err := r.cluster.Partition(r.ctx, "east:west")
-	r.workload.StartBurst(500*time.Millisecond, history.RequestClients) // These clients write and read the entries.
-	r.sleepBetween(200*time.Millisecond, 1500*time.Millisecond)
+	// The entries commit once the other site's leases have ended. They count only if somebody has read them.
+	readKeys := func(site string) {
+		r.workload.StartReadBurst(r.recorder.ListGateways(site), readDuration)
+		wait.Pause(r.ctx, readDuration)
+	}
+	r.workload.StartDeletions(r.recorder.ListGateways(site)[0])
+	r.sleepBetween(200*time.Millisecond, 2500*time.Millisecond)
+	readKeys(site)
 	err = errors.Join(err, r.killNodes(devcluster.Witness), r.cluster.Partition(r.ctx, listLinks(site)...))
 	for _, node := range r.nodes {
 		if node.Site == devcluster.Witness {
@@ -146,5 +153,6 @@ func (r *run) emptyWitnessDuringCut() error {
 	}
 	err = errors.Join(err, r.restoreNodes(devcluster.Witness))
 	r.sleepBetween(5*time.Second, 6*time.Second)
+	readKeys(getOtherSite(site))
 	return errors.Join(err, r.cluster.Heal(r.ctx))
 }

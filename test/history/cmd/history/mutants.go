@@ -27,6 +27,8 @@ const (
 	faultsPerRun       = 3
 	// mutantRecoveryTimeout is short, because a mutant that has lost data never recovers.
 	mutantRecoveryTimeout = 15 * time.Second
+	// mutantRunTimeout skips a seed in which a mutant floods the simulated network.
+	mutantRunTimeout = 40 * time.Second
 )
 
 func newMutantsCommand() *cobra.Command {
@@ -126,7 +128,7 @@ func prepareSimulation(mutant mutation.Mutant, directory string) (mutantRun, err
 	if len(faults) == 0 {
 		faults = mutant.Faults
 	}
-	s := simulator{directory, []string{"-faults", strings.Join(faults, ","), "-fault-count", "8", "-recovery-timeout", mutantRecoveryTimeout.String()}}
+	s := simulator{directory, []string{"-faults", strings.Join(faults, ","), "-fault-count", "8", "-recovery-timeout", mutantRecoveryTimeout.String(), "-test.timeout", mutantRunTimeout.String()}}
 	return func(ctx context.Context, runNumber int) ([]history.Violation, error) {
 		seed := uint64(runNumber)
 		if slices.Contains(mutant.Checks, history.CheckVersions) {

@@ -26,6 +26,9 @@ import (
 // seedsPerProcess share the start of a process and the page faults of its heap.
 const seedsPerProcess = 3
 
+// checkRealTime is violated by a process that exceeds its -test.timeout, as in a storm of messages.
+const checkRealTime history.Check = "real-time"
+
 var panicPattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
 
 // simulator runs the test binary of package simulation, because only a test can start a synctest bubble.
@@ -39,7 +42,7 @@ func (s simulator) getBinaryPath() string { return filepath.Join(s.directory, "s
 
 // runSeeds runs consecutive seeds in one process. If that ends early, the last result has its panic as a violation.
 func (s simulator) runSeeds(ctx context.Context, firstSeed uint64, count int) (results []simulation.Result, cpuTime time.Duration, err error) {
-	arguments := []string{"-results", "-delays", "-timing", "-stall-timeout", "1m", "-seed", fmt.Sprint(firstSeed), "-runs", fmt.Sprint(count)}
+	arguments := []string{"-results", "-delays", "-timing", "-stall-timeout", "1m", "-test.timeout", "20m", "-seed", fmt.Sprint(firstSeed), "-runs", fmt.Sprint(count)}
 	process := exec.CommandContext(ctx, s.getBinaryPath(), append(arguments, s.arguments...)...)
 	process.Env = append(os.Environ(), "TMPDIR="+s.directory)
 	output, err := process.CombinedOutput()
@@ -57,7 +60,11 @@ func (s simulator) runSeeds(ctx context.Context, firstSeed uint64, count int) (r
 		if crash == nil {
 			return nil, 0, fmt.Errorf("the simulation ran %d of %d seeds: %w\n%s", len(results), count, err, output)
 		}
-		results = append(results, simulation.Result{Seed: firstSeed + uint64(len(results)), Violations: []history.Violation{{Check: history.CheckAvailability, Detail: string(crash)}}})
+		violation := history.Violation{Check: history.CheckAvailability, Detail: string(crash)}
+		if bytes.HasPrefix(crash, []byte("panic: test timed out")) {
+			violation.Check = checkRealTime
+		}
+		results = append(results, simulation.Result{Seed: firstSeed + uint64(len(results)), Violations: []history.Violation{violation}})
 	}
 	if err != nil {
 		err = os.WriteFile(s.getOutputPath(firstSeed), output, 0o600)
