@@ -58,6 +58,13 @@ That alone was not enough. Three mutants needed a sequence:
 | `no-epoch-check` | Seed 33 | The successor adopts the same attempt from its node, so the late result equals its own. A difference shows only in named files | `late-file-batch`, which also restarts the storage nodes | First seed |
 | `no-predecessor-fence` | Survived 40 seeds | The fault waited for the fence that the mutant omits | It waits for the successor's first batch | First seed |
 
+The lighter workload did weaken two older mutants. `no-snapshot-barrier` survived 40 seeds, because few submissions met a burst of writes; with `late-hold` it fails in the first.
+`no-restart-fence` failed in seed 1, later in seed 20, and then not within the time that we gave it. One such seed was still in its first fault after ten minutes, sending Raft packets of 1.7 MB; we did not
+trace why the mutant does that. It now runs on real processes, where the first run detects it. The other 29 mutants of the history fail in simulation, each within 6 seeds of 8 faults.
+
+Of 17 further mutants that only a package's tests can detect, five survived that package's tests at first: the epoch of a publication, the fences of a refusal and of a conditional write, a mark of one site,
+and the check before a deletion. Each now has a test.
+
 ## What went wrong
 
 - The first long run stopped at 51 simulated seconds. The scheduler held a `sync.Mutex` across a call to a shard, and a second goroutine waited for it.

@@ -31,7 +31,7 @@ var historyMutants = []Mutant{
 		Edits: []Edit{
 			{"internal/consensus/recovery.go", "return r.recoveryProbe.evaluate(r.self, r.buildProbeReply(), r.group.getDesiredVoters())", "return probeComplete"},
 		},
-		Checks: lostWriteChecks, Faults: []string{"empty-witness-cut"},
+		Checks: lostWriteChecks, Faults: []string{"empty-witness-cut"}, NeedsProcesses: true,
 	},
 	{
 		// The groups take no notice of the storage nodes' marks.

@@ -38,6 +38,8 @@ type Mutant struct {
 	// Faults work on processes and in simulation. EventFaults replace them in simulation. One of the two may be empty.
 	Faults, EventFaults []string
 	Checks              []history.Check
+	// NeedsProcesses is set if the simulation is too slow with the mutant.
+	NeedsProcesses bool
 	// Tests, if set, must fail in place of a history.
 	Tests PackageTests
 }

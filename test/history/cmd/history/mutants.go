@@ -82,7 +82,7 @@ func detectMutant(ctx context.Context, mutant mutation.Mutant, usesProcesses boo
 	}
 	defer os.RemoveAll(directory)
 	prepare, maxRunCount := prepareSimulation, maxSimulatedRunCount
-	if usesProcesses {
+	if usesProcesses || mutant.NeedsProcesses {
 		prepare, maxRunCount = prepareProcesses, maxProcessRunCount
 	}
 	run, err := prepare(mutant, directory)
