@@ -289,8 +289,6 @@ func (s *Store) DeleteCopies(ids []*blobpb.WriteID) error {
 type CopyInfo struct {
 	ID   *blobpb.WriteID
 	Size int64
-	// Corrupt is set once a read or CheckCopy has found damage.
-	Corrupt bool
 }
 
 // ListCopies returns at most limit copies of shard that follow after, in order of writer
@@ -305,7 +303,7 @@ func (s *Store) ListCopies(shard uint32, after *blobpb.WriteID, limit int) []Cop
 			break
 		}
 		if after == nil || e.getKey() != start {
-			copies = append(copies, CopyInfo{e.getKey().toWriteID(), e.getSize(), e.isCorrupt()})
+			copies = append(copies, CopyInfo{e.getKey().toWriteID(), e.getSize()})
 		}
 	}
 	return copies

@@ -168,13 +168,6 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	return group, nil
 }
 
-// StopGroup hands over leadership and stops the replica, if it is running. Its data stays.
-func (h *Host) StopGroup(id GroupID) error {
-	h.lifecycle.Lock()
-	defer h.lifecycle.Unlock()
-	return h.stopGroup(id)
-}
-
 // RemoveGroup stops the replica and deletes its data. If the replica is still a
 // voter, the effect on the group is that of a lost disk.
 func (h *Host) RemoveGroup(id GroupID) error {

@@ -236,7 +236,7 @@ func (r *replica) advance() {
 		// A notice must leave in the iteration that computes it, under the epochs that were known then.
 		if r.loop.isSending {
 			r.notifyPeers()
-			r.hastenStandbys()
+			r.flushStandbyAppends()
 		}
 	}
 	r.acceptGrant()

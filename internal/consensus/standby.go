@@ -15,8 +15,8 @@ type siteLag struct {
 	isSiteLagging   bool
 }
 
-// hastenStandbys lets the standbys complete the majority while the disk of the leader or of its neighbour is slow.
-func (r *replica) hastenStandbys() {
+// flushStandbyAppends lets the standbys complete the majority while the disk of the leader or of its neighbour is slow.
+func (r *replica) flushStandbyAppends() {
 	index, lastIndex := r.syncedIndex, r.log.getLastIndex()
 	for _, p := range r.peers {
 		if !p.isDeferred && !p.isHolder && r.isVoter(p.id) {

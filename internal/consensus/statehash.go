@@ -18,16 +18,6 @@ import (
 // DefaultStateHashInterval is the default of Config.StateHashInterval.
 const DefaultStateHashInterval = time.Hour
 
-// CompareState starts a comparison of the replicas' state if this replica is the leader.
-// The outcome appears in each replica's Status.
-func (g *Group) CompareState() {
-	g.post(func(r *replica) {
-		if r.isLeader() {
-			r.proposeStateHash()
-		}
-	})
-}
-
 func (r *replica) scheduleStateHash() {
 	if r.nextStateHashTime == 0 {
 		// A random phase keeps the groups of a host from scanning at once.

@@ -17,7 +17,7 @@ import (
 )
 
 func (f *fixture) readRange(key string, offset, length int64) string {
-	_, reader, err := f.objects.OpenObject(f.Context(), f.bucket, key, func(*metadatapb.Object) (int64, int64, error) { return offset, length, nil })
+	_, reader, err := f.objects.OpenVersion(f.Context(), f.bucket, key, "", func(*metadatapb.Object) (int64, int64, error) { return offset, length, nil })
 	require.NoError(f, err)
 	defer reader.Close()
 	data, err := io.ReadAll(reader)

@@ -13,8 +13,8 @@ type Backlog struct {
 	// GarbageCount is the number of its copies in the shards' deletion queues.
 	GarbageCount int64
 	// The other fields come from its last heartbeat. PendingRepairCount is a lower bound while Reconciling is set.
-	StoredBytes, PendingRepairCount uint64
-	Reconciling                     bool
+	PendingRepairCount uint64
+	Reconciling        bool
 }
 
 // GetBacklog returns the backlog of every storage node that is not removed. Its cost
@@ -31,7 +31,7 @@ func GetBacklog(ctx context.Context, objects *object.Service) (map[rpc.NodeID]Ba
 	backlog := map[rpc.NodeID]Backlog{}
 	for _, node := range nodes {
 		status := objects.Member.GetNodeStatus(node)
-		backlog[node] = Backlog{garbageCounts[node], status.GetStoredBytes(), status.GetPendingRepairCount(), status.GetReconciling()}
+		backlog[node] = Backlog{garbageCounts[node], status.GetPendingRepairCount(), status.GetReconciling()}
 	}
 	return backlog, nil
 }

@@ -43,7 +43,7 @@ func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*ap
 		}
 	}
 	err = forEachNode(liveNodes, func(id rpc.NodeID, node *clusterpb.Node) error {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 		defer cancel()
 		_, err := flushWriterMethod.Call(ctx, transport, id, &rpc.Empty{})
 		return annotateWithNode(err, node)

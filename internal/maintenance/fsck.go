@@ -46,7 +46,7 @@ func (c *Checker) CheckRecords(ctx context.Context) error {
 			scanRecords := func(ctx context.Context, visit pageVisitor) error {
 				return c.Objects.Metadata.ScanRecords(ctx, shardID, visit)
 			}
-			return metadata.ScanWithTimeout(ctx, requestTimeout, scanRecords, func(page []*metadatapb.BlobRecord) error { return c.checkPage(ctx, page) })
+			return metadata.ScanWithTimeout(ctx, object.RequestTimeout, scanRecords, func(page []*metadatapb.BlobRecord) error { return c.checkPage(ctx, page) })
 		})
 	}
 	return group.Wait()
@@ -105,7 +105,7 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 			absent = append(absent, stored)
 		}
 	}
-	lookupContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	lookupContext, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	statuses, err := c.Objects.Metadata.ClassifyCopiesByMajority(lookupContext, absent)
 	if err = cmp.Or(ctx.Err(), err); err != nil {

@@ -53,7 +53,7 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 	scanQueue := func(ctx context.Context, visit func([]*blobpb.Copy) error) error {
 		return objects.Metadata.ScanGarbage(ctx, shardID, nodes, visit)
 	}
-	err = metadata.ScanWithTimeout(ctx, requestTimeout, scanQueue, func(page []*blobpb.Copy) error {
+	err = metadata.ScanWithTimeout(ctx, object.RequestTimeout, scanQueue, func(page []*blobpb.Copy) error {
 		nonce, err := readNonce(ctx, objects.Member, shardID)
 		if err != nil {
 			return err
@@ -82,7 +82,7 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 			}
 		}
 		deletedCount += int64(len(deleted))
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 		defer cancel()
 		return objects.Metadata.AcknowledgeGarbage(ctx, shardID, deleted)
 	})
@@ -94,7 +94,7 @@ func drainGarbage(ctx context.Context, objects *object.Service, shardID uint32) 
 
 // readNonce returns the nonce of a shard's current term, or 0.
 func readNonce(ctx context.Context, member *cluster.Member, shardID uint32) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	reply, err := requestSuccessor(ctx, member, &consensuspb.MarkReport{Marks: []*consensuspb.Mark{{Group: uint32(cluster.GetShardGroup(shardID))}}})
 	if err != nil {

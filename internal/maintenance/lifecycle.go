@@ -95,7 +95,7 @@ func runExpirations[Item any](ctx context.Context, items []Item, expire func(con
 	group.SetLimit(maxConcurrentExpirations)
 	for _, item := range items {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 			defer cancel()
 			if err := expire(ctx, item); !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchUpload) {
 				return err

@@ -24,6 +24,7 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -140,7 +141,7 @@ func (k *markKeeper) reportMarks(isRenewalDue bool) {
 	for host, report := range reports {
 		k.reporting[host] = true
 		k.goroutines.Go(func() {
-			ctx, cancel := context.WithTimeout(k.ctx, requestTimeout)
+			ctx, cancel := context.WithTimeout(k.ctx, object.RequestTimeout)
 			defer cancel()
 			reply, _ := consensus.MarksMethod.Call(ctx, transport, host, report) // The groups stay unrenewed.
 			k.mutex.Lock()

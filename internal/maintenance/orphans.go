@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -136,7 +137,7 @@ func (w *storageWorker) deleteOrphans(ctx context.Context, ids []*blobpb.WriteID
 
 // checkShards calls markKeeper.checkShard for the shards of ids.
 func (w *storageWorker) checkShards(ctx context.Context, ids []*blobpb.WriteID) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	var checks errgroup.Group
 	isChecked := map[uint32]bool{}

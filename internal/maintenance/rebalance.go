@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -100,7 +101,7 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 	}
 	defer func() { w.rebalanceDebt = max(w.rebalanceDebt, 0) }()
 	cursor := w.rebalanceCursor
-	listContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	listContext, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	records, err := w.objects.Metadata.ListCopies(listContext, cursor.GetShard(), w.self, cursor, rebalancePageSize)
 	if err != nil {

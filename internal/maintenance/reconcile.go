@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -101,7 +102,7 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 
 // isUnreferenced tells a copy that was deleted after its page was read, which is common under load, from a lost one.
 func (w *storageWorker) isUnreferenced(ctx context.Context, missing *blobpb.Copy) bool {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	record, err := w.objects.Metadata.GetCopyRecord(ctx, missing)
 	return record == nil && err == nil

@@ -61,7 +61,7 @@ func CountReferences(ctx context.Context, objects *object.Service, node rpc.Node
 }
 
 func scanCopies(ctx context.Context, objects *object.Service, shardID uint32, node rpc.NodeID, visit pageVisitor) error {
-	return metadata.ScanWithTimeout(ctx, requestTimeout, func(ctx context.Context, visit pageVisitor) error {
+	return metadata.ScanWithTimeout(ctx, object.RequestTimeout, func(ctx context.Context, visit pageVisitor) error {
 		return objects.Metadata.ScanCopies(ctx, shardID, node, nil, visit)
 	}, visit)
 }

@@ -28,8 +28,6 @@ const (
 )
 
 const (
-	// requestTimeout bounds a call that moves no object bytes. It leaves time to answer a client within 10 s.
-	requestTimeout = 8 * time.Second
 	// nodesPerIntervalStep is the cluster size up to which periodic work runs at its base interval.
 	// Beyond it the intervals grow, so that the shards' total load from it stays constant.
 	nodesPerIntervalStep = 200

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -27,7 +28,7 @@ const (
 const minTransferRate = 1 << 20
 
 func withTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, 3*requestTimeout+time.Duration(size/minTransferRate)*time.Second)
+	return context.WithTimeout(ctx, 3*object.RequestTimeout+time.Duration(size/minTransferRate)*time.Second)
 }
 
 // pacer spaces operations to an average rate. An operation's cost delays the next one. It is safe for concurrent use.

@@ -63,7 +63,7 @@ func (e *writerExpiry) getCurrentWriter(ctx context.Context, id rpc.NodeID) (wri
 		return 0, node.GetState() == clusterpb.NodeState_NODE_STATE_REMOVED ||
 			member.IsSiteReachable(node.GetSite()) && member.GetDownDuration(id) > e.downTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	list, err := getWritersMethod.Call(ctx, member.GetTransport(), id, &rpc.Empty{})
 	if err != nil || int(e.shardID) >= len(list.Writers) {

@@ -190,3 +190,14 @@ func (f *fixture) scanSizes(snapshot *Snapshot) map[string]int64 {
 func selectPrefix(prefix string) []*metadatapb.Selector {
 	return []*metadatapb.Selector{{Bucket: testBucket, Prefix: prefix}}
 }
+
+// DeleteObject succeeds for an absent key unless condition names an ETag.
+func (c *Client) DeleteObject(ctx context.Context, bucket *metadatapb.BucketRef, key string, condition *metadatapb.Condition) error {
+	_, err := c.DeleteVersion(ctx, bucket, &metadatapb.DeleteObject{Key: key, Condition: condition})
+	return err
+}
+
+// GetObject returns the key's current version or ErrNoSuchKey.
+func (c *Client) GetObject(ctx context.Context, bucket *metadatapb.BucketRef, key string) (*metadatapb.Object, error) {
+	return c.GetVersion(ctx, bucket, key, "")
+}

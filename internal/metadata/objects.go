@@ -24,20 +24,9 @@ func (c *Client) PutObject(ctx context.Context, ticket *Ticket, bucket *metadata
 	return err
 }
 
-// DeleteObject succeeds for an absent key unless condition names an ETag.
-func (c *Client) DeleteObject(ctx context.Context, bucket *metadatapb.BucketRef, key string, condition *metadatapb.Condition) error {
-	_, err := c.DeleteVersion(ctx, bucket, &metadatapb.DeleteObject{Key: key, Condition: condition})
-	return err
-}
-
 func (c *Client) applyWithoutBlob(ctx context.Context, key string, mutation *metadatapb.Mutation) error {
 	_, err := c.applyToShard(ctx, c.ComputeShard(mutation.Bucket.GetId(), key), mutation, batched)
 	return err
-}
-
-// GetObject returns the key's current version or ErrNoSuchKey.
-func (c *Client) GetObject(ctx context.Context, bucket *metadatapb.BucketRef, key string) (*metadatapb.Object, error) {
-	return c.GetVersion(ctx, bucket, key, "")
 }
 
 // GetVersion returns the version with an S3 version ID, or the current one if versionID is empty.

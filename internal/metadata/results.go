@@ -12,12 +12,8 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
-
-// MaxBatchResultCount bounds the results of one call of CommitResults.
-const MaxBatchResultCount = shard.MaxBatchResultCount
 
 // idleReportsPerTick is about how many nodes tell one shard in each progressInterval that their exported tickets are closed.
 const idleReportsPerTick = 32

@@ -11,7 +11,7 @@ import (
 
 // RefuseAttempts is metadata.Client.RefuseAttempts with the service's timeout. bucket may be nil.
 func (s *Service) RefuseAttempts(ctx context.Context, bucket *clusterpb.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	if bucket == nil {
 		key = ""
@@ -21,7 +21,7 @@ func (s *Service) RefuseAttempts(ctx context.Context, bucket *clusterpb.Bucket, 
 
 // FenceControlAttempts is cluster.Member.FenceEarlierAttempts with the service's timeout.
 func (s *Service) FenceControlAttempts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	return s.Member.FenceEarlierAttempts(ctx)
 }

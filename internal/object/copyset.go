@@ -206,7 +206,7 @@ func (s *Service) discardCopies(node rpc.NodeID, ids ...*blobpb.WriteID) {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), RequestTimeout)
 		defer cancel()
 		_ = s.Blobs.DeleteCopies(ctx, node, ids)
 	}()

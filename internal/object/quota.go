@@ -56,7 +56,7 @@ type OwnerUsage struct {
 
 // GetUsageByOwner reads the shards' counters, and sums them over the buckets of each user.
 func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]OwnerUsage, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	byBucket, _, err := s.Metadata.GetUsage(ctx)
 	if err != nil {
@@ -76,7 +76,7 @@ func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]OwnerUsage, e
 // RefreshUsage returns once the estimates rest on a read that began after the call. Concurrent calls share one.
 func (s *Service) RefreshUsage(ctx context.Context) error {
 	t, calledAt := s.usage, time.Now()
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	select {
 	case t.reading <- struct{}{}:

@@ -24,17 +24,12 @@ var ErrNoIntactCopy = errors.New(api.NoIntactCopy)
 // confirmationTimeout bounds the wait for a node to say that it holds a copy.
 const confirmationTimeout = 2 * time.Second
 
-// OpenObject looks key up, calls selectRange and opens that range. It repeats these steps if the version is
-// collected in between. An error of selectRange is returned unchanged. The reader implements io.WriterTo.
-func (s *Service) OpenObject(ctx context.Context, bucket *clusterpb.Bucket, key string, selectRange func(*metadatapb.Object) (offset, length int64, err error)) (*metadatapb.Object, io.ReadCloser, error) {
-	return s.OpenVersion(ctx, bucket, key, "", selectRange)
-}
-
-// OpenVersion is OpenObject for an S3 version ID, which is empty for the current version.
+// OpenVersion looks up the version with an S3 version ID, or the current one if versionID is empty, calls selectRange and opens that range.
+// It repeats these steps if the version is collected in between. An error of selectRange is returned unchanged. The reader implements io.WriterTo.
 func (s *Service) OpenVersion(ctx context.Context, bucket *clusterpb.Bucket, key, versionID string, selectRange func(*metadatapb.Object) (offset, length int64, err error)) (*metadatapb.Object, io.ReadCloser, error) {
 	// The timeout covers the opening only: the body takes as long as the client needs.
 	ctx, cancel := context.WithCancel(ctx)
-	timeout := time.AfterFunc(requestTimeout, cancel)
+	timeout := time.AfterFunc(RequestTimeout, cancel)
 	defer timeout.Stop()
 	var previous *metadatapb.Object
 	var readErr error

@@ -28,8 +28,8 @@ import (
 )
 
 const (
-	// requestTimeout bounds a request's wait for the cluster, and leaves time to answer within 10 s.
-	requestTimeout = 8 * time.Second
+	// RequestTimeout bounds a request's wait for the cluster, and leaves time to answer within 10 s.
+	RequestTimeout = 8 * time.Second
 )
 
 // Definitive errors, besides metadata.ErrNoSuchKey, ErrPreconditionFailed and ErrNoSuchUpload.
@@ -64,7 +64,7 @@ func NewService(member *cluster.Member, records *metadata.Client, blobs *blob.Cl
 
 // RefreshMap is Member.RefreshMap with the service's timeout.
 func (s *Service) RefreshMap(ctx context.Context) (*cluster.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	return s.Member.RefreshMap(ctx)
 }

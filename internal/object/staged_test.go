@@ -114,7 +114,7 @@ func (f *stagingFixture) readObject(service *object.Service, key string) (versio
 	var reader io.ReadCloser
 	var err error
 	require.Eventually(f.t, func() bool {
-		version, reader, err = service.OpenObject(f.t.Context(), f.bucket, key, func(version *metadatapb.Object) (int64, int64, error) { return 0, version.Blob.Size, nil })
+		version, reader, err = service.OpenVersion(f.t.Context(), f.bucket, key, "", func(version *metadatapb.Object) (int64, int64, error) { return 0, version.Blob.Size, nil })
 		return !rpc.IsTransient(err)
 	}, clustertest.Timeout, time.Millisecond)
 	require.NoError(f.t, err)

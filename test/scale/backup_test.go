@@ -14,6 +14,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 var metadataNodes = []string{"east-metadata-1", "east-metadata-2", "west-metadata-1", "west-metadata-2", "witness-metadata-1"}
@@ -52,7 +53,8 @@ func BenchmarkBackup(b *testing.B) {
 		// The restore has fenced the placement, so the shard refuses copies on nodes that do not exist.
 		f.measureStep("then, until a write", func() {
 			f.retryUntilSuccess(func(ctx context.Context) error {
-				return f.records.DeleteObject(ctx, chooseBucket(), formatKey(*recordCount), nil)
+				_, err := f.records.DeleteVersion(ctx, chooseBucket(), &metadatapb.DeleteObject{Key: formatKey(*recordCount)})
+				return err
 			})
 		})
 		f.measureStep("then, until five voters", func() {

@@ -143,7 +143,7 @@ func (f *fixture) putKey(ctx context.Context, bucket *metadatapb.BucketRef, key 
 
 func (f *fixture) getRecord(ctx context.Context) error {
 	key := chooseLoadedKey()
-	object, err := f.records.GetObject(ctx, chooseBucket(), key)
+	object, err := f.records.GetVersion(ctx, chooseBucket(), key, "")
 	if err == nil && string(object.Md5) != string(makeObject(key, object.Blob.Id).Md5) {
 		return fmt.Errorf("key %q has the wrong record", key)
 	}

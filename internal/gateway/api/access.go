@@ -8,6 +8,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -104,7 +105,7 @@ func (h *handler) applyChange(c *call, d *directory, subject any, change func(co
 	if d.err != nil {
 		return d.err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), mutationTimeout)
+	ctx, cancel := context.WithTimeout(c.Context(), object.RequestTimeout)
 	defer cancel()
 	err := change(ctx)
 	h.logger.Info("access change", "user", c.user.Name, "operation", c.Method+" "+c.URL.Path, "subject", subject, "error", err)

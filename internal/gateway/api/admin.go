@@ -4,18 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/mobula-store/mobula/api"
-)
-
-const (
-	// mutationTimeout leaves time to answer 503 within 10 s.
-	mutationTimeout = 8 * time.Second
+	"github.com/mobula-store/mobula/internal/object"
 )
 
 func (h *handler) createUser(c *call, request *api.User) (*api.UserCredentials, error) {
-	ctx, cancel := context.WithTimeout(c.Context(), mutationTimeout)
+	ctx, cancel := context.WithTimeout(c.Context(), object.RequestTimeout)
 	defer cancel()
 	user, key, err := h.objects.Member.CreateUser(ctx, request.Name, request.Administrator)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -23,8 +24,6 @@ const (
 	// stabilityDivisor sets how long a node must have been healthy before rebalancing uses it, as a part of the rebuild delay.
 	stabilityDivisor = 3
 	stepInterval     = time.Second
-	// changeTimeout bounds one change of the map, or one fence.
-	changeTimeout = 8 * time.Second
 )
 
 // Controller acts while its node leads the control group.
@@ -125,13 +124,13 @@ func (c *Controller) buildLayout(v view, now time.Time) *layout {
 }
 
 func applyChange(ctx context.Context, member *cluster.Member, change *clusterpb.TopologyChange) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	return member.ChangeTopology(ctx, change)
 }
 
 func fenceShards(ctx context.Context, records *metadata.Client, clusterMap *cluster.Map) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	for {
 		// A restored shard may not know this node's writer, which the refusal replaces.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -34,7 +35,7 @@ func (a *Administrator) setCordon(ctx context.Context, name string, request *api
 	}
 	checkNotRemoved(plan, node)
 	return finishPlan(plan, request, func() error {
-		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 		defer cancel()
 		return a.member.SetNodeCordon(ctx, id, isCordoned)
 	})

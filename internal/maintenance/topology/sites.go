@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -205,7 +206,7 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 	if err := checkPlan(final); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	var promotions errgroup.Group
 	for _, group := range groups {
