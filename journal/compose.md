@@ -82,7 +82,8 @@ So each part is a composed copy with one extent of a shared file, the *assembly*
 I first meant to hand the assembly to consolidation as its finished prefix, which needed almost no code. But one relocated or resent part in the middle of 5,000 would then have
 cost the whole rewrite. Filling the gaps in the completion covers those and the last part with one loop. Comparing CRCs instead of bytes would have let two parts with one CRC-64 swap.
 
-The table of assemblies is in memory. Storing it would save the rewrite of the uploads that span a node's restart, and add a format. The price of the fallback is space:
-a shared file is freed only with its last extent, so its rewrite needs room for a second copy, where separate parts needed 64 MiB.
+The table of assemblies is in memory. Storing it would save the rewrite of the uploads that span a node's restart, and add a format. At first the fallback also cost space:
+a shared file was freed only with its last extent, so an object larger than the free space filled the disk and never became a file. The new copy now links an assembly once, and while
+that is its only link, consolidation punches out what it has copied.
 
 A 40.4 GB upload from a pipe, on a 32-core guest, one run: a task that opens `$MOBULA_INPUT_FILE` started 0.09 s after the submission, directly after the upload. At 2.2 s a gigabyte it would have waited 89 s.

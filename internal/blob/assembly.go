@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 )
 
@@ -81,7 +82,8 @@ func (s *Store) acquireSlot(part Part, size int64) *slot {
 	if part.Number == 0 || size <= MaxSmallSize || size%chunkSize != 0 || size > maxAssemblySize/int64(part.Number) {
 		return nil
 	}
-	t, key, offset := s.assemblies, assemblyKey{part.UploadID, size}, int64(part.Number-1)*size
+	// UploadID may alias the message of a chunk.
+	t, key, offset := s.assemblies, assemblyKey{strings.Clone(part.UploadID), size}, int64(part.Number-1)*size
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	a := t.open[key]

@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -174,6 +179,55 @@ func TestRandomPartsAndCompletions(t *testing.T) {
 				latest[index] = sequence
 			}
 			m.requireCleanEnd(t, store, composed...)
+		})
+	}
+}
+
+// A decoded upload ID aliases the message of a whole chunk, and an abandoned upload keeps its assembly for days.
+func TestAssemblyDoesNotRetainTheMessageOfItsFirstChunk(t *testing.T) {
+	t.Parallel()
+	store := openTestStore(t, Config{FS: vfs.NewMem()}, manualTuning)
+	message, err := (&blobpb.ChunkRequest{UploadId: "upload"}).MarshalVT()
+	request := &blobpb.ChunkRequest{}
+	require.NoError(t, errors.Join(err, request.UnmarshalVTUnsafe(message)))
+	u := store.newPartUpload(testPartSize, Part{request.UploadId, 1})
+	defer u.release()
+	clear(message)
+	require.Equal(t, "upload", u.slot.key.uploadID)
+}
+
+func TestConsolidationFreesTheAssemblyAsItAdvances(t *testing.T) {
+	t.Parallel()
+	probe, err := vfs.Default.Create(filepath.Join(t.TempDir(), "probe"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer probe.Close()
+	if err := punchHole(probe, 0, blockSize); err != nil {
+		t.Skipf("the file system cannot punch holes: %v", err)
+	}
+	for name, keptSequence := range map[string]int{"only user": 0, "a part remains": 1, "another completion remains": 101} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store, m := openTestStore(t, Config{Directory: t.TempDir()}, manualTuning), newModel()
+			require.NoError(t, errors.Join(m.putParts(store, 1, 2, 3, 4, 5), m.composeCopy(store, 100, 1, 2, 3, 4), m.composeCopy(store, 101, 1, 3)))
+			assembly, err := os.Open(store.assemblies.open[assemblyKey{"upload", testPartSize}].path + dataSuffix)
+			require.NoError(t, err)
+			defer assembly.Close()
+			require.NoError(t, m.deleteCopies(store, slices.DeleteFunc([]int{1, 2, 3, 4, 5, 101}, func(sequence int) bool { return sequence == keptSequence })...))
+			c, err := store.openLargeCopy(makeKey(makeID(100)))
+			require.NoError(t, err)
+			for range 5 {
+				_, err := c.advanceConsolidation(t.Context())
+				require.NoError(t, errors.Join(err, m.checkStore(store)))
+			}
+			c.release()
+			expected := bytes.Clone(m.contents[100])
+			if keptSequence == 0 {
+				clear(expected[:5*chunkSize])
+			}
+			actual, err := io.ReadAll(io.LimitReader(assembly, int64(len(expected))))
+			require.NoError(t, err)
+			requireSameBytes(t, expected, actual)
+			m.requireCleanEnd(t, store, 100)
 		})
 	}
 }

@@ -102,7 +102,7 @@ func (p *composition) linkSources(k key) error {
 		list         extents
 		smallSources []openCopy
 		packedOffset int64
-		nextPart     int64 = packedPart + 1
+		links        = partLinks{directory: directory, nextPart: packedPart + 1, assemblyParts: map[uint64]int64{}}
 	)
 	for _, source := range p.sources {
 		if source.large == nil {
@@ -110,7 +110,7 @@ func (p *composition) linkSources(k key) error {
 			smallSources, packedOffset = append(smallSources, source), packedOffset+source.size
 			continue
 		}
-		linked, err := source.large.linkExtents(directory, &nextPart)
+		linked, err := links.linkExtents(source.large)
 		if err != nil {
 			return err
 		}
@@ -143,19 +143,36 @@ func (p *composition) writePackedPart(directory string, sources []openCopy) erro
 	return transferBlockFile(s.fs.Rename, u.path, s.getPartPath(directory, packedPart))
 }
 
-// linkExtents links the copy's block files into directory, numbered from *nextPart, and returns their extents.
-func (c *largeCopy) linkExtents(directory string, nextPart *int64) ([]extent, error) {
+// partLinks numbers the block files in the directory of a new composed copy.
+type partLinks struct {
+	directory string
+	nextPart  int64
+	// assemblyParts has the number of each assembly, by inode. With one link, freeConsumedPrefix can tell that no other copy has one.
+	assemblyParts map[uint64]int64
+}
+
+// linkExtents links the block files of c, and returns their extents.
+func (l *partLinks) linkExtents(c *largeCopy) ([]extent, error) {
 	c.layoutMutex.RLock()
 	defer c.layoutMutex.RUnlock()
 	linked := make([]extent, len(c.extents))
 	newParts := map[int64]int64{}
+	if first := c.extents[0]; first.part == slotPart {
+		if inode := statInode(c.store.fs, c.getExtentPath(first)+dataSuffix); inode != nil {
+			if part, found := l.assemblyParts[inode.Ino]; found {
+				newParts[slotPart] = part
+			} else {
+				l.assemblyParts[inode.Ino] = l.nextPart
+			}
+		}
+	}
 	for i, e := range c.extents {
 		if _, found := newParts[e.part]; !found {
-			if err := transferBlockFile(c.store.fs.Link, c.getExtentPath(e), c.store.getPartPath(directory, *nextPart)); err != nil {
+			if err := transferBlockFile(c.store.fs.Link, c.getExtentPath(e), c.store.getPartPath(l.directory, l.nextPart)); err != nil {
 				return nil, err
 			}
-			newParts[e.part] = *nextPart
-			*nextPart++
+			newParts[e.part] = l.nextPart
+			l.nextPart++
 		}
 		e.part = newParts[e.part]
 		linked[i] = e

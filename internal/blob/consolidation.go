@@ -3,7 +3,10 @@ package blob
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -142,7 +145,29 @@ func (c *largeCopy) extendOutput(ctx context.Context) error {
 			skippedParts[e.part] = true
 		}
 	}
+	if len(next) > 1 {
+		c.freeConsumedPrefix(next[1].part)
+	}
 	return nil
+}
+
+// freeConsumedPrefix deallocates what precedes the remaining extents of part, if no other copy links it, so that an assembly needs no space for
+// a second copy. A read-only file, which a task may have opened, stays whole. A failure only delays the space. The caller holds consolidationLock.
+func (c *largeCopy) freeConsumedPrefix(part int64) {
+	s, path, end := c.store, c.store.getPartPath(c.path+partsSuffix, part)+dataSuffix, int64(math.MaxInt64)
+	for _, e := range c.extents {
+		if e.part == part {
+			end = min(end, e.offset/blockSize*blockSize)
+		}
+	}
+	inode := statInode(s.fs, path)
+	// The sync keeps a power loss from bringing back the deleted copies that linked the file.
+	if end == 0 || inode == nil || inode.Nlink != 1 || inode.Mode&0o200 == 0 || durable.SyncDirectory(s.fs, s.largeDirectory) != nil {
+		return
+	}
+	if file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = punchHole(file, 0, end), file.Close()
+	}
 }
 
 // publishOutput gives the complete outputPart the name of a plain copy.

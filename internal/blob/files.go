@@ -105,3 +105,13 @@ func makeReadOnly(file vfs.File) error {
 	}
 	return syscall.Fchmod(int(file.Fd()), 0o444)
 }
+
+// statInode returns nil after an error, and on an in-memory file system.
+func statInode(fileSystem vfs.FS, path string) *syscall.Stat_t {
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return nil
+	}
+	inode, _ := info.Sys().(*syscall.Stat_t)
+	return inode
+}
