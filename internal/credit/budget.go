@@ -49,10 +49,10 @@ func (b *Budget) SetReplicaCount(count int) {
 }
 
 // RecordCPU reports the busy fraction of coreCount cores since its last call.
-func (b *Budget) RecordCPU(coreCount int, utilization float64) {
+func (b *Budget) RecordCPU(coreCount, utilization float64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.coreCount = float64(coreCount)
+	b.coreCount = coreCount
 	b.spareCores += sampleWeight * ((targetUtilization-utilization)*b.coreCount - b.spareCores)
 }
 
@@ -89,5 +89,5 @@ func (b *Budget) computeRate(now time.Time, usageRate float64) float64 {
 			spareRate = min(spareRate, report.spareRate)
 		}
 	}
-	return max(usageRate+float64(spareRate), b.minShare*max(b.coreCount, 1)*costsPerCoreSecond/float64(b.replicaCount))
+	return max(usageRate+float64(spareRate), b.minShare*cmp.Or(b.coreCount, 1)*costsPerCoreSecond/float64(b.replicaCount))
 }

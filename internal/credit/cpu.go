@@ -3,6 +3,11 @@ package credit
 import (
 	"context"
 	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -45,17 +50,36 @@ func readCPUTimes() (times cpuTimes, err error) {
 }
 
 // computeUtilization returns the busy fraction of the machine or, if that is higher, of the process's quota of coreCount.
-func computeUtilization(before, after cpuTimes, elapsed time.Duration, coreCount int) float64 {
-	utilization := (after.process - before.process) / (elapsed.Seconds() * float64(coreCount))
+func computeUtilization(before, after cpuTimes, elapsed time.Duration, coreCount float64) float64 {
+	utilization := (after.process - before.process) / (elapsed.Seconds() * coreCount)
 	if busy, free := after.busy-before.busy, after.free-before.free; busy+free > 0 {
 		utilization = max(utilization, busy/(busy+free))
 	}
 	return min(utilization, 1)
 }
 
-// WatchCPU calls RecordCPU until ctx ends. coreCount is the number of cores that the process may use, within its cgroup's quota.
+// readCPUQuota returns the cores that the process's cgroup (version 2) and its ancestors allow, or +Inf. root is the file system at /.
+func readCPUQuota(root fs.FS) float64 {
+	coreCount := math.Inf(1)
+	membership, _ := fs.ReadFile(root, "proc/self/cgroup") // No cgroup, no quota.
+	_, own, _ := strings.Cut("\n"+string(membership), "\n0::")
+	own, _, _ = strings.Cut(own, "\n")
+	for directory := path.Join("/", own); ; directory = path.Dir(directory) {
+		var quota, period float64
+		limit, _ := fs.ReadFile(root, path.Join("sys/fs/cgroup", directory, "cpu.max"))
+		if _, err := fmt.Sscan(string(limit), &quota, &period); err == nil { // An absent file and "max" set none.
+			coreCount = min(coreCount, quota/period)
+		}
+		if directory == "/" {
+			return coreCount
+		}
+	}
+}
+
+// WatchCPU calls RecordCPU until ctx ends. maxCoreCount is the runtime's limit, which rounds a quota up, and to at least two cores.
 // If /proc/stat cannot be read, it returns the error and leaves deferrable work its minimum share.
-func (b *Budget) WatchCPU(ctx context.Context, coreCount int) error {
+func (b *Budget) WatchCPU(ctx context.Context, maxCoreCount int) error {
+	coreCount := min(float64(maxCoreCount), readCPUQuota(os.DirFS("/")))
 	before, err := readCPUTimes()
 	for start := time.Now(); err == nil && wait.Sleep(ctx, sampleInterval) == nil; {
 		var after cpuTimes

@@ -2,10 +2,12 @@ package credit
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 
@@ -219,4 +221,22 @@ func TestUtilization(t *testing.T) {
 	times, err := readCPUTimes()
 	require.NoError(t, err)
 	require.Positive(t, times.busy)
+}
+
+func TestCPUQuota(t *testing.T) {
+	for name, test := range map[string]struct {
+		membership, rootLimit, parentLimit string
+		expected                           float64
+	}{
+		"container with one core": {"0::/\n", "100000 100000\n", "", 1},
+		"quota of an ancestor":    {"1:net_cls:/\n0::/service/node\n", "400000 100000\n", "150000 100000\n", 1.5},
+		"no quota":                {"0::/service/node\n", "", "max 100000\n", math.Inf(1)},
+		"no cgroup":               {"", "", "", math.Inf(1)},
+	} {
+		require.Equal(t, test.expected, readCPUQuota(fstest.MapFS{
+			"proc/self/cgroup":              {Data: []byte(test.membership)},
+			"sys/fs/cgroup/cpu.max":         {Data: []byte(test.rootLimit)},
+			"sys/fs/cgroup/service/cpu.max": {Data: []byte(test.parentLimit)},
+		}), name)
+	}
 }
