@@ -58,8 +58,8 @@ The tasks themselves are still allocated one by one. In blocks, one slow node's 
 
 - **The 20 ms between a shard's batches.** As in Nagle's algorithm, a batch now leaves when it is full or the shard has no other. A busy job fills its batches anyway, and a light one sends one for each round trip.
 - **The poll for restores.** It only saved work after a restore; the count at the end of each stage decides.
-- **One round trip at the end.** The increment of the record's revision travels beside the last batches. It protects the final record only from a backup that lacks the increment, so one that is older than 250 ms at the count is repeated.
-  Binding the final proposal to the replica that answered the count would also have worked, with a new field and a new refusal.
+- **One round trip at the end.** At first the increment of the record's revision travelled beside the last batches, and was repeated if it was older than 250 ms at the count. A backup from those 250 ms
+  defeated that. The final record is now [bound to its shard's term](lost-metadata.md), which needs neither the increment nor a timer.
 
 A node that waited for the commit window looked slow, and up to 2,156 of its inputs were copied to others. Its rate is now measured anew when the window opens.
 

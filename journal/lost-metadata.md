@@ -61,9 +61,11 @@ an outage, so it could follow a restore that began after the last check.
 | Compare epochs, also in the final proposal | Misses a rollback without an epoch |
 | Close the shards, as later schedulers did | Detects the loss, but a closed job cannot run the missing tasks, so it fails |
 | Count the results with a linearizable read | Detects any earlier loss, but leaves the resent final record |
-| Increment the record's revision, count, then replace that revision (chosen) | With frozen marks 6 of 6 runs produce all 60 outputs. Costs one write and one read; not timed |
+| Increment the record's revision, count, then replace that revision (chosen after an election or an error) | With frozen marks 6 of 6 runs produce all 60 outputs. Costs one write and one read; not timed |
+| Send the increment beside the last batches, and repeat it after 250 ms | Saves the round trip, but a backup can have the increment and lack the batches |
+| Read the nonce of the shard's term, count, and apply the final record only under that nonce (chosen) | No extra write and no clock: every restore or rollback starts a term with a new nonce. A client may know only a stale nonce, hence the fallback; not timed |
 
-The count also runs between stages. The resent final record has no test. A shard that is rolled back alone after the count
+The count also runs between stages. `TestFinalRecordIsRejectedAfterARestartOfItsShard` covers the resent final record. A shard that is rolled back alone after the count
 is the same as one rolled back after the end: reading the results then fails with both counts.
 
 ## Marks across an election

@@ -37,6 +37,12 @@ type history struct {
 	haltReason string
 }
 
+// NonceObserver is an optional part of a StateMachine.
+type NonceObserver interface {
+	// SetNonce precedes the commands of each entry, with the nonce of its term. That is 0 in a log of format version 1.
+	SetNonce(nonce uint64)
+}
+
 type termNonce struct{ term, nonce uint64 }
 
 func makeNonceKey(nonce uint64) []byte {
@@ -68,6 +74,9 @@ func (a *applier) advanceHistory(batch *pebble.Batch, state *appliedState, entry
 		state.haltReason = string(payload)
 		return true, nil
 	case kind != kindNonce || len(payload) != 8:
+		if observer, isObserver := a.group.config.StateMachine.(NonceObserver); isObserver {
+			observer.SetNonce(state.nonce)
+		}
 		return false, nil
 	default:
 		state.nonce, state.nonceIndex = binary.LittleEndian.Uint64(payload), state.index

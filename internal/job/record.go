@@ -56,6 +56,11 @@ func ListRecords(ctx context.Context, records *metadata.Client, ownerID uint64, 
 
 // PutRecord replaces the revision that record was read from, and updates record.Revision.
 func PutRecord(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
+	return PutRecordInTerm(ctx, records, record, 0)
+}
+
+// PutRecordInTerm is PutRecord, but also fails with metadata.ErrJobRevision unless nonce, from GetJobNonce, is current or 0.
+func PutRecordInTerm(ctx context.Context, records *metadata.Client, record *jobpb.Record, nonce uint64) error {
 	record.FormatVersion = format.Current
 	body, err := record.MarshalVT()
 	if err != nil {
@@ -63,6 +68,7 @@ func PutRecord(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 	}
 	revision, err := records.PutJob(ctx, &metadatapb.Job{
 		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp && !isRetained(record), Body: body,
+		RequiredNonce: nonce,
 	})
 	if err == nil {
 		record.Revision = revision

@@ -24,6 +24,12 @@ func (c *Client) PutJob(ctx context.Context, job *metadatapb.Job) (uint64, error
 	return job.Revision + 1, nil
 }
 
+// GetJobNonce returns a value for Job.RequiredNonce that every later restore or rollback of the job's shard invalidates, or 0 if none is known.
+func (c *Client) GetJobNonce(id string) uint64 {
+	_, nonce, _ := c.GetConfirmedEntry(c.ComputeShard(jobBucketID, id))
+	return nonce
+}
+
 // GetJob returns the job's record or ErrNoSuchJob.
 func (c *Client) GetJob(ctx context.Context, id string) (*metadatapb.Job, error) {
 	answer, err := c.runQuery(ctx, lookupMethod, &metadatapb.Query{Shard: c.ComputeShard(jobBucketID, id), Operation: &metadatapb.Query_GetJob{GetJob: id}})

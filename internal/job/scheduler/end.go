@@ -1,11 +1,9 @@
 package scheduler
 
-// A restore of a shard may lose results that the machine has counted, so a job ends on the shards' counts, in three steps: it increments
-// the record's revision, counts the results, and replaces that revision with the final record. The count detects a restore before it.
-// A restore after it loses the increment too, so a final record that is resent across the outage is rejected. See journal/lost-metadata.md.
-//
-// The increment travels beside the last batches, which saves a round trip. If they are slow, a backup
-// could have the increment and lack them, so it is then repeated.
+// A restore of a shard may lose results that the machine has counted, so a job ends on the shards' counts. Those detect a restore before
+// them. The final record may be delayed or resent across a later one, so it is bound to something that no backup from before the counts has.
+// At first that is the current term of the record's shard, which costs no round trip. After an election or an error it is a new revision
+// of the record. See journal/lost-metadata.md.
 
 import (
 	"errors"
@@ -17,33 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
-	"github.com/mobula-store/mobula/internal/wait"
 )
-
-// earlyIncrementLifetime bounds the time from the start of an early increment to the count.
-const earlyIncrementLifetime = 250 * time.Millisecond
-
-// incrementRevisionEarly takes the first step once every task has a result. After a failure, endJob repeats it.
-func (r *runner) incrementRevisionEarly() {
-	if r.waitUntil(func() bool { return r.isClaimed && r.machine.hasAllResults() }) != nil {
-		return
-	}
-	r.recordMutex.Lock()
-	defer r.recordMutex.Unlock()
-	if start := wait.ReadBootClock(); r.incrementRevision() == nil {
-		r.incrementExpiry = start + earlyIncrementLifetime
-	}
-}
-
-// incrementRevision runs under recordMutex.
-func (r *runner) incrementRevision() error {
-	record := proto.CloneOf(r.record)
-	err := job.PutRecord(r.ctx, r.objects.Metadata, record)
-	if err == nil {
-		r.record = record
-	}
-	return err
-}
 
 // countResults returns the shards' counts of the job's results. It fails if a stage has fewer than acknowledged, and the next
 // claim then runs the missing tasks. If acknowledged is nil, tasks are unfinished, so it closes the job to make the counts final.
@@ -75,9 +47,11 @@ func (r *runner) endJob(acknowledged []stageCounts, abortReason string) error {
 	}
 	r.recordMutex.Lock()
 	defer r.recordMutex.Unlock()
+	nonce := r.objects.Metadata.GetJobNonce(r.initial.Plan.Id)
 	err = r.retryTransient(func() error {
 		for {
-			if err := r.writeFinalRecord(progress, acknowledged, abortReason); !errors.Is(err, metadata.ErrJobRevision) {
+			err := r.writeFinalRecord(nonce, progress, acknowledged, abortReason)
+			if nonce = 0; !errors.Is(err, metadata.ErrJobRevision) {
 				return err
 			}
 			current, err := job.GetRecord(r.ctx, r.objects.Metadata, r.initial.Plan.Id)
@@ -101,15 +75,14 @@ func (r *runner) endJob(acknowledged []stageCounts, abortReason string) error {
 	return err
 }
 
-// writeFinalRecord makes one attempt at the three steps. It runs under recordMutex.
-func (r *runner) writeFinalRecord(progress *jobpb.Progress, acknowledged []stageCounts, abortReason string) error {
-	isIncremented := wait.ReadBootClock() < r.incrementExpiry
-	if r.incrementExpiry = 0; !isIncremented {
-		if err := r.incrementRevision(); err != nil {
+// writeFinalRecord makes one attempt, which is bound to nonce or, if that is 0, to a new revision. It runs under recordMutex.
+func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknowledged []stageCounts, abortReason string) error {
+	record := proto.CloneOf(r.record)
+	if nonce == 0 {
+		if err := job.PutRecord(r.ctx, r.objects.Metadata, record); err != nil {
 			return err
 		}
 	}
-	record := proto.CloneOf(r.record)
 	counts, err := r.countResults(acknowledged)
 	if err != nil {
 		return err
@@ -124,7 +97,7 @@ func (r *runner) writeFinalRecord(progress *jobpb.Progress, acknowledged []stage
 		record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
 	}
 	record.EndedUnixMs = time.Now().UnixMilli()
-	if err := job.PutRecord(r.ctx, r.objects.Metadata, record); err != nil {
+	if err := job.PutRecordInTerm(r.ctx, r.objects.Metadata, record, nonce); err != nil {
 		return err
 	}
 	r.record = record

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -16,9 +17,9 @@ import (
 )
 
 // startClaimedRunner returns the runner of a job without tasks or results.
-func startClaimedRunner(t *testing.T, inputCount int64) *runner {
+func startClaimedRunner(t *testing.T, inputCount int64) (*runner, *clustertest.Cluster) {
 	var objects *object.Service
-	clustertest.New(t, clustertest.Options{GatewaysPerSite: 1, Setup: func(node *clustertest.Node) {
+	cluster := clustertest.New(t, clustertest.Options{GatewaysPerSite: 1, Setup: func(node *clustertest.Node) {
 		records := metadata.NewClient(node.Member, node.Logger)
 		node.AddCleanup(records.Close)
 		if node.Host != nil {
@@ -36,27 +37,52 @@ func startClaimedRunner(t *testing.T, inputCount int64) *runner {
 	t.Cleanup(group.Wait)
 	group.Go(r.runLoop)
 	require.NoError(t, r.claimJob())
-	return r
+	return r, cluster
 }
 
 // The client has seen no restore, as after a rollback that no mark has exposed yet.
 func TestJobDoesNotEndOnResultsThatTheShardsLack(t *testing.T) {
-	r := startClaimedRunner(t, 3)
+	r, _ := startClaimedRunner(t, 3)
 	require.ErrorContains(t, r.endJob([]stageCounts{{succeeded: 3}}, ""), "the shards hold 0 of the 3 acknowledged results of stage 0")
 	stored, err := job.GetRecord(t.Context(), r.objects.Metadata, r.initial.Plan.Id)
 	require.NoError(t, err)
 	require.Equal(t, jobpb.State_STATE_RUNNING, stored.State)
 }
 
-func TestEndRepeatsOnlyAnExpiredIncrement(t *testing.T) {
-	// The claim, the early increment and the final record are one revision each.
-	for age, expectedRevision := range map[time.Duration]uint64{-time.Hour: 3, earlyIncrementLifetime: 4} {
-		r := startClaimedRunner(t, 0)
-		r.incrementRevisionEarly()
-		require.Equal(t, uint64(2), r.record.Revision)
-		r.incrementExpiry -= age
-		require.NoError(t, r.endJob([]stageCounts{{}}, ""))
-		require.Equal(t, jobpb.State_STATE_SUCCEEDED, r.final.State)
-		require.Equal(t, expectedRevision, r.final.Revision)
+// Every restore and rollback restarts the replicas. This one keeps the record's revision, as does a backup from just before the last results.
+func TestFinalRecordIsRejectedAfterARestartOfItsShard(t *testing.T) {
+	r, cluster := startClaimedRunner(t, 0)
+	records, id := r.objects.Metadata, r.initial.Plan.Id
+	// An election may invalidate a nonce, and the reply to the rejected write then has the next one.
+	putInCurrentTerm := func() (nonce uint64) {
+		require.Eventually(t, func() bool {
+			nonce = records.GetJobNonce(id)
+			return job.PutRecordInTerm(t.Context(), records, r.record, nonce) == nil && nonce != 0
+		}, time.Minute, time.Millisecond)
+		return nonce
 	}
+	nonce := putInCurrentTerm()
+	nodes := cluster.ListNodes(clusterpb.Role_ROLE_METADATA)
+	for _, node := range nodes {
+		cluster.KillNode(node.Name)
+	}
+	for _, node := range nodes {
+		cluster.RestartNode(node.Name)
+	}
+	err := r.retryTransient(func() error { return r.writeFinalRecord(nonce, &jobpb.Progress{}, []stageCounts{{}}, "") })
+	require.ErrorIs(t, err, metadata.ErrJobRevision)
+	stored, err := job.GetRecord(t.Context(), records, id)
+	require.NoError(t, err)
+	require.Equal(t, jobpb.State_STATE_RUNNING, stored.State)
+	require.NotEqual(t, nonce, putInCurrentTerm())
+}
+
+func TestEndUsesANewRevisionIfItsTermHasEnded(t *testing.T) {
+	r, _ := startClaimedRunner(t, 0)
+	for shardID := range r.objects.Metadata.GetShardCount() {
+		r.objects.Metadata.RecordConfirmedEntry(shardID, 1000, 1, 1)
+	}
+	require.NoError(t, r.endJob([]stageCounts{{}}, ""))
+	require.Equal(t, jobpb.State_STATE_SUCCEEDED, r.final.State)
+	require.GreaterOrEqual(t, r.final.Revision, uint64(3), "the claim, the new revision and the final record")
 }

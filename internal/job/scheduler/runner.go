@@ -49,8 +49,6 @@ type runner struct {
 
 	recordMutex wait.Mutex
 	record      *jobpb.Record
-	// Until incrementExpiry, by the boot clock, endJob can skip its first step.
-	incrementExpiry time.Duration
 
 	events *wait.Queue[func()]
 	outbox *wait.Queue[exchange]
@@ -61,13 +59,13 @@ type runner struct {
 	// inputCounts are the counts of stage 0, once a later stage has begun.
 	inputCounts stageCounts
 	inputCount  int64
-	// waiters are closed when their condition holds.
-	waiters map[chan struct{}]func() bool
+	// waiters are closed when the count of unfinished tasks is at most their value.
+	waiters map[chan struct{}]int
 }
 
 func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record) *runner {
 	r := &runner{
-		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]func() bool{},
+		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
@@ -105,13 +103,8 @@ func queryLoop[Value any](r *runner, read func() Value) (value Value, err error)
 
 // waitForUnfinished waits until at most count of the tasks posted so far lack a row.
 func (r *runner) waitForUnfinished(count int) error {
-	return r.waitUntil(func() bool { return r.machine.unfinishedCount <= count })
-}
-
-// waitUntil evaluates condition after each pass of the loop.
-func (r *runner) waitUntil(condition func() bool) error {
 	waiter := make(chan struct{})
-	r.post(func() { r.waiters[waiter] = condition })
+	r.post(func() { r.waiters[waiter] = count })
 	return r.waitFor(waiter)
 }
 
@@ -159,8 +152,8 @@ func (r *runner) runLoop() {
 			}
 		}
 		r.releaseBudget()
-		for waiter, condition := range r.waiters {
-			if condition() {
+		for waiter, count := range r.waiters {
+			if r.machine.unfinishedCount <= count {
 				close(waiter)
 				delete(r.waiters, waiter)
 			}

@@ -143,17 +143,13 @@ func (r *runner) runStages() error {
 		if err != nil {
 			return err
 		}
-		isLastStage := int(stage) == len(plan.Stages)-1
-		if isLastStage {
-			r.incrementRevisionEarly()
-		}
 		if err := r.waitForUnfinished(0); err != nil {
 			return err
 		}
 		if counts[stage], err = queryLoop(r, func() stageCounts { return r.machine.counts }); err != nil {
 			return err
 		}
-		if !isLastStage { // endJob verifies the last stage.
+		if int(stage) < len(plan.Stages)-1 { // endJob verifies the last stage.
 			if err := r.retryTransient(func() error { _, err := r.countResults(counts); return err }); err != nil {
 				return err
 			}

@@ -8,10 +8,10 @@ import (
 
 func (m *Machine) putJob(job *metadatapb.Job) *metadatapb.Outcome {
 	key := makeNameKey(tableJob, job.Id)
-	if getRow[metadatapb.Job](&m.rowReader, key).GetRevision() != job.Revision {
+	if getRow[metadatapb.Job](&m.rowReader, key).GetRevision() != job.Revision || job.RequiredNonce != 0 && job.RequiredNonce != m.nonce {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
-	job.Revision++
+	job.Revision, job.RequiredNonce = job.Revision+1, 0
 	m.putRow(key, job)
 	if job.Active {
 		m.putValue(makeNameKey(tableActiveJob, job.Id), nil)

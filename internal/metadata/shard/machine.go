@@ -79,6 +79,7 @@ type Machine struct {
 	batch  *pebble.Batch
 	index  uint64
 	unixMs int64
+	nonce  uint64
 	// unlinkedPartCount counts the parts of removed uploads.
 	unlinkedPartCount int
 
@@ -161,6 +162,9 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.Publish(0)
 	return m.err
 }
+
+// SetNonce implements consensus.NonceObserver.
+func (m *Machine) SetNonce(nonce uint64) { m.nonce = nonce }
 
 // Apply executes an encoded Command and returns an encoded Reply.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]byte, error) {
