@@ -14,7 +14,7 @@ All ran on a machine that other work kept at a load average of 25 to 300. The de
 | Repeating whole packages, shuffled, with `GOMAXPROCS` from 2 to 32 | The console's reload; the surplus copy in a salvage |
 | Random delays in the system: up to 20 ms before 2.5% of packets, log writes, blob syncs and apply batches, and up to 250 ms before one in 4,000 | The control group's mark; the witness's election; the removed holder; a spare copy that stayed |
 | Random delays of up to 400 ms in the test's goroutine, at its assertions | The console's scroll position |
-| Four idle cores, with the data directories on tmpfs | A lease that outlasts its reader. Reproduced the control group's mark |
+| Four idle cores, with the data directories on tmpfs | A lease that outlasts its reader; the quota. Reproduced the control group's mark |
 | Repeating only the two steps that a failure suspects | Reproduced the stale scan in seconds |
 | Reading most tests that start a cluster | Two more stale reads; three faults that raced a task's `sleep` |
 | The whole suite without root on two cores | A write to a read-only copy; a package that needed more than the default timeout |
@@ -22,7 +22,7 @@ All ran on a machine that other work kept at a load average of 25 to 300. The de
 A wrong guess: that load reproduces every race. The rollback test failed once under load, and then two shortened forms of it passed 568 times under load. The suspected cause was
 right, but it needs a *fast* machine: the test must finish its writes between two renewals of a mark. On idle cores and tmpfs it failed 20 times in at most 150 runs.
 
-## A fault of the system
+## A gap in the marks
 
 `TestRolledBackMetadataStopsAndARestoreKeepsNewerCopies` found no bucket right after creating it. A gateway's mark covered the entries that it had confirmed in the
 shards, but not in the control group. A rollback before the next renewal, at most 0.6 s later, went unnoticed. The gateway kept a map with a higher version than the
@@ -35,6 +35,16 @@ group's, ignored the group's next changes, and the next bucket got the lost one'
 | Return the confirmed entry with each map change, as the shards do | Chosen. 0 failures in 120 runs on the idle cores |
 
 The test is unchanged. `TestGatewayNoticesTheLossOfAMapChangeThatItHasJustConfirmed` forces the order; without the fix it failed 6 times in 6.
+
+## A quota that one gateway exceeded
+
+`TestStorageQuota` once had six writes accepted where five fit. A gateway counts its own writes until it has read the shards' counters. That read waits 250 ms for staged
+writes and then answered without them, so a confirmed write whose finalization was late counted nowhere. A longer wait would let one undecidable write block every write under a
+quota. The answer now adds the sizes of the writes that are still staged. The test is unchanged, and `TestUsageHasTheBytesOfAnUndecidedStagedWrite` forces the case.
+
+## A spare copy that stayed
+
+`TestSurvivingSiteResolvesAlone` timed out in about one run of 15 under load, because a spare copy that another replica had added during a resolution was never removed. The resolver now removes it.
 
 ## A fault of the console
 

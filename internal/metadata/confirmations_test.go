@@ -40,3 +40,19 @@ func TestLookupReturnsStagedRecordOnlyAfterItsWritersFinalization(t *testing.T) 
 		require.Equal(t, object.Md5, current.Md5)
 	}
 }
+
+// A gateway forgets its own writes once it has read the usage, so the usage must have those that it has confirmed.
+func TestUsageHasTheBytesOfAnUndecidedStagedWrite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, 0)
+	ticket, object := openObject(f.east, "staged", 20)
+	put, err := f.east.StagePut(f.ctx, ticket, testBucket, object, []uint64{1, 1})
+	require.NoError(t, err)
+	require.NoError(t, put.Wait(f.ctx))
+	for _, expectedBytes := range []int64{20, 21} {
+		byBucket, _, err := f.west.GetUsage(f.ctx)
+		require.NoError(t, err)
+		require.Equal(t, expectedBytes, byBucket[testBucket.Id].ObjectBytes)
+		f.putObject("committed", 1)
+	}
+}

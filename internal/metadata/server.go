@@ -289,6 +289,9 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 			err = local.group.View(ctx, horizon, view)
 		}
 		if shard.IsAdvisory(query) {
+			if err == nil {
+				shard.AddStagedBytes(query, answer, blockers)
+			}
 			break
 		}
 	}

@@ -49,6 +49,22 @@ func AddStagedCopies(query *metadatapb.Query, answer *metadatapb.Answer, blocker
 	answer.Blobs = slices.CompactFunc(answer.Blobs, func(first, second *metadatapb.BlobRecord) bool { return compareCopies(first, second) == 0 })
 }
 
+// AddStagedBytes adds the sizes of the staged writes among blockers to a page of bucket counters. They may
+// have been confirmed, and so count against a quota. The versions that they replace count until they execute.
+func AddStagedBytes(query *metadatapb.Query, answer *metadatapb.Answer, blockers []*Pending) {
+	page := blockerSearch{queryRun: queryRun{query: query, answer: answer}}
+	for _, write := range blockers {
+		if query.GetScanTable() != metadatapb.Table_TABLE_BUCKETS || write.Incarnations == nil || !page.isBetweenCursors(makeKey(tableBucket, write.BucketID, "")) {
+			continue
+		}
+		index := slices.IndexFunc(answer.Buckets, func(bucket *metadatapb.BucketState) bool { return bucket.Id == write.BucketID })
+		if index < 0 {
+			index, answer.Buckets = len(answer.Buckets), append(answer.Buckets, &metadatapb.BucketState{Id: write.BucketID})
+		}
+		answer.Buckets[index].ObjectBytes += write.Blob.Size
+	}
+}
+
 type blockerSearch struct {
 	queryRun
 	pending     []*Pending
