@@ -39,3 +39,30 @@ A command that still needs bash costs what it does under xargs: the checks of it
 A grammar generates commands at the edge of the subset. Each runs as a command and as a script, interpreted and in bash, and stdout, stderr and success must agree. Of 2,400
 commands, 3,268 runs were interpreted with no difference, after one fix that concerned a filter: `wc -c` of coreutils 9.1 does not advance a file's offset, so in `wc -c; head -1` the
 second program still reads the input. The real `wc -c` and `tail` now run where a later reader could tell, and the filters' test compares offsets too.
+
+## A second check
+
+A model that had written none of this compared it with bash 5.2 by other means. The grammar above produces only what its author thought of, so this one mutated about 100 lines of
+shell token by token, and ran bash on each variant that the interpreter accepted. A second generator ran pipelines of filters, files and substitutions in a sandbox, on CRLF, NUL, bytes above 127,
+unterminated lines, and damaged and concatenated gzip. About 90 directed cases covered limits, permissions and the environment.
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| `[[ a && b && c \|\| d ]]` was false if `a` was | The parser nests to the right, and the check for mixed operators saw only the operands that were evaluated | The whole chain is checked first |
+| `f() { ...; } && g` defined a function that also ran `g`, in the rewritten script too | The parser takes the whole list for the body | Braces are inserted around the definition |
+| `$(echo "$a"#b` and a newline lost the rest of the line; on one line it was a syntax error | Within a substitution or an array, the parser starts a comment there | The `#` is masked |
+| `cat <<<${s:n++:1}` changed `n` | Bash expands a program's redirections after its fork, and the check looked only for `((` | Any assignment in a redirection is refused |
+| `MemoryLimitExceeded` at 16 and 64 MiB for commands that pass in bash | The runner's heap counts as the task's memory, and a buffer counted as work only once it was released | Buffers count as they grow, the bound follows the limit, and an OOM kill leads to a run in bash |
+| An argument or variable over 128 KiB passed | A filter needs no `execve` | Refused |
+| Some syntax errors passed, such as a newline before `==` in `[[ ]]` | The parser accepts more than bash | Refused |
+
+The first four gave a wrong output with success. Three of them are the parser's and not the interpreter's, so a new version of the parser needs this comparison again.
+Afterwards 32,621 accepted variants had no difference except 12 that bash rejects as syntax errors. The filters had none in 5,116 runs, before or after. On a local cluster, four jobs over 1,500 small inputs with odd keys
+matched plain bash in each output and stderr, among them one with endless loops, endless recursion and a growing variable, and one during a node's kill.
+
+These differences remain:
+
+- `{ echo a; sleep 1; echo b; echo c >file; } | head -1` runs to its end, where in bash SIGPIPE almost always ends it. That is a race in bash too, and refusing unread data would send every `while ... done | head` to bash.
+- `SHLVL` is one higher in the only command of `bash -c`, which bash executes without a fork.
+- A here-document within `$(...)` ends in bash at a line that only starts with its delimiter and has a `)`. Bash warns of that.
+- The runner's buffers stay in a task's memory, so a task within a few MiB of its limit may fail with a small input and not with a large one.

@@ -45,7 +45,15 @@ type Script struct {
 // ParseScript returns nil if bash may read the text of a script file differently.
 func ParseScript(source string) *Script {
 	parsed, err := parseCommand(source)
-	if err != nil || parsed.masked != source || strings.ContainsRune(source, 0) || strings.HasPrefix(source, "\uFEFF") || strings.HasSuffix(source, `\`) {
+	if err != nil || parsed.source != source || strings.ContainsRune(source, 0) || strings.HasPrefix(source, "\uFEFF") || strings.HasSuffix(source, `\`) {
+		return nil
+	}
+	return newScript(parsed)
+}
+
+// newScript returns nil if the text needed a repair, or if bash may reject it.
+func newScript(parsed parsedCommand) *Script {
+	if parsed.masked != parsed.source {
 		return nil
 	}
 	for node := range syntax.Preorder(parsed.file) {
@@ -53,7 +61,7 @@ func ParseScript(source string) *Script {
 			return nil
 		}
 	}
-	return &Script{source, parsed.file}
+	return &Script{parsed.source, parsed.file}
 }
 
 // mayFailInBash reports whether node may be a syntax error for bash with its default options, although the parser accepts it.
@@ -61,6 +69,9 @@ func mayFailInBash(node syntax.Node) bool {
 	switch node := node.(type) {
 	case *syntax.ExtGlob:
 		return true
+	case *syntax.TestClause:
+		// Bash accepts a newline only at some positions, and exits 0 after that error, so an earlier success proves nothing.
+		return node.Pos().Line() != node.End().Line()
 	case *syntax.CallExpr:
 		return len(node.Args) > 0 && node.Args[0].Lit() == "in"
 	case *syntax.FuncDecl:

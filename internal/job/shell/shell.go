@@ -72,8 +72,10 @@ func Parse(command string) (*Command, error) {
 		return nil, fmt.Errorf("command has too many statements (%d): pass a script as an asset", len(sites))
 	}
 	result := &Command{bashArguments: buildBashArguments(script), sites: sites}
-	if parsed.masked == command {
-		result.script = &Script{command, parsed.file}
+	if parsed.source == command {
+		result.script = newScript(parsed)
+	}
+	if result.script != nil {
 		result.pipeline = findDirectPipeline(result.script)
 	}
 	return result, nil

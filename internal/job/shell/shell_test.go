@@ -75,3 +75,11 @@ func TestInterpreterBoundsItsWork(t *testing.T) {
 		require.False(t, command.Interpret(Variables{Environment: map[string]string{"LC_ALL": "C"}}, Channels{{}, {}, {}}, nil, 1<<30), text)
 	}
 }
+
+func TestTextThatBashRejectsIsNotInterpreted(t *testing.T) {
+	for _, text := range []string{"[[ a\n== a ]]", "f() :", "f() ! { :; }", ": || in", "for 1x in; do :; done", "list=(a); : ${list[@ ]}", "a=(b)c=(d)"} {
+		command, err := Parse(text)
+		require.NoError(t, err, text)
+		require.False(t, command.Interpret(Variables{Environment: map[string]string{"LC_ALL": "C"}}, Channels{{}, {}, {}}, nil, 1<<30), text)
+	}
+}
