@@ -25,9 +25,10 @@ const (
 	MaxShardCount = 256
 	// AdministratorID is the ID of the first user.
 	AdministratorID = 1
+	// VotersPerDataSite is the number of a group's voters in each of two data sites.
+	VotersPerDataSite = 2
 
-	configFormat      = 1
-	votersPerDataSite = 2
+	configFormat = 1
 
 	administratorName  = "admin"
 	minSecretKeyLength = 16
@@ -141,5 +142,5 @@ func (c *Config) getVoterCount(site string) int {
 	if site == c.WitnessSite {
 		return 1
 	}
-	return votersPerDataSite
+	return VotersPerDataSite
 }

@@ -79,8 +79,8 @@ func CheckFileNames(plan *jobpb.Plan, task *jobpb.Task, names []string) *jobpb.F
 		switch size += len(name); {
 		case !utf8.ValidString(name):
 			return NewFailure(api.InvalidOutput, "the name of output file %q is not UTF-8", name)
-		case max(keySize, len(name)) > maxKeySize:
-			return NewFailure(api.OutputKeyTooLong, "the key of output file %.200q would have %d bytes and the limit is %d", name, max(keySize, len(name)), maxKeySize)
+		case max(keySize, len(name)) > metadata.MaxKeyBytes:
+			return NewFailure(api.OutputKeyTooLong, "the key of output file %.200q would have %d bytes and the limit is %d", name, max(keySize, len(name)), metadata.MaxKeyBytes)
 		case isListed[name]:
 			return NewFailure(api.OutputConflict, "two phases or pieces of the task left an output file %q", name)
 		case len(names) > maxFileCount || size > maxFileNamesSize:

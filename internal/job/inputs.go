@@ -87,8 +87,8 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 			task.Failure = missingInputFailure
 		case unmatched != nil:
 			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its key does not end in %[1]s", unmatched.OldSuffix, unmatched.NewSuffix)
-		case IsFinalStage(plan, 0) && getFinalKeySize(plan, task) > maxKeySize:
-			task.Failure = NewFailure(api.OutputKeyTooLong, "the output key would have %d bytes and the limit is %d; use a shorter output prefix or suffix", getFinalKeySize(plan, task), maxKeySize)
+		case IsFinalStage(plan, 0) && getFinalKeySize(plan, task) > metadata.MaxKeyBytes:
+			task.Failure = NewFailure(api.OutputKeyTooLong, "the output key would have %d bytes and the limit is %d; use a shorter output prefix or suffix", getFinalKeySize(plan, task), metadata.MaxKeyBytes)
 		default:
 			for _, key := range keys {
 				sidecarKeys = append(sidecarKeys, newNamedKey(plan, input.BucketId, key))

@@ -9,20 +9,19 @@ import (
 	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // Bounds of a job's specification.
 const (
 	maxPhaseCount     = 32
-	maxCommandSize    = 64 << 10
 	maxReducerCount   = 1024
 	maxSelectorCount  = 10_000
 	maxNamedKeyCount  = 2_000_000
 	maxBucketCount    = 1000
 	maxSidecarCount   = 16
 	maxTokenSize      = 256
-	maxKeySize        = 1024
 	maxSuffixSize     = 128
 	maxOutputRootSize = 768
 )
@@ -147,8 +146,8 @@ func validateCommand(command string) error {
 	switch {
 	case strings.TrimSpace(command) == "":
 		return rpc.Errorf(rpc.Invalid, "the command is empty")
-	case len(command) > maxCommandSize:
-		return rpc.Errorf(rpc.Invalid, "the command has %d bytes and the limit is %d; pass a long script as an asset", len(command), maxCommandSize)
+	case len(command) > shell.MaxCommandBytes:
+		return rpc.Errorf(rpc.Invalid, "the command has %d bytes and the limit is %d; pass a long script as an asset", len(command), shell.MaxCommandBytes)
 	}
 	return shell.Validate(command)
 }
@@ -159,8 +158,8 @@ func parseLocation(url string) (location, error) {
 	switch {
 	case !hasScheme || bucket == "":
 		return location{}, rpc.Errorf(rpc.Invalid, "%.200q is not an s3://BUCKET/KEY URL", url)
-	case len(key) > maxKeySize:
-		return location{}, rpc.Errorf(rpc.Invalid, "%.200q has a key of %d bytes and the limit is %d", url, len(key), maxKeySize)
+	case len(key) > metadata.MaxKeyBytes:
+		return location{}, rpc.Errorf(rpc.Invalid, "%.200q has a key of %d bytes and the limit is %d", url, len(key), metadata.MaxKeyBytes)
 	case !utf8.ValidString(url) || strings.ContainsRune(url, 0):
 		return location{}, rpc.Errorf(rpc.Invalid, "%.200q contains a NUL byte or invalid UTF-8", url)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -25,7 +26,7 @@ func TestInvalidSpecNamesItsCause(t *testing.T) {
 		"1 to 32 map or reduce phases": func(spec *api.JobSpec) { spec.Phases = nil },
 		"the command is empty":         func(spec *api.JobSpec) { spec.Phases[0].Command = " \n" },
 		"phase 0: ":                    func(spec *api.JobSpec) { spec.Phases[0].Command = "echo 'unterminated" },
-		"limit is 65536":               func(spec *api.JobSpec) { spec.Phases[0].Command = strings.Repeat("x", maxCommandSize+1) },
+		"limit is 65536":               func(spec *api.JobSpec) { spec.Phases[0].Command = strings.Repeat("x", shell.MaxCommandBytes+1) },
 		"neither map nor reduce":       func(spec *api.JobSpec) { spec.Phases[0].Type = "filter" },
 		"no reducer count":             func(spec *api.JobSpec) { spec.Phases[0].ReducerCount = 2 },
 		"outside 1 to 1024":            func(spec *api.JobSpec) { spec.Phases[0].Type, spec.Phases[0].ReducerCount = api.Reduce, 1025 },

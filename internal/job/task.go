@@ -106,7 +106,7 @@ func getFinalKeySize(plan *jobpb.Plan, task *jobpb.Task) int {
 // size limit never runs, and its failure is stored under an intermediate key.
 func GetOutputLocation(plan *jobpb.Plan, task *jobpb.Task) (*clusterpb.Bucket, string) {
 	if IsFinalStage(plan, task.Stage) {
-		if key := getFinalKey(plan, task); len(key) <= maxKeySize {
+		if key := getFinalKey(plan, task); len(key) <= metadata.MaxKeyBytes {
 			return plan.OutputBucket, key
 		}
 	}

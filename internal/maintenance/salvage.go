@@ -28,9 +28,8 @@ const (
 )
 
 const (
-	salvagePrefix       = "lost+found/"
-	salvageTimeFormat   = "20060102T150405.000Z"
-	maxSalvagedKeyBytes = 1024
+	salvagePrefix     = "lost+found/"
+	salvageTimeFormat = "20060102T150405.000Z"
 	// originalKeyHeader holds the percent-encoded key of a salvaged object whose name is too long for it.
 	originalKeyHeader = "x-amz-meta-original-key"
 )
@@ -107,7 +106,7 @@ func formatSalvageKey(target *clusterpb.Bucket, kept *blobpb.Blob, label *blobpb
 		suffix = fmt.Sprintf("~upload-%s/part-%05d%s", label.UploadId, label.PartNumber, suffix)
 	}
 	name := salvagePrefix + label.Bucket + "/" + label.Key
-	if limit := maxSalvagedKeyBytes - len(suffix); len(name) > limit {
+	if limit := metadata.MaxKeyBytes - len(suffix); len(name) > limit {
 		return strings.ToValidUTF8(name[:limit], "") + suffix, true
 	}
 	return name + suffix, false

@@ -10,6 +10,9 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
+// MaxKeyBytes is S3's limit for an object's key.
+const MaxKeyBytes = 1024
+
 // NewUnfencedBucketRef returns a reference that no fence rejects, for cleaning up after a deleted bucket.
 func NewUnfencedBucketRef(bucketID uint64) *metadatapb.BucketRef {
 	return &metadatapb.BucketRef{Id: bucketID, Generation: math.MaxUint64}

@@ -17,7 +17,7 @@ import (
 const (
 	// streamBufferBytes estimates the memory of one streaming upload or download.
 	streamBufferBytes = 4 << 20
-	// maxXMLBytes holds 1,000 keys of maxKeyBytes with every byte escaped, or 10,000 parts with checksums.
+	// maxXMLBytes holds 1,000 keys of metadata.MaxKeyBytes with every byte escaped, or 10,000 parts with checksums.
 	maxXMLBytes = 8 << 20
 	// maxXMLTagCount holds those parts, each with nine fields.
 	maxXMLTagCount = 200_100

@@ -24,11 +24,11 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/invocation"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
 const (
-	maxKeyBytes    = 1024
 	maxObjectBytes = 5 << 40
 	// maxBucketAttempts bounds the repetitions of a request whose bucket is deleted and created again meanwhile.
 	maxBucketAttempts = 3
@@ -220,8 +220,8 @@ func checkExpectedOwner(bucket *clusterpb.Bucket, expected string) error {
 }
 
 func validateKey(key string) error {
-	if len(key) > maxKeyBytes {
-		return newBadRequest("KeyTooLongError", "the key has %d bytes; the limit is %d", len(key), maxKeyBytes)
+	if len(key) > metadata.MaxKeyBytes {
+		return newBadRequest("KeyTooLongError", "the key has %d bytes; the limit is %d", len(key), metadata.MaxKeyBytes)
 	}
 	if !utf8.ValidString(key) {
 		return newBadRequest("InvalidURI", "key %q is not valid UTF-8", key)

@@ -18,7 +18,7 @@ const (
 	// listEntryBytes estimates the memory of one listed entry, as records from all shards and as XML.
 	listEntryBytes = 1 << 10
 	// maxMarkerBytes leaves room for clients that append a high code point to a key to skip past it.
-	maxMarkerBytes = 2 * maxKeyBytes
+	maxMarkerBytes = 2 * metadata.MaxKeyBytes
 	// continuationTokenPrefix versions the token, and keeps arbitrary text from passing as one and skipping keys.
 	continuationTokenPrefix = "v1:"
 )

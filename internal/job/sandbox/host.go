@@ -58,7 +58,7 @@ func (e *execution) interpretCommand(standard shell.Channels) error {
 	return host.err
 }
 
-func (h *interpreterHost) goesOn() bool {
+func (h *interpreterHost) canContinue() bool {
 	return h.err == nil && !h.needsRerun && h.limitFailure == nil
 }
 
@@ -89,7 +89,7 @@ func (h *interpreterHost) RunPipeline(pipeline []shell.Stage, isStrict bool) (st
 	for _, child := range h.processes {
 		statuses = append(statuses, child.status)
 	}
-	return statuses, h.goesOn()
+	return statuses, h.canContinue()
 }
 
 func (e *execution) runsScript(stage shell.Stage) bool {
@@ -187,7 +187,7 @@ func (h *interpreterHost) CloseFile(channel *shell.Channel) {
 func (h *interpreterHost) StatFile(path string) (fs.FileInfo, bool) {
 	descriptor, err := h.openTaskFile(path, unix.O_PATH)
 	if err != nil {
-		return nil, errors.Is(err, unix.ENOENT) && h.goesOn()
+		return nil, errors.Is(err, unix.ENOENT) && h.canContinue()
 	}
 	file := os.NewFile(uintptr(descriptor), path)
 	defer file.Close()
@@ -211,5 +211,5 @@ func (h *interpreterHost) ReadLine(channel *shell.Channel) ([]byte, bool) {
 
 func (h *interpreterHost) Write(channel *shell.Channel, data []byte) bool {
 	h.writeChannel(channel, data)
-	return h.goesOn()
+	return h.canContinue()
 }

@@ -180,14 +180,14 @@ func (i *interpreter) newSubshell() *interpreter {
 // runList returns the last statement's status. isTested says whether the command branches on that status.
 func (i *interpreter) runList(statements []*syntax.Stmt, isTested bool) (status int) {
 	for index, statement := range statements {
-		if status = i.runStatement(statement, isTested && index == len(statements)-1); !i.goesOn() {
+		if status = i.runStatement(statement, isTested && index == len(statements)-1); !i.canContinue() {
 			break
 		}
 	}
 	return status
 }
 
-func (i *interpreter) goesOn() bool { return i.jump == noJump && !i.needsBash }
+func (i *interpreter) canContinue() bool { return i.jump == noJump && !i.needsBash }
 
 // checkStatus refuses a status on which set -e may act.
 func (i *interpreter) checkStatus(status int, isTested bool) int {
@@ -210,7 +210,7 @@ func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) (statu
 			status = 1 - min(i.runStatement(&plain, true), 1)
 			i.require(i.jump == noJump)
 		case binary != nil && (binary.Op == syntax.AndStmt || binary.Op == syntax.OrStmt):
-			if status = i.runStatement(binary.X, true); i.goesOn() && (status == 0) == (binary.Op == syntax.AndStmt) {
+			if status = i.runStatement(binary.X, true); i.canContinue() && (status == 0) == (binary.Op == syntax.AndStmt) {
 				status = i.runStatement(binary.Y, isTested)
 			}
 		default:
@@ -231,7 +231,7 @@ func (i *interpreter) runCompound(command syntax.Command, isTested bool) int {
 	case *syntax.IfClause:
 		// An else branch is a clause without a condition.
 		for clause := command; clause != nil; clause = clause.Else {
-			if status := i.runList(clause.Cond, true); !i.goesOn() {
+			if status := i.runList(clause.Cond, true); !i.canContinue() {
 				return status
 			} else if status == 0 {
 				return i.runList(clause.Then, isTested)
@@ -310,7 +310,7 @@ func (i *interpreter) runFor(clause *syntax.ForClause) int {
 // runLoop runs body for as long as advance returns true.
 func (i *interpreter) runLoop(body []*syntax.Stmt, advance func() bool) (status int) {
 	i.loopDepth++
-	for i.goesOn() && advance() && i.addWork(statementWork) {
+	for i.canContinue() && advance() && i.addWork(statementWork) {
 		if status = i.runList(body, false); i.jump == continueJump {
 			i.jump = noJump
 		}

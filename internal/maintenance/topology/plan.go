@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
-
-const votersPerDataSite = 2
 
 // metadataNode is what planning knows of a metadata node that is not removed.
 type metadataNode struct {
@@ -44,13 +43,13 @@ func (l *layout) countReplicas() map[rpc.NodeID]int {
 func (l *layout) getVoterCounts(replicas []rpc.NodeID) map[string]int {
 	counts := map[string]int{l.witnessSite: 1}
 	for _, site := range l.replicaSites {
-		counts[site] = votersPerDataSite
+		counts[site] = cluster.VotersPerDataSite
 	}
 	hasWitness := slices.ContainsFunc(l.nodes, func(node metadataNode) bool {
 		return node.site == l.witnessSite && !node.leaving && (node.healthy || slices.Contains(replicas, node.id))
 	})
 	if len(l.replicaSites) == 1 && !hasWitness {
-		counts[l.replicaSites[0]], counts[l.witnessSite] = votersPerDataSite+1, 0
+		counts[l.replicaSites[0]], counts[l.witnessSite] = cluster.VotersPerDataSite+1, 0
 	}
 	return counts
 }

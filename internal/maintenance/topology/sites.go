@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/object"
@@ -238,8 +239,8 @@ func (a *Administrator) AddSite(ctx context.Context, site string, request *api.C
 	}
 	l := v.buildLayout(func(rpc.NodeID) bool { return false })
 	l.replicaSites = v.GetConfiguredDataSites()
-	if count := len(slices.DeleteFunc(slices.Clone(l.nodes), func(node metadataNode) bool { return node.site != site || !node.acceptsReplicas() })); count < votersPerDataSite {
-		appendFormatted(&plan.Problems, "site %q has %d healthy and active metadata nodes, and needs %d", site, count, votersPerDataSite)
+	if count := len(slices.DeleteFunc(slices.Clone(l.nodes), func(node metadataNode) bool { return node.site != site || !node.acceptsReplicas() })); count < cluster.VotersPerDataSite {
+		appendFormatted(&plan.Problems, "site %q has %d healthy and active metadata nodes, and needs %d", site, count, cluster.VotersPerDataSite)
 	}
 	if len(listStorageTargets(a.member, v.Map, site)) == 0 {
 		appendFormatted(&plan.Problems, "site %q has no live and active storage node", site)

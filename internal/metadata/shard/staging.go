@@ -37,7 +37,7 @@ func (m *Machine) addPending(mutation *metadatapb.Mutation, isHeld bool) *metada
 }
 
 // redeliverStaged handles a mutation whose sequence has been staged or aborted. An unstaged
-// one comes from a writer that has given up on the staged one, and takes its place.
+// one comes from a writer that has abandoned the staged one, and replaces it.
 func (m *Machine) redeliverStaged(mutation *metadatapb.Mutation, state byte) (outcome *metadatapb.Outcome, answered bool) {
 	write := m.pending.findStaged(mutation.Writer, mutation.Sequence)
 	switch {

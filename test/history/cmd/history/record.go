@@ -79,7 +79,7 @@ func newRecordCommand() *cobra.Command {
 	flags.StringArrayVar(&siteFlags, "site", nil, "a data site and its gateways")
 	flags.DurationVar(&duration, "duration", time.Minute, "duration of the load")
 	flags.DurationVar(&settleTimeout, "settle-timeout", defaultSettleTimeout, "how long jobs and final reads wait for the cluster")
-	flags.IntVar(&groupCount, "groups", 16, "groups of 10 clients")
+	flags.IntVar(&groupCount, "groups", 16, "groups of 11 clients")
 	flags.Uint64Var(&seed, "seed", uint64(time.Now().Unix()), "seed of the clients' choices")
 	flags.BoolVar(&withJobs, "jobs", true, "run jobs")
 	flags.StringVar(&path, "output", "history.json.gz", "file that receives the history")

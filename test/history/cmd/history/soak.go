@@ -59,7 +59,7 @@ func newSoakCommand() *cobra.Command {
 	flags.IntVar(&parallelCount, "parallel", 1, "number of clusters at a time")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "faults to draw from (default: all)")
 	flags.IntVar(&config.FaultCount, "fault-count", 0, "faults in each run (default: each once)")
-	flags.IntVar(&config.GroupCount, "groups", 4, "groups of 10 clients")
+	flags.IntVar(&config.GroupCount, "groups", 4, "groups of 11 clients")
 	flags.IntVar(&config.BusyWriterCount, "busy-writers", 0, "further writers at one gateway of each site; about 40 make it batch copies")
 	flags.IntVar(&config.LargeJobInputCount, "large-jobs", 0, "also run jobs of up to this many inputs")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", time.Minute, "how long the cluster may take to serve again or to heal")
