@@ -59,14 +59,6 @@ func (c *Client) DeleteResults(ctx context.Context, id string) error {
 	return err
 }
 
-// DeleteJob removes the job's result rows from every shard and then its record. The job stays closed.
-func (c *Client) DeleteJob(ctx context.Context, id string) error {
-	if err := c.DeleteResults(ctx, id); err != nil {
-		return err
-	}
-	return c.applyWithoutBlob(ctx, id, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteJob{DeleteJob: id}})
-}
-
 // OpenJob lets every shard accept the job's results. A closed job stays closed.
 func (c *Client) OpenJob(ctx context.Context, id string) error {
 	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: id}}, direct)

@@ -123,3 +123,11 @@ func TestJobRecordIsCompareAndSwap(t *testing.T) {
 	}
 	require.Equal(t, []string{"012", "12", "02", "2"}, []string{listIDs(0, false), listIDs(0, true), listIDs(1, false), listIDs(1, true)})
 }
+
+// DeleteJob removes the job's result rows from every shard and then its record. The job stays closed.
+func (c *Client) DeleteJob(ctx context.Context, id string) error {
+	if err := c.DeleteResults(ctx, id); err != nil {
+		return err
+	}
+	return c.applyWithoutBlob(ctx, id, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteJob{DeleteJob: id}})
+}

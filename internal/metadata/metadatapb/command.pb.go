@@ -2455,8 +2455,6 @@ type Outcome struct {
 	// queued. CODE_DEFERRED: an index at which the mutation was waiting.
 	Object *Object `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
 	Index  uint64  `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// CODE_RESULT_EXISTS: the committed row.
-	Winner *TaskResult `protobuf:"bytes,5,opt,name=winner,proto3" json:"winner,omitempty"`
 	// CloseJob.
 	Counts []*PhaseCount `protobuf:"bytes,6,rep,name=counts,proto3" json:"counts,omitempty"`
 	// FenceBucket: objects remain. DeletePrefix and release_pin: rows remain for another step.
@@ -2528,13 +2526,6 @@ func (x *Outcome) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
-}
-
-func (x *Outcome) GetWinner() *TaskResult {
-	if x != nil {
-		return x.Winner
-	}
-	return nil
 }
 
 func (x *Outcome) GetCounts() []*PhaseCount {
@@ -2990,20 +2981,19 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"PhaseCount\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\x03R\tsucceeded\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xa9\x03\n" +
+	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xfa\x02\n" +
 	"\aOutcome\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x123\n" +
-	"\x06winner\x18\x05 \x01(\v2\x1b.mobula.metadata.TaskResultR\x06winner\x123\n" +
 	"\x06counts\x18\x06 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12!\n" +
 	"\fqueued_index\x18\t \x01(\x04R\vqueuedIndex\x12\x1f\n" +
 	"\vadmitted_ms\x18F \x01(\x03R\n" +
 	"admittedMs\x128\n" +
-	"\fresult_codes\x18Z \x03(\x0e2\x15.mobula.metadata.CodeR\vresultCodes\"\x82\x01\n" +
+	"\fresult_codes\x18Z \x03(\x0e2\x15.mobula.metadata.CodeR\vresultCodesJ\x04\b\x05\x10\x06\"\x82\x01\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\x124\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x18.mobula.metadata.OutcomeR\boutcomes\x12%\n" +
@@ -3174,16 +3164,15 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	33, // 50: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
 	1,  // 51: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
 	37, // 52: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	39, // 53: mobula.metadata.Outcome.winner:type_name -> mobula.metadata.TaskResult
-	28, // 54: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 55: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	29, // 56: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 57: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	28, // 53: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 54: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	29, // 55: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 56: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }

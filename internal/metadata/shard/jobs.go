@@ -54,8 +54,8 @@ func (m *Machine) deleteResults(id string) {
 func (m *Machine) commitResult(bucket *metadatapb.BucketRef, request *metadatapb.CommitResult) *metadatapb.Outcome {
 	result := request.Result
 	key := makeResultKey(result.JobId, result.Phase, result.Task)
-	if winner := getRow[metadatapb.TaskResult](&m.rowReader, key); winner != nil {
-		return &metadatapb.Outcome{Code: metadatapb.Code_CODE_RESULT_EXISTS, Winner: winner}
+	if getRow[metadatapb.TaskResult](&m.rowReader, key) != nil {
+		return newOutcome(metadatapb.Code_CODE_RESULT_EXISTS)
 	}
 	if state := m.getJobState(result.JobId, false); !state.Open || state.Epoch > 0 {
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
