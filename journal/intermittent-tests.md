@@ -63,6 +63,7 @@ and a scroll timer that runs between the two stores the previous view's position
 | `TestApplyFailureOnAllReplicasNeverServesEmptyState` | A replica that applies late sent a snapshot, which rightly replaced the discarded database for a moment | It waits for the final state: the replica recovers, and the discarded database is on disk |
 | `TestMetadataOutageExpiresNoTask`, `TestLongTaskIsNotRepeatedForASuccessor`, `TestOutputOfExpiredWriterIsProducedAgain` | Each had 2 to 3 s to inject its fault before its job ended, and killing a leader takes 0.5 s and a flush. This is a possible cause of the first one's [single failure](fault-review.md), which did not recur | A task waits for a file that the test creates after the fault. No assertion changed |
 | `TestComposeOnDisk` | A reader ends its lease in the background, so a deleted copy kept its files for a moment | It waits for the leases before the deletion, whose effect is still asserted without a wait |
+| `TestLeasesOutliveSlowClients`, `TestUncommittedWritesAreRemoved` | The first once lost its lease of 1 s, in a run whose setup alone took 3 s. Starvation is the likely cause; it was not reproduced | Neither runs beside the package's CPU-bound tests. No limit changed, so a stall of the whole process for 1 s still fails them |
 | The test of salvage | Twice, a hedged write of the fixture left a surplus copy, which salvage rightly recovered | One storage node in each site, so no write is hedged |
 | `TestRemovalOfTheLastHolderNeedsConsent` | Without root, it could not damage a read-only copy | It makes the file writable first |
 

@@ -211,8 +211,8 @@ func TestUploadAcceptsChunksInAnyOrder(t *testing.T) {
 	requirePlainFile(t, store, 1, data)
 }
 
+// It is not parallel, because the package's CPU-bound tests can delay a renewal beyond the short lease.
 func TestUncommittedWritesAreRemoved(t *testing.T) {
-	t.Parallel()
 	tuning := manualTuning
 	tuning.leaseTimeout = time.Second
 	data := makeData(1, 3*chunkSize)

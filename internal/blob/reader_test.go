@@ -122,8 +122,8 @@ func TestWriterFailsOnAStalledDisk(t *testing.T) {
 	requireCode(t, rpc.Unreachable, writer.WriteChunk(chunk))
 }
 
+// It is not parallel, because the package's CPU-bound tests can delay a renewal beyond the short lease.
 func TestLeasesOutliveSlowClients(t *testing.T) {
-	t.Parallel()
 	tuning := manualTuning
 	tuning.leaseTimeout = time.Second
 	c, data := newTestCluster(t, vfs.NewMem(), tuning), makeData(1, 4*chunkSize)
