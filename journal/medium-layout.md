@@ -59,4 +59,33 @@ that the p99 does not have. Fewer shards, or one entry for all of a host's shard
 - A restart script did not wait for the data directory's lock, and one series ran against stopped metadata nodes.
 - Clients start at agreed times, with no barrier. One slow run therefore spoils the following ones.
 
-The run on 1,000 machines was to follow once both aims held here. They did not, so it was not repeated.
+## After the clients got a barrier
+
+`bench --group` starts the clients together and merges their histograms, so from here each p99 covers all four clients for the job's duration.
+
+| Set, commit | What had changed | Job, s, in order | Write p99 in the job, ms | Without a job |
+| --- | --- | --- | --- | --- |
+| 5, d522f36 | Nothing | 2.97 (the first job), 3.59, 4.73 | 156, 126, 132 | 74 |
+| | Credits off | 1.81, 1.60, 1.79 | 191, 213, 191 | |
+| 6, a9c74c3 | [Credits by spare CPU](admission.md), compressed batches of 128, [the host's cycle](host-cycle.md), [filters](runner-filters.md) | 2.01, 2.12, 1.59, 2.09 | 87, 92, 94, 103 | 63 |
+| | A million inputs; on three cores; there with a floor of 12% | 8.6; 14.9; 11.5 | 82; 207; 114 | |
+| 6, 088af8f, new disks | A [slow host](slow-hosts.md) must stay slow for 20 s; review fixes | 1.69, 1.67, 1.58 | 69, 77, 79 | 61 |
+| | A million inputs; twice on three cores | 6.1; 11.1, 8.5 | 76; 92, 76 | |
+| | Alternating with version 1 | 2.43, 2.21, 2.57 | 113, 113, 160 | |
+| | Version 1 in those turns | 7.8, 6.5, 8.8 | 3,764, 953, 5,780 | |
+| | Version 1 stopped | 1.86, 1.47, 1.65 | 82, 73, 70 | 82 |
+
+- **The first job was never special.** On set 5 it was the fastest of the three. Each slow job there had waited for credit, 0.3 to 0.6 ms for each task.
+- **The job was bound by its commits, not its tasks.** Sampling `/proc/stat` on all storage nodes each quarter second gave a busy share of 17, 62, 64, 10, 53, 7 and 5%: half a second of work, in two bursts.
+  We had been reading averages over the whole job.
+- **The p99 came from bursts, not from load.** In a job 16% of the staged writes took over 80 ms, and 0.2% of the copies, although the job added only 27 µs a task to the metadata processes. Their machines' packet rate more than doubled.
+  That led to smaller, compressed batches.
+- **We cannot say why 088af8f beat a9c74c3.** The one change aimed at this kept hosts from handing over their leaders in a job, which a9c74c3 did in its three-core run, but not in its four main jobs. Two metadata hosts lost 10 to 17% of their time to the hypervisor
+  in that run, and we did not sample them later. Noise is the likelier cause, so the aim of 80 ms holds on a quiet set and has no margin.
+- Alternating on the same machines costs the new version 0.7 s and 40 ms or more. The other cluster is idle but running, and probably still compacting.
+- A run with `--costs` had a p99 of 150 ms, with almost no slow copy or staged write, and the next run without it 63. A gateway fetches the counters of all 320 nodes at its start and end. Do not take a p99 from such a run.
+- After 400 users' long tasks, every other second had a p99 of 155 to 274 ms for half a minute. A storage node was removed in that time, but the spikes began before, and a second removal had none. Expiring sandboxes on one-core nodes are a guess.
+
+Two more mistakes: we gave set 5 back before reading the reply of the fetch, which had skipped the profiles as too large; and the new client, rehearsed against version 1 by IP address, was refused by host name.
+
+Both aims held on set 6. The machine time that remained would not have started 1,000 machines and run a series on them, so that run is still to come.
