@@ -79,7 +79,7 @@ and the check before a deletion. Each now has a test.
 - A dead storage node could stay live at some control replicas for ever, so that its copies were not repaired. See `map-and-liveness.md`. One seed in about 300 showed it, and that seed did so in 4 of 4 runs.
 - A PUT failed with EOF on a healthy gateway. Go's client parks a connection that it has dialed and no longer needs, and the gateway closed it after 30 s without a first request, before the client's
   idle timeout of 50 s. That cause is inferred from the two timeouts. Only a client without retries notices. The gateway now waits 60 s.
-  Since a correct system can lose such a race, the default test now leaves `timing` to `history simulate`.
+  The default test then dropped `timing` for a while; `promise-check.md` says why it is back.
 - In its first 12-fault runs, one seed in six never finished a `site add`. A replica had logged that metadata was lost, so we took it for a false
   alarm of the marks. That line was spurious and stopped nothing. The real cause was that the restoration waited for copies of inline outputs, which have none.
   Both are fixed.

@@ -128,6 +128,17 @@ func TestJobTakesSpareCPU(t *testing.T) {
 	}
 }
 
+// Users alone nearly reach targetUtilization, so the job runs on its minimum share.
+func TestMinimumShareBoundsTheDelayOfBusyUsers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := newTestHost()
+		host.runLoad(t, time.Second, 0.7, nil)
+		p99, rates := host.runLoad(t, 30*time.Second, 0.7, map[Class]int{Job: 64})
+		require.Less(t, p99, 2*testRoundTrip)
+		require.Greater(t, rates[Job], minRate*9/10)
+	})
+}
+
 func TestManySmallBatchesYieldToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newTestHost()

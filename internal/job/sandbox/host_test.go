@@ -26,7 +26,9 @@ func (s testSandbox) compareInterpreterWithBash(command string, input []byte) (i
 		outcome := s.getOutcome(Task{Command: command, Input: &input, InputURL: "s3://runs/sample.fq.gz"})
 		isInterpreted = strings.HasSuffix(outcome.stdout, runnerAsParent)
 		if outcome.stdout, _, _ = strings.Cut(outcome.stdout, "PPid"); outcome.failure != nil {
-			return taskOutcome{stderr: "failure"} // Bash goes on for a moment after a stage in a subshell has failed.
+			// Bash goes on for a moment after a stage in a subshell has failed, so its stderr varies.
+			outcome.failure.Stderr = ""
+			return taskOutcome{failure: outcome.failure}
 		}
 		// Stages write to stderr concurrently.
 		outcome.stderr = string(slices.Sorted(slices.Values([]byte(outcome.stderr))))

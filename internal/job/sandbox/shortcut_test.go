@@ -93,6 +93,9 @@ func TestShortcutsTakeTheBranchesOfBash(t *testing.T) {
 		`set -eo pipefail; zcat | wc -c; echo reached`,
 	} {
 		s := f.newSandbox(Spec{})
+		for range 5 {
+			s.requireSameAsNewProcesses(command, "input.gz", input)
+		}
 		s.compareInterpreterWithBash(command, input)
 		s.Close()
 	}

@@ -59,7 +59,7 @@ func TestResultsShareBatches(t *testing.T) {
 	s := newSimulation(t, 1, 100, 4)
 	s.addRandomTasks(20_000)
 	s.runToEnd()
-	require.Less(t, s.batchCount, 20_000/20)
+	require.Less(t, s.batchCount, 20_000/(maxBatchResultCount/2), "the mean batch is less than half full")
 }
 
 // The tasks alone take 0.2 s and their listing 0.4 s.

@@ -28,6 +28,8 @@ type Options struct {
 	RecoveryTimeout                     time.Duration
 	// HasDelays gives most seeds syncs that take time, and links that sometimes stall.
 	HasDelays bool
+	// IsFullRate keeps the clients at full rate between the faults too, with objects of several parts.
+	IsFullRate bool
 }
 
 // Result summarizes the run of one seed.
@@ -81,7 +83,7 @@ func RecordHistory(ctx context.Context, options Options, seed uint64, directory 
 		return nil, Result{}, err
 	}
 	h, err := soak.Run(ctx, soak.Config{
-		Directory: directory, Seed: seed, Faults: faults, GroupCount: 1, IsPaced: true, IsVersioned: seed%VersionedSeedInterval == 0, RecoveryTimeout: options.RecoveryTimeout,
+		Directory: directory, Seed: seed, Faults: faults, GroupCount: 1, IsPaced: !options.IsFullRate, IsVersioned: seed%VersionedSeedInterval == 0, RecoveryTimeout: options.RecoveryTimeout,
 		BusyWriterCount: options.BusyWriterCount, LargeJobInputCount: options.LargeJobInputCount,
 		StartCluster: cluster.Grow, Dial: cluster.Dial, Log: log,
 	})

@@ -30,7 +30,7 @@ var (
 	largeJobInputCount = flag.Int("large-jobs", 0, "also run jobs of up to this many inputs")
 	recoveryTimeout    = flag.Duration("recovery-timeout", 2*time.Minute, "how long, in simulated time, the cluster may take to serve again or to heal")
 	hasDelays          = flag.Bool("delays", false, "let syncs take time and links stall; a sync.Mutex that is held across a sync then stops the run")
-	checksTiming       = flag.Bool("timing", false, "also require that no request fails during a single fault, which a rare race of TCP connections can break")
+	isFullRate         = flag.Bool("full-rate", false, "keep the clients at full rate between the faults too, which takes about four times the CPU time")
 	stallTimeout       = flag.Duration("stall-timeout", 0, "print all stacks and exit once the simulated clock has stood still for this long")
 	printsResults      = flag.Bool("results", false, "print each run's Result as a line of JSON")
 )
@@ -47,7 +47,7 @@ func TestPromisesHoldInSimulation(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	options := Options{
 		Faults: strings.Split(*faultNames, ","), FaultCount: *faultCount, BusyWriterCount: *busyWriterCount, LargeJobInputCount: *largeJobInputCount,
-		RecoveryTimeout: *recoveryTimeout, HasDelays: *hasDelays,
+		RecoveryTimeout: *recoveryTimeout, HasDelays: *hasDelays, IsFullRate: *isFullRate,
 	}
 	for seed := *firstSeed; seed < *firstSeed+*runCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { runSeed(t, options, seed) })
@@ -61,7 +61,7 @@ func runSeed(t *testing.T, options Options, seed uint64) {
 	var result Result
 	runInBubble(t, func(t *testing.T) { h, result, err = RecordHistory(t.Context(), options, seed, directory, t.Output()) })
 	require.NoError(t, err)
-	result.Violations = h.FindViolations(history.Options{WithJobs: true, WithTiming: *checksTiming})
+	result.Violations = h.FindViolations(history.Options{WithJobs: true, WithTiming: true})
 	h.WriteVerdict(t.Output(), result.Violations)
 	if *printsResults {
 		require.NoError(t, json.NewEncoder(os.Stdout).Encode(result))
