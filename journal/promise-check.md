@@ -92,3 +92,64 @@ Outside the repository:
 
 Full and stalled disks, clock skew, backups and the sandbox's isolation have only their own tests. A new replica that reaches only standbys logs that metadata was lost, although its group
 merely lacks a quorum; it halts nothing.
+
+# The second check: the paced loop, assemblies and task batches
+
+Since c83ecbe the Raft loop, the connections, the marks, the resolution of staged writes, multipart parts, short tasks, the end of a job, shuffles and named files had changed.
+A model that wrote none of that reviewed every changed test, and recorded clients again. It found no violation. The load average was 20 to 420 on 24 cores, so `timing` was again checked only in simulation.
+
+## Changed tests
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| 002e3e3 took `timing` out of the simulation's default test | The checker was right. Its one failure was a PUT that a healthy gateway ended with EOF, which 1b6bafa addresses; that cause is inferred, not reproduced. In simulated time the check does not depend on the machine | Restored. The four default seeds passed it in 320 of 320 runs, and so did every seed below |
+| 8fcdfce runs the simulation's clients only around faults | Accepted: no assertion changed, all 47 mutants are detected, and the suite's soak keeps the full rate. But it samples a held fault thinly, compares replicas every 10 s instead of 4, and gives a second part to one large write in 96, so it rarely reaches an assembly | `-full-rate` runs the soak's workload, at 27 faults a minute against 109 |
+| The interpreter's differential tests took any two failures as equal | Weaker: a wrong code, exit status or stage passed | They compare all but stderr. 800 further generated scripts passed. `TestShortcutsTakeTheBranchesOfBash` also compares its commands whole again, without the prefix that makes them lists |
+| Failed commands with `$(` are compared without their stderr | Accepted: bash itself varies there | |
+| `TestResultsShareBatches` allowed 1,000 batches, and the seeded run has 262 | Weaker: the earlier formula gives 240 | Fewer than 312 |
+| The new tests of admission dropped users at 70% of a host | A lost case. If a result also costs twice its estimate, the p99 is 55 ms; the earlier limit was 80 | `TestMinimumShareBoundsTheDelayOfBusyUsers`, at the estimated cost. The lower job rates of the other tests follow from the new design |
+| The new test of salvage had no copy without a label, which is every copy of format version 1 | A lost case | `TestSalvageNamesACopyWithoutALabelByItsChecksum` covers its name and bytes, but not the listing of kept copies |
+| A part number beyond the last gives 400, not 416 | A changed behavior, as strictly tested | |
+| c83ecbe waits for the first scrub; the changes in `intermittent-tests.md` | As strict: each waits for a state or forces an order | |
+
+## Reaching the new paths
+
+The soak uploads at most two parts, in order, and a loaded machine may stay below the rates at which the nodes batch. So a scratch copy had three changes:
+
+- Uploads of up to four parts, concurrent, in random order and through two gateways. One part in five is sent twice, half of those with other bytes first.
+- *Counted:* the nodes log each assembly and task batch, and a sample of their cycles.
+- *Lowered:* also cycles from 20 KB/s, batched copies from 8 writes/s, paced commands from 30/s, and task batches of 400 ms.
+
+| Commit | Soak | Seed | Faults | Operations | Job inputs | Cycles | Assemblies | Task batches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 172b8bd | Unmodified, every fault | 1101 | 40 | 448,766 | 6,822 | | | |
+| 172b8bd | Lowered, `--busy-writers 16 --large-jobs 4000` | 1102 | 18 | 299,821 | 98,516 | 170,000 | 76 | 8,068 |
+| 172b8bd | Counted, `--busy-writers 200 --large-jobs 16000`: about 4,900 PUTs a second, outages included | 1103 | 20 | 1,603,715 | 381,734 | 180,000 | 72 | 51,098 |
+| 172b8bd | Lowered, every fault, `--versioning --busy-writers 8 --large-jobs 2000` | 1104 | 40 | 718,553 | 188,283 | 530,000 | 254 | 19,832 |
+| 7cedf57 | Unmodified, every fault | 1201 | 40 | 365,219 | 5,076 | | | |
+| 7cedf57 | Counted, `--busy-writers 200 --large-jobs 8000`, on 12 shared cores: about 1,600 PUTs a second | 1202 | 20 | 876,148 | 56,803 | 78,000 | 82 | 4,657 |
+
+7cedf57 has the last fixes.
+
+| Commit | Simulation, with delays and `timing` | Seeds | Faults | Operations |
+| --- | --- | --- | --- | --- |
+| 172b8bd | Every fault | 156 | 1,872 | 493,095 |
+| 4606d26 and the new flag | `-full-rate` | 21 | 168 | 255,530 |
+| 4606d26 and the new flag | `-faults events -large-jobs 600` | 45 | 540 | 100,257 |
+| 7cedf57 | `-busy-writers 100` | 36 | 144 | 1,235,068 |
+| 7cedf57 | Every fault | 159 | 1,908 | 501,011 |
+| 7cedf57 | `-faults events` | 90 | 1,080 | 197,761 |
+| 7cedf57 | `-faults cut-metadata` | 27 | 216 | 77,661 |
+
+All passed, and so did these, on real processes:
+
+- The 25 scripts that reproduce faults of the previous release, on 172b8bd and on 7cedf57.
+- A script for what the soak lacks, with the counted build, beside 67 kills, pauses and cuts on 172b8bd and 30 on 7cedf57. It ran 65 jobs of 6,000 inputs, of which every 97th fails amid task batches, 22 of them cancelled and retried;
+  57 pairs of jobs that publish the same keys; and 17 multipart objects of 45 to 68 MB, each as a file, split, through `--reduce-files` and through a shuffle. Every output and failure was the expected one.
+
+All 47 mutants were detected on 7cedf57. `no-holder-wait` was detected by a group that halted for lost metadata, although its faults lose none. I suspected a false alarm of the marks in the real code,
+but 27 seeds with the same faults and no mutant passed. The check of a mark relies on a linearizable read, which that mutant breaks.
+
+## Not covered by the second check
+
+Nodes with several roles, real machines, `timing` on real processes, and the cases at the end of the first check. No history has a machine's real power loss during an assembly; the simulation's uploads have at most two parts.
