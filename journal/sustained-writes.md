@@ -57,3 +57,20 @@ once for each batch was not built; the servers' profiles suggest 2 to 3% of thei
 With these changes, on other VMs of the same kind, the five minutes held: p50 103 ms, p99 660 ms, no failed write, 1,502 of 4.5 million
 not sent by the client, and at most 1.6 GB of memory. Before them the run had p50 174 ms, p99 3.5 s, 2,264 failed writes at one client and one server
 at 6.9 GB. These are single runs on different machines, so the latency gain is not established. The target of 35 and 80 ms is still far away.
+
+## Two collapses on six servers, unsolved
+
+At 4606d26 six four-core servers were 13 to 19% idle at 15,000 writes a second with deletes, and their hypervisor took 3 to 13%.
+
+| Run | What happened |
+| --- | --- |
+| Five minutes | The p50 of each half minute rose steadily: 50, 73, 91, 91, 109, 123, 120, 119 ms. At 240 s one server's gateway began to refuse requests, and seconds later its replicas reported that they were too slow to lead. Within ten seconds all six gateways refused, and 5,000 writes a second were confirmed until the load ended, on servers that were 3 to 16% idle. There was no election for 50 s. |
+| A server paused for 5 s, one run of two | Its six groups had new elections 2 s after it resumed. 2 s later their leaders handed them back to it, and it lost them again after 6 s. The p50 stayed above 1 s for the 9 s that the run had left. |
+
+Every key read back was right, and `fsck` was clean. Version 1, alternating at that rate without deletes, had a p50 of 1.3 s in one 8 s run of three. We have no profile of either collapse. Guesses, none tested:
+
+- The state sustains itself through the cost of refusals: the clients retry up to 32,768 open requests, and a refused PUT's body is unread.
+- The rise over minutes is the cost of point reads among tombstones, perhaps increased by [paced compactions](compaction.md#pacing).
+- A pause counts as one late tick, so a resumed host is not [slow](slow-hosts.md), and gets its leaders back while it still works off its backlog.
+
+During the five minutes, reconciliation logged "missing or corrupt copies" on every server, once with 26 unrestored. The logged example was absent from both holders, as a blob that has just been deleted is. We did not confirm that for each.
