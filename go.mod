@@ -2,6 +2,9 @@ module github.com/mobula-store/mobula
 
 go 1.26.8
 
+// Listeners are plain TCP. A Multipath TCP socket keeps its receive buffer locked, and its TCP_INFO describes one subflow.
+godebug multipathtcp=0
+
 require (
 	github.com/chromedp/chromedp v0.24.0
 	github.com/cockroachdb/pebble/v2 v2.1.7
