@@ -1,4 +1,4 @@
-// Package testenv decides what a test does when its machine lacks something.
+// Package testenv decides what a test does when its machine lacks something, or when it shows a known bug.
 package testenv
 
 import (
