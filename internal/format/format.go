@@ -14,11 +14,13 @@ import (
 const (
 	// Version1 is the format of the first release.
 	Version1 = 1
-	// Version2 is not released yet, and takes all changes until it is.
+	// Version2 is the format of the second release.
 	Version2 = 2
+	// Version3 is the format of the third release.
+	Version3 = 3
 
 	// Current is the version that this binary writes.
-	Current = Version2
+	Current = Version3
 )
 
 // ErrUnsupported marks intact data of a format that this binary does not know.

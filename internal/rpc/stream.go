@@ -16,7 +16,7 @@ import (
 
 const (
 	// protocolVersion changes with the frame layout, the meaning of any message, or format.Current. Only equal versions communicate.
-	protocolVersion = 2
+	protocolVersion = 3
 	// handshakeTimeout bounds the TCP and TLS handshakes and the exchange of greetings.
 	handshakeTimeout = 5 * time.Second
 	readBufferSize   = 32 << 10
