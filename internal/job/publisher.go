@@ -228,7 +228,8 @@ func (p *Publication) Publish(ctx context.Context) error {
 	return p.Release(ctx)
 }
 
-// publishFile deletes the staged object last, so its absence means that the file has been published.
+// publishFile copies the staged object at most once: the target's shard records the staged ID in the entry that applies the copy.
+// The staged object is deleted last, so its absence also means that the file has been published.
 func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
 	staged := fileSource{getStagedLocation(p.plan, p.stage, file), file}
 	// Reserve has just found the key absent, and the copy's condition checks that again.
@@ -246,17 +247,18 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 		condition := p.newCondition("")
 		switch {
 		case p.isOwn(current) && holdsFile(current, file):
+			// Format version 2 recorded no publications.
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
-		case current != nil && !p.plan.Overwrites:
-			return fmt.Errorf("%s: another client wrote the key while its task was being committed, and that object was kept", api.OutputConflict)
-		case current != nil:
+		case current != nil && p.plan.Overwrites:
 			condition = p.newCondition(current.FormatETag())
 		}
-		err = staged.linkTo(ctx, p.objects, target, p.attributes, condition)
-		if err == nil {
+		condition.PublicationId = file.StagedId
+		switch err = staged.linkTo(ctx, p.objects, target, p.attributes, condition); {
+		case err == nil || errors.Is(err, metadata.ErrResultExists):
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
-		}
-		if !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey) {
+		case errors.Is(err, metadata.ErrPreconditionFailed) && current != nil && condition.MustNotExist:
+			return fmt.Errorf("%s: another client wrote the key while its task was being committed, and that object was kept", api.OutputConflict)
+		case !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey):
 			return err
 		}
 	}

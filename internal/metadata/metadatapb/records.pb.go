@@ -604,8 +604,10 @@ type Condition struct {
 	// If-None-Match: an unquoted ETag.
 	ExcludedEtag string `protobuf:"bytes,3,opt,name=excluded_etag,json=excludedEtag,proto3" json:"excluded_etag,omitempty"`
 	// A scheduler's write fails with CODE_JOB_REVISION once a later epoch of its job has fenced the shard.
-	JobId         string `protobuf:"bytes,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	JobEpoch      uint64 `protobuf:"varint,5,opt,name=job_epoch,json=jobEpoch,proto3" json:"job_epoch,omitempty"`
+	JobId    string `protobuf:"bytes,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobEpoch uint64 `protobuf:"varint,5,opt,name=job_epoch,json=jobEpoch,proto3" json:"job_epoch,omitempty"`
+	// If set, the shard applies one PutObject of the job with this ID, and rejects the others with CODE_RESULT_EXISTS.
+	PublicationId string `protobuf:"bytes,90,opt,name=publication_id,json=publicationId,proto3" json:"publication_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *Condition) GetJobEpoch() uint64 {
 		return x.JobEpoch
 	}
 	return 0
+}
+
+func (x *Condition) GetPublicationId() string {
+	if x != nil {
+		return x.PublicationId
+	}
+	return ""
 }
 
 // Upload is an open multipart upload. It lives in the shard of its key.
@@ -1440,13 +1449,14 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x9e\x01\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xc5\x01\n" +
 	"\tCondition\x12$\n" +
 	"\x0emust_not_exist\x18\x01 \x01(\bR\fmustNotExist\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12#\n" +
 	"\rexcluded_etag\x18\x03 \x01(\tR\fexcludedEtag\x12\x15\n" +
 	"\x06job_id\x18\x04 \x01(\tR\x05jobId\x12\x1b\n" +
-	"\tjob_epoch\x18\x05 \x01(\x04R\bjobEpoch\"\xa5\x01\n" +
+	"\tjob_epoch\x18\x05 \x01(\x04R\bjobEpoch\x12%\n" +
+	"\x0epublication_id\x18Z \x01(\tR\rpublicationId\"\xa5\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +

@@ -3,8 +3,12 @@ package shard
 import (
 	"slices"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
+
+// publicationPhase lies between a job's phases and their complements, so its rows are deleted with the results and never scanned.
+const publicationPhase = 1 << 31
 
 func (m *Machine) putJob(job *metadatapb.Job) *metadatapb.Outcome {
 	key := makeNameKey(tableJob, job.Id)
@@ -43,10 +47,26 @@ func (m *Machine) closeJob(id string) *metadatapb.JobState {
 
 // deleteResults keeps the closed state, so that a late scheduler cannot reopen the job.
 func (m *Machine) deleteResults(id string) {
-	if state := m.closeJob(id); len(state.Counts) > 0 {
+	if state := m.closeJob(id); len(state.Counts) > 0 || m.HasVersion(format.Version3) {
 		state.Counts = nil
 		m.deleteRows(makeResultPrefix(id))
 	}
+}
+
+func makePublicationKey(condition *metadatapb.Condition) []byte {
+	return makeResultKey(condition.JobId, publicationPhase, []byte(condition.PublicationId))
+}
+
+// checkPublication rejects a publication that has been applied, or whose row may have been deleted with a closed job's results.
+func (m *Machine) checkPublication(condition *metadatapb.Condition) (rejection *metadatapb.Outcome) {
+	if condition.GetPublicationId() == "" {
+		return nil
+	}
+	if m.getJobState(condition.JobId, false).Closed {
+		rejection = newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
+	}
+	m.visitValue(makePublicationKey(condition), func([]byte) { rejection = newOutcome(metadatapb.Code_CODE_RESULT_EXISTS) })
+	return rejection
 }
 
 // commitResult applies the mutation of format version 1. One that a hold has deferred may execute after the upgrade,

@@ -51,6 +51,7 @@
 //	a job                          empty: the job is active
 //	t job                          JobState
 //	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1
+//	r <job> 2^31 publication       empty: the job has published this file
 //	r <job> ^phase chunk           a chunk of the bitmap of the ordinals that have a result
 package shard
 

@@ -28,6 +28,9 @@ func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metad
 	if jobID := condition.GetJobId(); jobID != "" && condition.JobEpoch < m.getJobState(jobID, false).Epoch {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
+	if rejection := m.checkPublication(condition); rejection != nil {
+		return rejection
+	}
 	etag := condition.GetEtag()
 	if current == nil {
 		if etag != "" {
@@ -47,6 +50,9 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 		return rejection
 	}
 	m.replaceObject(reference, key, current, object)
+	if condition.GetPublicationId() != "" {
+		m.putValue(makePublicationKey(condition), nil)
+	}
 	return nil
 }
 

@@ -1,0 +1,69 @@
+package job_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/format"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+func (f *fixture) copyIntermediate(sourceKey, key string) {
+	bucket := cluster.NewIntermediateBucket(cluster.IntermediateBucketID)
+	_, err := f.objects.CopyObject(f.Context(), object.CopyRequest{
+		SourceBucket: bucket, SourceKey: sourceKey, Bucket: bucket, Key: key,
+		Prepare: func(*metadatapb.Object) (*metadatapb.Attributes, error) { return nil, nil },
+	})
+	require.NoError(f, err)
+}
+
+// A scheduler that dies after a file's copy leaves the staged object, which the test puts back.
+func TestSuccessorNeverPublishesAFileTwice(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 1)
+	for _, overwrites := range []bool{false, true} {
+		for _, change := range []string{"put", "delete", "delete after job rm"} {
+			f := newFixture(t, running)
+			plan := &jobpb.Plan{Id: f.bucket.Name, PublishBucket: f.bucket, Overwrites: overwrites, Stages: []*jobpb.Stage{{Commands: []string{"true"}}}}
+			file, err := job.StageFile(t.Context(), f.objects, plan, 0, "file", strings.NewReader("content"), int64(len("content")))
+			require.NoError(t, err)
+			body, err := (&jobpb.Result{FormatVersion: format.Current, Files: []*jobpb.OutputFile{file}}).MarshalVT()
+			require.NoError(t, err)
+			publishFile := func(epoch uint64) (failure string) {
+				require.NoError(t, f.objects.Metadata.FenceJob(t.Context(), plan.Id, epoch))
+				publisher := job.NewPublisher(f.objects, &jobpb.Record{Plan: plan, Epoch: epoch}, func(request func() error) error { return request() })
+				publication, err := publisher.NewPublication(0, []byte("bucket\x00key"), body)
+				require.NoError(t, err)
+				require.NoError(t, publication.Publish(t.Context()))
+				return publisher.GetFailure()
+			}
+			stagedKey := plan.Id + "/0/files/" + file.StagedId
+			f.copyIntermediate(stagedKey, "saved")
+			require.Empty(t, publishFile(1))
+			require.Equal(t, "content", f.readObject(f.getURL("file")))
+			f.copyIntermediate("saved", stagedKey)
+
+			if change == "put" {
+				f.putObjects(map[string]string{"file": "edited"})
+				require.Empty(t, publishFile(2))
+				require.Equal(t, "edited", f.readObject(f.getURL("file")))
+				continue
+			}
+			require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "file", nil))
+			if change == "delete" {
+				require.Empty(t, publishFile(2))
+			} else {
+				require.NoError(t, f.objects.Metadata.DeleteResults(t.Context(), plan.Id))
+				require.Contains(t, publishFile(2), metadata.ErrJobClosed.Error())
+			}
+			require.Empty(t, f.listKeys(f.bucket, ""), "%s, overwrites %t", change, overwrites)
+		}
+	}
+}
