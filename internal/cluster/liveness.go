@@ -36,7 +36,18 @@ func applyLivenessDelta(nodes map[rpc.NodeID]liveness, delta *clusterpb.Liveness
 
 // isUrgentChange reports whether a change ends a long poll. Other changes travel with the next response.
 func isUrgentChange(previous, next liveness) bool {
-	return previous.live != next.live || previous.status.GetIncarnation() != next.status.GetIncarnation()
+	return previous.live != next.live || previous.status.GetIncarnation() != next.status.GetIncarnation() ||
+		previous.isStoreLive() != next.isStoreLive()
+}
+
+func (l liveness) isStoreLive() bool { return l.live && l.status.GetStoreProblem() == "" }
+
+// IsStoreLive is IsLive for a node's copies: it is also false while the node's disk fails.
+func (m *Member) IsStoreLive(node rpc.NodeID) bool { return m.view.Load().nodes[node].isStoreLive() }
+
+// GetStoreDownDuration is GetDownDuration for IsStoreLive. It lags as the counters of GetNodeStatus do.
+func (m *Member) GetStoreDownDuration(node rpc.NodeID) time.Duration {
+	return m.GetDownDuration(node) + time.Duration(m.GetNodeStatus(node).GetStoreFailureMilliseconds())*time.Millisecond
 }
 
 func isSameStatus(a, b *clusterpb.NodeStatus) bool {

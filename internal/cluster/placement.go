@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"math"
+	"net"
 	"slices"
 	"sync"
 
@@ -29,6 +30,8 @@ type PlacementRequest struct {
 	CopiesPerSite int
 	// Chosen nodes already have, or will have, a copy. Exclude nodes have failed this write.
 	Chosen, Exclude []rpc.NodeID
+	// Site, if set, limits the result to one node of that site, whatever other copies are missing.
+	Site string
 }
 
 // placement is an immutable snapshot of one writer's inputs to placement decisions.
@@ -78,7 +81,7 @@ func (p *placement) buildTargets() []target {
 		}
 		taskCount := float64(state.status.GetRunningTaskCount()) + float64(state.status.GetQueuedTaskCount())
 		load := min(1, taskCount/(saturatedTasksPerCore*max(1, float64(node.TaskMillicores)/1000)))
-		targets[index] = target{id: rpc.NodeID(node.Id), live: state.live, freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
+		targets[index] = target{id: rpc.NodeID(node.Id), live: state.isStoreLive(), freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
 	}
 	for siteIndex, site := range p.getCopysets().sites {
 		var meanWeight float64
@@ -155,7 +158,7 @@ func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.Nod
 	defer c.rotation.mutex.Unlock()
 	for step, firstSite := 0, p.getFirstSite(); step < copiesPerSite*len(sites); step++ {
 		site := (firstSite + step) % len(sites)
-		if counts[site] > step/len(sites) {
+		if counts[site] > step/len(sites) || request.Site != "" && (sites[site].name != request.Site || len(c.added) > 0) {
 			continue
 		}
 		var preferred []int32
@@ -164,7 +167,7 @@ func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.Nod
 		} else if site == firstSite && c.rotation == c.sets.smallRotation && p.getOwnIndex() >= 0 {
 			preferred = []int32{p.getOwnIndex()}
 		}
-		index := c.selectNode(preferred, sites[site].nodes)
+		index := c.selectNode(preferred, sites[site].nodes, counts[site] > 0)
 		if index < 0 {
 			return nil, c.explainFailure(sites[site])
 		}
@@ -180,17 +183,42 @@ func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.Nod
 	return c.added, nil
 }
 
-// selectNode widens the choice from preferred to the site, and then to suspect nodes. It returns -1 if none is eligible.
-func (c *chooser) selectNode(preferred, siteNodes []int32) int32 {
+// selectNode widens the choice from preferred to the site, then to the machines that
+// already have a copy, and then to suspect nodes. It returns -1 if none is eligible.
+func (c *chooser) selectNode(preferred, siteNodes []int32, siteHasCopy bool) int32 {
 	isTrusted := func(index int32) bool { return c.isEligible(index) && !c.isSuspect(c.targets[index].id) }
-	index := c.rotation.findNext(preferred, isTrusted)
+	findNode := func(accepts func(int32) bool) int32 {
+		if index := c.rotation.findNext(preferred, accepts); index >= 0 {
+			return index
+		}
+		return c.rotation.findNext(siteNodes, accepts)
+	}
+	index := int32(-1)
+	if siteHasCopy {
+		index = findNode(func(index int32) bool { return isTrusted(index) && !c.hasCopyOnMachine(c.sets.nodes[index]) })
+	}
 	if index < 0 {
-		index = c.rotation.findNext(siteNodes, isTrusted)
+		index = findNode(isTrusted)
 	}
 	if index < 0 {
 		index = c.rotation.findNext(siteNodes, c.isEligible)
 	}
 	return index
+}
+
+func (c *chooser) hasCopyOnMachine(node *clusterpb.Node) bool {
+	isOnMachine := func(id rpc.NodeID) bool {
+		index, isActive := c.sets.index[id]
+		return isActive && IsSameMachine(node, c.sets.nodes[index])
+	}
+	return slices.ContainsFunc(c.request.Chosen, isOnMachine) || slices.ContainsFunc(c.added, isOnMachine)
+}
+
+// IsSameMachine reports whether two nodes have the same site and the same host in their addresses.
+func IsSameMachine(first, second *clusterpb.Node) bool {
+	firstHost, _, _ := net.SplitHostPort(first.GetAddress()) // An invalid address has no host.
+	secondHost, _, _ := net.SplitHostPort(second.GetAddress())
+	return firstHost != "" && firstHost == secondHost && first.GetSite() == second.GetSite()
 }
 
 func (c *chooser) isEligible(index int32) bool {

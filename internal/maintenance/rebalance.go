@@ -75,7 +75,7 @@ func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		id := rpc.NodeID(node.Id)
 		status := member.GetNodeStatus(id)
-		if node.Site == ownSite && node.State == clusterpb.NodeState_NODE_STATE_ACTIVE && member.IsLive(id) &&
+		if node.Site == ownSite && node.State == clusterpb.NodeState_NODE_STATE_ACTIVE && member.IsStoreLive(id) &&
 			status.GetCapacityBytes() > 0 && !status.Reconciling && status.PendingRepairCount == 0 {
 			space := nodeSpace{id, float64(status.StoredBytes), float64(status.CapacityBytes)}
 			if id == w.self {

@@ -120,7 +120,7 @@ func (r *resolver) ensureTwoCopies(ctx context.Context, write *shard.Pending, du
 	member := r.server.member
 	site := member.GetMap().GetNode(rpc.NodeID(durable.Copies[0].Node)).GetSite()
 	candidates := slices.DeleteFunc(slices.Clone(member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)), func(node *clusterpb.Node) bool {
-		return node.Site != site || node.State != clusterpb.NodeState_NODE_STATE_ACTIVE || !member.IsLive(rpc.NodeID(node.Id)) ||
+		return node.Site != site || node.State != clusterpb.NodeState_NODE_STATE_ACTIVE || !member.IsStoreLive(rpc.NodeID(node.Id)) ||
 			slices.ContainsFunc(write.Blob.Copies, func(named *blobpb.Copy) bool { return named.Node == node.Id })
 	})
 	err := errors.New("no live node can take a second copy")

@@ -76,7 +76,7 @@ func (c *copySet) selectPreferred(preferred []rpc.NodeID) []rpc.NodeID {
 	}
 	member := c.service.Member
 	selected, _ := c.selectBySite(slices.DeleteFunc(slices.Clone(preferred), func(node rpc.NodeID) bool {
-		return !member.IsLive(node) || member.GetTransport().IsSuspect(node) || slices.Contains(c.excluded, node)
+		return !member.IsStoreLive(node) || member.GetTransport().IsSuspect(node) || slices.Contains(c.excluded, node)
 	}))
 	return selected
 }

@@ -333,8 +333,11 @@ type NodeStatus struct {
 	TasksStopped bool `protobuf:"varint,61,opt,name=tasks_stopped,json=tasksStopped,proto3" json:"tasks_stopped,omitempty"`
 	// The pending repairs whose last attempt found no intact source.
 	SourcelessRepairCount uint64 `protobuf:"varint,62,opt,name=sourceless_repair_count,json=sourcelessRepairCount,proto3" json:"sourceless_repair_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The error of the store's disk while that fails, and for how long it has.
+	StoreProblem             string `protobuf:"bytes,70,opt,name=store_problem,json=storeProblem,proto3" json:"store_problem,omitempty"`
+	StoreFailureMilliseconds uint64 `protobuf:"varint,71,opt,name=store_failure_milliseconds,json=storeFailureMilliseconds,proto3" json:"store_failure_milliseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -468,6 +471,20 @@ func (x *NodeStatus) GetTasksStopped() bool {
 func (x *NodeStatus) GetSourcelessRepairCount() uint64 {
 	if x != nil {
 		return x.SourcelessRepairCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStoreProblem() string {
+	if x != nil {
+		return x.StoreProblem
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetStoreFailureMilliseconds() uint64 {
+	if x != nil {
+		return x.StoreFailureMilliseconds
 	}
 	return 0
 }
@@ -888,7 +905,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x11task_memory_bytes\x18\b \x01(\x04R\x0ftaskMemoryBytes\x12&\n" +
 	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1a\n" +
-	"\bcordoned\x18= \x01(\bR\bcordoned\"\xc2\x04\n" +
+	"\bcordoned\x18= \x01(\bR\bcordoned\"\xa5\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -908,7 +925,9 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"lacks_gawk\x18) \x01(\bR\tlacksGawk\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x12#\n" +
 	"\rtasks_stopped\x18= \x01(\bR\ftasksStopped\x126\n" +
-	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\"\x85\x01\n" +
+	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\x12#\n" +
+	"\rstore_problem\x18F \x01(\tR\fstoreProblem\x12<\n" +
+	"\x1astore_failure_milliseconds\x18G \x01(\x04R\x18storeFailureMilliseconds\"\x85\x01\n" +
 	"\vProgramList\x12<\n" +
 	"\x05sizes\x18\x01 \x03(\v2&.mobula.cluster.ProgramList.SizesEntryR\x05sizes\x1a8\n" +
 	"\n" +

@@ -171,7 +171,7 @@ func (r *runner) refreshNodes() <-chan struct{} {
 		id := rpc.NodeID(node.Id)
 		infos[index] = nodeInfo{
 			id: id, slotCount: job.CountSlots(node, r.initial.Plan.Limits),
-			isLive: member.IsLive(id), site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
+			isLive: member.IsStoreLive(id), site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
 		}
 	}
 	r.machine.updateNodes(infos)

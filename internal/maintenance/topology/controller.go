@@ -200,7 +200,7 @@ func (c *Controller) isShardRestored(ctx context.Context, clusterMap *cluster.Ma
 			}
 			var nodes []rpc.NodeID
 			for _, stored := range record.Blob.Copies {
-				if id := rpc.NodeID(stored.Node); c.member.IsLive(id) || clusterMap.GetNode(id).GetSite() != clusterMap.GetJoiningSite() {
+				if id := rpc.NodeID(stored.Node); c.member.IsStoreLive(id) || clusterMap.GetNode(id).GetSite() != clusterMap.GetJoiningSite() {
 					nodes = append(nodes, id)
 				}
 			}

@@ -37,7 +37,8 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		for _, node := range v.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
 			if id := rpc.NodeID(node.Id); node.Site == site {
 				described := a.describeNode(node)
-				described.ReplicaCount, described.GarbageCount, described.Problem = replicaCounts[id], backlog[id].GarbageCount, v.reports[id].GetDiskProblem()
+				described.ReplicaCount, described.GarbageCount = replicaCounts[id], backlog[id].GarbageCount
+				described.Problem = cmp.Or(v.reports[id].GetDiskProblem(), described.Problem)
 				if described.Live && node.HasRole(clusterpb.Role_ROLE_METADATA) && v.reports[id] == nil {
 					described.Problem = "the metadata role does not answer"
 				}
@@ -82,6 +83,9 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 		CapacityBytes: heartbeat.GetCapacityBytes(), FreeBytes: heartbeat.GetFreeBytes(), CopyCount: heartbeat.GetCopyCount(),
 		RunningTaskCount: heartbeat.GetRunningTaskCount(), QueuedTaskCount: heartbeat.GetQueuedTaskCount(),
 		PendingRepairCount: heartbeat.GetPendingRepairCount(), SourcelessRepairCount: heartbeat.GetSourcelessRepairCount(),
+	}
+	if problem := heartbeat.GetStoreProblem(); problem != "" {
+		status.Problem, status.CapacityBytes, status.FreeBytes = "storage disk failed ("+problem+")", 0, 0
 	}
 	switch {
 	case node.Cordoned && node.TaskMillicores > 0 && status.Live && !heartbeat.GetTasksStopped():

@@ -24,7 +24,7 @@ func (a *Administrator) listLostHolders(v view) (lists [][]rpc.NodeID) {
 	for _, site := range v.GetDataSites() {
 		var lost []rpc.NodeID
 		for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
-			if id := rpc.NodeID(node.Id); node.Site == site && !a.member.IsLive(id) {
+			if id := rpc.NodeID(node.Id); node.Site == site && !a.member.IsStoreLive(id) {
 				lost = append(lost, id)
 			}
 		}
@@ -73,7 +73,7 @@ func (a *Administrator) sampleCopies(ctx context.Context, v view, suspects []rpc
 					// A blob with several suspect holders counts at the first of them.
 					first := slices.IndexFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return slices.Contains(suspects, rpc.NodeID(stored.Node)) })
 					if first >= 0 && rpc.NodeID(record.Blob.Copies[first].Node) == node &&
-						!slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsLive(rpc.NodeID(stored.Node)) }) {
+						!slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsStoreLive(rpc.NodeID(stored.Node)) }) {
 						found.Add(1)
 					}
 				}

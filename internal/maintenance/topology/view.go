@@ -99,7 +99,7 @@ func isActive(node *clusterpb.Node) bool { return node.State == clusterpb.NodeSt
 // listStorageTargets returns the live and active storage nodes of site.
 func listStorageTargets(member *cluster.Member, clusterMap *cluster.Map, site string) (targets []rpc.NodeID) {
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
-		if id := rpc.NodeID(node.Id); node.Site == site && isActive(node) && member.IsLive(id) {
+		if id := rpc.NodeID(node.Id); node.Site == site && isActive(node) && member.IsStoreLive(id) {
 			targets = append(targets, id)
 		}
 	}
