@@ -37,7 +37,7 @@ var (
 )
 
 func parseFile(text string) (*syntax.File, error) {
-	return syntax.NewParser(syntax.Variant(syntax.LangBash)).Parse(strings.NewReader(maskCommentBackslashes(text)), "")
+	return parseBounded(maskCommentBackslashes(text))
 }
 
 // maskCommentBackslashes masks each backslash that ends a comment. The parser takes it for a line continuation, and bash does not.
@@ -47,7 +47,7 @@ func maskCommentBackslashes(text string) string {
 	}
 	// The pattern also matches a quoted #, so only a parse tells the comments. Either reading of the backslashes may be a syntax error.
 	for _, probe := range []string{continuedCommentPattern.ReplaceAllString(text, "${1} \n"), text} {
-		file, err := syntax.NewParser(syntax.Variant(syntax.LangBash), syntax.KeepComments(true)).Parse(strings.NewReader(probe), "")
+		file, err := parseBounded(probe, syntax.KeepComments(true))
 		if err != nil {
 			continue
 		}
@@ -84,8 +84,12 @@ func parseCommand(source string) (current parsedCommand, err error) {
 			current.file, err = parseFile(current.masked)
 			continue
 		}
+		if errors.Is(err, errNestedTooDeeply) {
+			return current, err
+		}
 		isRepaired := false
-		for _, repaired := range current.listRepairs(err) {
+		for _, repair := range current.listRepairs(err) {
+			repaired := repair()
 			if parsedBytes += len(repaired.masked); parsedBytes > maxParsedBytes {
 				break
 			}
@@ -141,12 +145,20 @@ func getErrorOffset(err error) int {
 	return 0
 }
 
-// listRepairs returns variants that mean the same to bash, starting with the construct nearest to the error.
-func (p parsedCommand) listRepairs(err error) (repairs []parsedCommand) {
+// listRepairs returns functions that make variants which mean the same to bash, starting with the construct nearest to the error.
+// Each variant is a copy of the text, and there may be thousands.
+func (p parsedCommand) listRepairs(err error) (repairs []func() parsedCommand) {
+	addInsertion := func(offset int, text string) {
+		repairs = append(repairs, func() parsedCommand { return p.insert(offset, text) })
+	}
+	addMask := func(start, end int, filler byte) {
+		repairs = append(repairs, func() parsedCommand { return p.mask(start, end, filler) })
+	}
 	if parseError, ok := errors.AsType[syntax.ParseError](err); ok {
 		if match := hereDocumentPattern.FindStringSubmatch(parseError.Text); match != nil {
 			// The end of the text ends a here-document.
-			return []parsedCommand{p.insert(len(p.source), strings.TrimPrefix("\n"+match[1], p.source[len(p.source)-1:]))}
+			addInsertion(len(p.source), strings.TrimPrefix("\n"+match[1], p.source[len(p.source)-1:]))
+			return repairs
 		}
 	}
 	errorOffset := getErrorOffset(err)
@@ -161,22 +173,23 @@ func (p parsedCommand) listRepairs(err error) (repairs []parsedCommand) {
 		end := findCloser(p.masked, bodyStart-1)
 		switch {
 		case opener[0] == '!':
-			repairs = append(repairs, p.mask(start, bodyStart, ' '))
+			addMask(start, bodyStart, ' ')
 		case !strings.ContainsAny(opener, "{(["):
-			repairs = append(repairs, p.mask(start, start+1, '_'))
+			addMask(start, start+1, '_')
 		case end < 0:
 		case strings.HasSuffix(opener, "((") && !strings.HasPrefix(p.masked[end:], "))"):
 			// Bash falls back to two nested parentheses.
-			repairs = append(repairs, p.insert(bodyStart-1, " "))
+			addInsertion(bodyStart-1, " ")
 		case opener == "[[":
-			repairs = append(repairs, p.mask(min(bodyStart+1, end), max(bodyStart+1, end-1), '0'))
+			addMask(min(bodyStart+1, end), max(bodyStart+1, end-1), '0')
 		default:
-			repairs = append(repairs, p.mask(bodyStart, end, '0'), p.mask(start, end+1, '_'))
+			addMask(bodyStart, end, '0')
+			addMask(start, end+1, '_')
 		}
 	}
 	// A false comment may have hidden the end of a substitution or an array.
 	if masked := attachedHashPattern.ReplaceAllString(p.masked, "${1}%"); masked != p.masked {
-		repairs = append(repairs, parsedCommand{source: p.source, masked: masked})
+		repairs = append(repairs, func() parsedCommand { return parsedCommand{source: p.source, masked: masked} })
 	}
 	return repairs
 }

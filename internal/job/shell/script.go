@@ -61,7 +61,9 @@ type scriptBuilder struct {
 	parsedCommand
 	// insertions at one offset keep their order.
 	insertions []insertion
-	sites      []site
+	// insertedBytes counts their text. Beyond maxScriptBytes nothing more is built.
+	insertedBytes int
+	sites         []site
 
 	// arithmeticDepth counts the $((...)) around the current statement. There, bash 5.2 takes
 	// the unbalanced parenthesis of a case pattern for the end of a command substitution.
@@ -78,7 +80,8 @@ type insertion struct {
 	text   string
 }
 
-func buildScript(parsed parsedCommand) (string, []site) {
+// buildScript fails if the script would exceed maxScriptBytes.
+func buildScript(parsed parsedCommand) (_ string, _ []site, ok bool) {
 	source := parsed.source
 	b := &scriptBuilder{
 		parsedCommand: parsed, sites: []site{endSite: nil},
@@ -114,6 +117,9 @@ func buildScript(parsed parsedCommand) (string, []site) {
 	}
 	b.insert(uint(len(source)), ending+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
 
+	if b.isTooLarge() {
+		return "", nil, false
+	}
 	slices.SortStableFunc(b.insertions, func(first, second insertion) int { return cmp.Compare(first.offset, second.offset) })
 	var script strings.Builder
 	var offset uint
@@ -122,14 +128,18 @@ func buildScript(parsed parsedCommand) (string, []site) {
 		script.WriteString(insertion.text)
 		offset = insertion.offset
 	}
-	return buildPrelude(script.String(), b.functions) + script.String(), b.sites
+	text := buildPrelude(script.String(), b.functions) + script.String()
+	return text, b.sites, len(text) <= maxScriptBytes
 }
+
+func (b *scriptBuilder) isTooLarge() bool { return b.insertedBytes > maxScriptBytes }
 
 func (b *scriptBuilder) insert(offset uint, text string) {
 	// Between backquotes, the parser's offset of an escaped character is after its backslashes.
 	if unescaped := uint(len(strings.TrimRight(b.source[:offset], `\`))); (offset-unescaped)%2 == 1 {
 		offset = unescaped
 	}
+	b.insertedBytes += len(text)
 	b.insertions = append(b.insertions, insertion{offset, text})
 }
 
@@ -185,6 +195,16 @@ func formatStatusRestore(stageCount int) string {
 		exits[index] = fmt.Sprintf(`(exit "${_mb_statuses[%d]-0}")`, index)
 	}
 	return strings.Join(exits, "|")
+}
+
+// formatAnyStatusRestore returns a command that sets $? to _mb_status, and PIPESTATUS to _mb_statuses of any length.
+func (b *scriptBuilder) formatAnyStatusRestore() string {
+	var command strings.Builder
+	command.WriteString("if ((${#_mb_statuses[@]} < 2)); then _mb_return $_mb_status" + keepStatus)
+	for stageCount := 2; stageCount <= b.maxStageCount && command.Len() <= maxScriptBytes; stageCount++ {
+		fmt.Fprintf(&command, "; elif ((${#_mb_statuses[@]} == %d)); then %s%s", stageCount, formatStatusRestore(stageCount), keepStatus)
+	}
+	return command.String() + "; fi"
 }
 
 func (b *scriptBuilder) addList(statements []*syntax.Stmt, at position) {
@@ -255,6 +275,9 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 
 // addSubshell wraps the text that a subshell runs. With needsPipefail, its status is tested only under set -o pipefail.
 func (b *scriptBuilder) addSubshell(start, end uint, tested string, needsPipefail bool, addContents func(position)) {
+	if b.isTooLarge() {
+		return
+	}
 	siteIndex := b.addSite(siteStage{"subshell", start, end})
 	inner := position{tested: tested, isFinal: true}
 	pipefailArgument := 0
@@ -263,11 +286,7 @@ func (b *scriptBuilder) addSubshell(start, end uint, tested string, needsPipefai
 	}
 	entry := fmt.Sprintf(`_mb_enter %d %s %d "$_"%s`, siteIndex, tested, pipefailArgument, keepStatus)
 	if b.readsStatuses && b.maxStageCount > 1 && (len(b.functions) > 0 || strings.Contains(b.source[start:end], "PIPESTATUS")) {
-		entry += "; if ((${#_mb_statuses[@]} < 2)); then _mb_return $_mb_status" + keepStatus
-		for stageCount := 2; stageCount <= b.maxStageCount; stageCount++ {
-			entry += fmt.Sprintf("; elif ((${#_mb_statuses[@]} == %d)); then %s%s", stageCount, formatStatusRestore(stageCount), keepStatus)
-		}
-		entry += "; fi"
+		entry += "; " + b.formatAnyStatusRestore()
 	}
 	prefix, suffix := b.formatGroup(start, end)
 	b.wrap(start, end, "{ "+b.formatCall(entry)+"; "+prefix, suffix+"; "+b.formatUnlessZero("$?", "_mb_leave"+keepStatus)+"; }", func() { addContents(inner) })

@@ -61,15 +61,18 @@ func Parse(command string) (*Command, error) {
 		command += `\`
 	}
 	parsed, err := parseCommand(command)
+	if errors.Is(err, errNestedTooDeeply) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, fmt.Errorf("command has a syntax error: %w", err)
 	}
 	if len(parsed.file.Stmts) == 0 {
 		return nil, errors.New("command is empty")
 	}
-	script, sites := buildScript(parsed)
-	if len(script) > maxScriptBytes {
-		return nil, fmt.Errorf("command has too many statements (%d): pass a script as an asset", len(sites))
+	script, sites, ok := buildScript(parsed)
+	if !ok {
+		return nil, fmt.Errorf("command has too many statements: with their checks it exceeds %d bytes; pass a script as an asset", maxScriptBytes)
 	}
 	result := &Command{bashArguments: buildBashArguments(script), sites: sites}
 	if parsed.source == command {
