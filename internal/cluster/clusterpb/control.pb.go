@@ -464,11 +464,13 @@ func (x *MapDelta) GetRows() []*Row {
 }
 
 type BucketGeneration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// finish_bucket_deletion only: the latest signing time of the bucket's writes that had an invocation ID.
+	LastSignedUnixS int64 `protobuf:"varint,3,opt,name=last_signed_unix_s,json=lastSignedUnixS,proto3" json:"last_signed_unix_s,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BucketGeneration) Reset() {
@@ -511,6 +513,13 @@ func (x *BucketGeneration) GetId() uint64 {
 func (x *BucketGeneration) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *BucketGeneration) GetLastSignedUnixS() int64 {
+	if x != nil {
+		return x.LastSignedUnixS
 	}
 	return 0
 }
@@ -1116,7 +1125,11 @@ type Outcome struct {
 	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The first row that the command wrote, unless it is an access key.
-	Row           *Row `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
+	Row *Row `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
+	// The access key that the command created.
+	AccessKeyId string `protobuf:"bytes,4,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	// For the command that begins a retry: an earlier attempt has made the requested change.
+	IsApplied     bool `protobuf:"varint,5,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1183,20 @@ func (x *Outcome) GetRow() *Row {
 		return x.Row
 	}
 	return nil
+}
+
+func (x *Outcome) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
+func (x *Outcome) GetIsApplied() bool {
+	if x != nil {
+		return x.IsApplied
+	}
+	return false
 }
 
 // MapCursor describes the map that a member has.
@@ -1800,12 +1827,13 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\bMapDelta\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12'\n" +
-	"\x04rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\x04rows\"B\n" +
+	"\x04rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\x04rows\"o\n" +
 	"\x10BucketGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"p\n" +
+	"generation\x12+\n" +
+	"\x12last_signed_unix_s\x18\x03 \x01(\x03R\x0flastSignedUnixS\"p\n" +
 	"\n" +
 	"CreateUser\x12(\n" +
 	"\x04user\x18\x01 \x01(\v2\x14.mobula.cluster.UserR\x04user\x128\n" +
@@ -1849,11 +1877,14 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
 	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycle\x12>\n" +
 	"\x0fset_node_cordon\x18< \x01(\v2\x14.mobula.cluster.NodeH\x00R\rsetNodeCordonB\v\n" +
-	"\toperation\"^\n" +
+	"\toperation\"\xa1\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
-	"\x03row\x18\x03 \x01(\v2\x13.mobula.cluster.RowR\x03row\"P\n" +
+	"\x03row\x18\x03 \x01(\v2\x13.mobula.cluster.RowR\x03row\x12\"\n" +
+	"\raccess_key_id\x18\x04 \x01(\tR\vaccessKeyId\x12\x1d\n" +
+	"\n" +
+	"is_applied\x18\x05 \x01(\bR\tisApplied\"P\n" +
 	"\tMapCursor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x10with_credentials\x18\x02 \x01(\bR\x0fwithCredentials\"v\n" +

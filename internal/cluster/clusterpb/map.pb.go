@@ -686,6 +686,8 @@ type Bucket struct {
 	Deleting bool `protobuf:"varint,6,opt,name=deleting,proto3" json:"deleting,omitempty"`
 	// 1 or 2.
 	CopiesPerSite uint32 `protobuf:"varint,7,opt,name=copies_per_site,json=copiesPerSite,proto3" json:"copies_per_site,omitempty"`
+	// No write with an invocation ID that an earlier bucket of this name has decided was signed later than this.
+	PredecessorSignedUnixS int64 `protobuf:"varint,70,opt,name=predecessor_signed_unix_s,json=predecessorSignedUnixS,proto3" json:"predecessor_signed_unix_s,omitempty"`
 	// A change of either field increments the generation.
 	Versioning     Versioning       `protobuf:"varint,30,opt,name=versioning,proto3,enum=mobula.cluster.Versioning" json:"versioning,omitempty"`
 	LifecycleRules []*LifecycleRule `protobuf:"bytes,31,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
@@ -768,6 +770,13 @@ func (x *Bucket) GetDeleting() bool {
 func (x *Bucket) GetCopiesPerSite() uint32 {
 	if x != nil {
 		return x.CopiesPerSite
+	}
+	return 0
+}
+
+func (x *Bucket) GetPredecessorSignedUnixS() int64 {
+	if x != nil {
+		return x.PredecessorSignedUnixS
 	}
 	return 0
 }
@@ -943,7 +952,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12#\n" +
 	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\x04R\x06userId\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\xd7\x02\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\x92\x03\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -953,7 +962,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bdeleting\x18\x06 \x01(\bR\bdeleting\x12&\n" +
-	"\x0fcopies_per_site\x18\a \x01(\rR\rcopiesPerSite\x12:\n" +
+	"\x0fcopies_per_site\x18\a \x01(\rR\rcopiesPerSite\x129\n" +
+	"\x19predecessor_signed_unix_s\x18F \x01(\x03R\x16predecessorSignedUnixS\x12:\n" +
 	"\n" +
 	"versioning\x18\x1e \x01(\x0e2\x1a.mobula.cluster.VersioningR\n" +
 	"versioning\x12F\n" +

@@ -504,6 +504,13 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PredecessorSignedUnixS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorSignedUnixS))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.LifecycleRules) > 0 {
 		for iNdEx := len(m.LifecycleRules) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LifecycleRules[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -877,6 +884,9 @@ func (m *Bucket) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PredecessorSignedUnixS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PredecessorSignedUnixS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2386,6 +2396,25 @@ func (m *Bucket) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorSignedUnixS", wireType)
+			}
+			m.PredecessorSignedUnixS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorSignedUnixS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4153,6 +4182,25 @@ func (m *Bucket) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorSignedUnixS", wireType)
+			}
+			m.PredecessorSignedUnixS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorSignedUnixS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -383,10 +383,13 @@ type Attempt struct {
 	// The mutation is void if it arrives after this shard time.
 	DeadlineMs int64 `protobuf:"varint,1,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// The remaining fields are as in invocation.Attempt, and zero if the client sent no invocation ID.
-	InvocationId  uint64 `protobuf:"fixed64,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	SignedUnixS   int64  `protobuf:"varint,4,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
-	AdmittedMs    int64  `protobuf:"varint,5,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	InvocationId uint64 `protobuf:"fixed64,2,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	Number       uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	SignedUnixS  int64  `protobuf:"varint,4,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
+	AdmittedMs   int64  `protobuf:"varint,5,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	// As in invocation.Attempt, with or without an invocation ID.
+	SentUnixS     int64 `protobuf:"varint,6,opt,name=sent_unix_s,json=sentUnixS,proto3" json:"sent_unix_s,omitempty"`
+	IsResentAsNew bool  `protobuf:"varint,7,opt,name=is_resent_as_new,json=isResentAsNew,proto3" json:"is_resent_as_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +457,20 @@ func (x *Attempt) GetAdmittedMs() int64 {
 		return x.AdmittedMs
 	}
 	return 0
+}
+
+func (x *Attempt) GetSentUnixS() int64 {
+	if x != nil {
+		return x.SentUnixS
+	}
+	return 0
+}
+
+func (x *Attempt) GetIsResentAsNew() bool {
+	if x != nil {
+		return x.IsResentAsNew
+	}
+	return false
 }
 
 // RefuseAttempts fences the mutation's attempt and the earlier ones of its invocation.
@@ -1748,8 +1765,10 @@ func (x *SetTags) GetVersionId() string {
 }
 
 type FenceBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Set by a deletion. See BucketState.
+	OwnerId       uint64 `protobuf:"varint,2,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1808,13 @@ func (x *FenceBucket) GetBucket() *BucketRef {
 		return x.Bucket
 	}
 	return nil
+}
+
+func (x *FenceBucket) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
 }
 
 type DeletePrefix struct {
@@ -2464,6 +2490,10 @@ type Outcome struct {
 	QueuedIndex uint64 `protobuf:"varint,9,opt,name=queued_index,json=queuedIndex,proto3" json:"queued_index,omitempty"`
 	// AdmitAttempt: the shard's time, or zero if the invocation has a fence.
 	AdmittedMs int64 `protobuf:"varint,70,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
+	// FenceBucket: as in BucketState.
+	LastSignedUnixS int64 `protobuf:"varint,71,opt,name=last_signed_unix_s,json=lastSignedUnixS,proto3" json:"last_signed_unix_s,omitempty"`
+	// CreateUpload: the upload that another attempt of the invocation has created.
+	UploadId string `protobuf:"bytes,72,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// ResultBatch: one code for each result, unless all are CODE_OK.
 	ResultCodes   []Code `protobuf:"varint,90,rep,packed,name=result_codes,json=resultCodes,proto3,enum=mobula.metadata.Code" json:"result_codes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2561,6 +2591,20 @@ func (x *Outcome) GetAdmittedMs() int64 {
 		return x.AdmittedMs
 	}
 	return 0
+}
+
+func (x *Outcome) GetLastSignedUnixS() int64 {
+	if x != nil {
+		return x.LastSignedUnixS
+	}
+	return 0
+}
+
+func (x *Outcome) GetUploadId() string {
+	if x != nil {
+		return x.UploadId
+	}
+	return ""
 }
 
 func (x *Outcome) GetResultCodes() []Code {
@@ -2816,7 +2860,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x05clock\x18F \x01(\v2\x1d.mobula.metadata.ClockReadingR\x05clock\">\n" +
 	"\fClockReading\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x15\n" +
-	"\x06unix_s\x18\x02 \x01(\x03R\x05unixS\"\xac\x01\n" +
+	"\x06unix_s\x18\x02 \x01(\x03R\x05unixS\"\xf5\x01\n" +
 	"\aAttempt\x12\x1f\n" +
 	"\vdeadline_ms\x18\x01 \x01(\x03R\n" +
 	"deadlineMs\x12#\n" +
@@ -2824,7 +2868,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12\"\n" +
 	"\rsigned_unix_s\x18\x04 \x01(\x03R\vsignedUnixS\x12\x1f\n" +
 	"\vadmitted_ms\x18\x05 \x01(\x03R\n" +
-	"admittedMs\"\"\n" +
+	"admittedMs\x12\x1e\n" +
+	"\vsent_unix_s\x18\x06 \x01(\x03R\tsentUnixS\x12'\n" +
+	"\x10is_resent_as_new\x18\a \x01(\bR\risResentAsNew\"\"\n" +
 	"\x0eRefuseAttempts\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x0e\n" +
 	"\fAdmitAttempt\"\x9f\x01\n" +
@@ -2929,9 +2975,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.mobula.metadata.PairR\x04tags\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x14 \x01(\tR\tversionId\"A\n" +
+	"version_id\x18\x14 \x01(\tR\tversionId\"\\\n" +
 	"\vFenceBucket\x122\n" +
-	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\">\n" +
+	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x19\n" +
+	"\bowner_id\x18\x02 \x01(\x04R\aownerId\">\n" +
 	"\fDeletePrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\".\n" +
@@ -2981,7 +3028,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"PhaseCount\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\x03R\tsucceeded\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xfa\x02\n" +
+	"\x06failed\x18\x03 \x01(\x03R\x06failed\"\xc4\x03\n" +
 	"\aOutcome\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -2992,7 +3039,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\fR\x06cursor\x12!\n" +
 	"\fqueued_index\x18\t \x01(\x04R\vqueuedIndex\x12\x1f\n" +
 	"\vadmitted_ms\x18F \x01(\x03R\n" +
-	"admittedMs\x128\n" +
+	"admittedMs\x12+\n" +
+	"\x12last_signed_unix_s\x18G \x01(\x03R\x0flastSignedUnixS\x12\x1b\n" +
+	"\tupload_id\x18H \x01(\tR\buploadId\x128\n" +
 	"\fresult_codes\x18Z \x03(\x0e2\x15.mobula.metadata.CodeR\vresultCodesJ\x04\b\x05\x10\x06\"\x82\x01\n" +
 	"\x05Reply\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\x124\n" +

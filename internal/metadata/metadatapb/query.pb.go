@@ -216,6 +216,7 @@ type Query struct {
 	//	*Query_WaitForHold
 	//	*Query_WaitForMutation
 	//	*Query_ListVersions
+	//	*Query_FindForeignFence
 	Operation     isQuery_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -448,6 +449,15 @@ func (x *Query) GetListVersions() *ListVersions {
 	return nil
 }
 
+func (x *Query) GetFindForeignFence() *FindForeignFence {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_FindForeignFence); ok {
+			return x.FindForeignFence
+		}
+	}
+	return nil
+}
+
 type isQuery_Operation interface {
 	isQuery_Operation()
 }
@@ -527,6 +537,10 @@ type Query_ListVersions struct {
 	ListVersions *ListVersions `protobuf:"bytes,50,opt,name=list_versions,json=listVersions,proto3,oneof"`
 }
 
+type Query_FindForeignFence struct {
+	FindForeignFence *FindForeignFence `protobuf:"bytes,70,opt,name=find_foreign_fence,json=findForeignFence,proto3,oneof"`
+}
+
 func (*Query_GetObjects) isQuery_Operation() {}
 
 func (*Query_ListObjects) isQuery_Operation() {}
@@ -563,6 +577,61 @@ func (*Query_WaitForMutation) isQuery_Operation() {}
 
 func (*Query_ListVersions) isQuery_Operation() {}
 
+func (*Query_FindForeignFence) isQuery_Operation() {}
+
+// FindForeignFence is answered with CODE_ATTEMPT_VOID if attempt is refused, or its invocation was decided in another bucket than bucket_id.
+type FindForeignFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	BucketId      uint64                 `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindForeignFence) Reset() {
+	*x = FindForeignFence{}
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindForeignFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindForeignFence) ProtoMessage() {}
+
+func (x *FindForeignFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindForeignFence.ProtoReflect.Descriptor instead.
+func (*FindForeignFence) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FindForeignFence) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *FindForeignFence) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
 type NodeList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order.
@@ -573,7 +642,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +654,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +667,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeList) GetNodes() []uint32 {
@@ -617,7 +686,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +698,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +711,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyList) GetKeys() []*NamedKey {
@@ -664,7 +733,7 @@ type ListObjects struct {
 
 func (x *ListObjects) Reset() {
 	*x = ListObjects{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +745,7 @@ func (x *ListObjects) String() string {
 func (*ListObjects) ProtoMessage() {}
 
 func (x *ListObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +758,7 @@ func (x *ListObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjects.ProtoReflect.Descriptor instead.
 func (*ListObjects) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListObjects) GetBucket() *BucketRef {
@@ -733,7 +802,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +814,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +827,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListVersions) GetKeys() *ListObjects {
@@ -793,7 +862,7 @@ type GetUpload struct {
 
 func (x *GetUpload) Reset() {
 	*x = GetUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +874,7 @@ func (x *GetUpload) String() string {
 func (*GetUpload) ProtoMessage() {}
 
 func (x *GetUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +887,7 @@ func (x *GetUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpload.ProtoReflect.Descriptor instead.
 func (*GetUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetUpload) GetBucket() *BucketRef {
@@ -853,7 +922,7 @@ type ListUploads struct {
 
 func (x *ListUploads) Reset() {
 	*x = ListUploads{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +934,7 @@ func (x *ListUploads) String() string {
 func (*ListUploads) ProtoMessage() {}
 
 func (x *ListUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +947,7 @@ func (x *ListUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploads.ProtoReflect.Descriptor instead.
 func (*ListUploads) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListUploads) GetBucket() *BucketRef {
@@ -914,7 +983,7 @@ type PinQuery struct {
 
 func (x *PinQuery) Reset() {
 	*x = PinQuery{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +995,7 @@ func (x *PinQuery) String() string {
 func (*PinQuery) ProtoMessage() {}
 
 func (x *PinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1008,7 @@ func (x *PinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinQuery.ProtoReflect.Descriptor instead.
 func (*PinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PinQuery) GetSnapshotId() string {
@@ -966,7 +1035,7 @@ type ListJobs struct {
 
 func (x *ListJobs) Reset() {
 	*x = ListJobs{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1047,7 @@ func (x *ListJobs) String() string {
 func (*ListJobs) ProtoMessage() {}
 
 func (x *ListJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1060,7 @@ func (x *ListJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobs.ProtoReflect.Descriptor instead.
 func (*ListJobs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListJobs) GetOwnerId() uint64 {
@@ -1022,7 +1091,7 @@ type ScanResults struct {
 
 func (x *ScanResults) Reset() {
 	*x = ScanResults{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1103,7 @@ func (x *ScanResults) String() string {
 func (*ScanResults) ProtoMessage() {}
 
 func (x *ScanResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1116,7 @@ func (x *ScanResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResults.ProtoReflect.Descriptor instead.
 func (*ScanResults) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanResults) GetJobId() string {
@@ -1089,7 +1158,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1170,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1183,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lookup) GetCode() Code {
@@ -1149,7 +1218,7 @@ type BlobRecord struct {
 
 func (x *BlobRecord) Reset() {
 	*x = BlobRecord{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1230,7 @@ func (x *BlobRecord) String() string {
 func (*BlobRecord) ProtoMessage() {}
 
 func (x *BlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1243,7 @@ func (x *BlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRecord.ProtoReflect.Descriptor instead.
 func (*BlobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlobRecord) GetKind() OwnerKind {
@@ -1236,7 +1305,7 @@ type BucketUpload struct {
 
 func (x *BucketUpload) Reset() {
 	*x = BucketUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1317,7 @@ func (x *BucketUpload) String() string {
 func (*BucketUpload) ProtoMessage() {}
 
 func (x *BucketUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1330,7 @@ func (x *BucketUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUpload.ProtoReflect.Descriptor instead.
 func (*BucketUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketUpload) GetBucketId() uint64 {
@@ -1317,7 +1386,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1398,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1411,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetCode() Code {
@@ -1510,7 +1579,7 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\x88\t\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xdb\t\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rminimum_index\x18\x02 \x01(\x04R\fminimumIndex\x12\x16\n" +
@@ -1539,8 +1608,12 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"scan_table\x18\x13 \x01(\x0e2\x16.mobula.metadata.TableH\x00R\tscanTable\x12$\n" +
 	"\rwait_for_hold\x18\x14 \x01(\tH\x00R\vwaitForHold\x12B\n" +
 	"\x11wait_for_mutation\x18\x15 \x01(\v2\x14.mobula.blob.WriteIDH\x00R\x0fwaitForMutation\x12D\n" +
-	"\rlist_versions\x182 \x01(\v2\x1d.mobula.metadata.ListVersionsH\x00R\flistVersionsB\v\n" +
-	"\toperation\" \n" +
+	"\rlist_versions\x182 \x01(\v2\x1d.mobula.metadata.ListVersionsH\x00R\flistVersions\x12Q\n" +
+	"\x12find_foreign_fence\x18F \x01(\v2!.mobula.metadata.FindForeignFenceH\x00R\x10findForeignFenceB\v\n" +
+	"\toperation\"c\n" +
+	"\x10FindForeignFence\x122\n" +
+	"\aattempt\x18\x01 \x01(\v2\x18.mobula.metadata.AttemptR\aattempt\x12\x1b\n" +
+	"\tbucket_id\x18\x02 \x01(\x04R\bbucketId\" \n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\aR\x05nodes\"8\n" +
 	"\aKeyList\x12-\n" +
@@ -1652,93 +1725,97 @@ func file_internal_metadata_metadatapb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
-	(Table)(0),             // 0: mobula.metadata.Table
-	(OwnerKind)(0),         // 1: mobula.metadata.OwnerKind
-	(CopyStatus)(0),        // 2: mobula.metadata.CopyStatus
-	(*Query)(nil),          // 3: mobula.metadata.Query
-	(*NodeList)(nil),       // 4: mobula.metadata.NodeList
-	(*KeyList)(nil),        // 5: mobula.metadata.KeyList
-	(*ListObjects)(nil),    // 6: mobula.metadata.ListObjects
-	(*ListVersions)(nil),   // 7: mobula.metadata.ListVersions
-	(*GetUpload)(nil),      // 8: mobula.metadata.GetUpload
-	(*ListUploads)(nil),    // 9: mobula.metadata.ListUploads
-	(*PinQuery)(nil),       // 10: mobula.metadata.PinQuery
-	(*ListJobs)(nil),       // 11: mobula.metadata.ListJobs
-	(*ScanResults)(nil),    // 12: mobula.metadata.ScanResults
-	(*Lookup)(nil),         // 13: mobula.metadata.Lookup
-	(*BlobRecord)(nil),     // 14: mobula.metadata.BlobRecord
-	(*BucketUpload)(nil),   // 15: mobula.metadata.BucketUpload
-	(*Answer)(nil),         // 16: mobula.metadata.Answer
-	(*CopyList)(nil),       // 17: mobula.metadata.CopyList
-	(*blobpb.WriteID)(nil), // 18: mobula.blob.WriteID
-	(*NamedKey)(nil),       // 19: mobula.metadata.NamedKey
-	(*BucketRef)(nil),      // 20: mobula.metadata.BucketRef
-	(*UploadName)(nil),     // 21: mobula.metadata.UploadName
-	(Code)(0),              // 22: mobula.metadata.Code
-	(*Object)(nil),         // 23: mobula.metadata.Object
-	(*blobpb.Blob)(nil),    // 24: mobula.blob.Blob
-	(*blobpb.Copy)(nil),    // 25: mobula.blob.Copy
-	(*Upload)(nil),         // 26: mobula.metadata.Upload
-	(*Part)(nil),           // 27: mobula.metadata.Part
-	(*PinnedObject)(nil),   // 28: mobula.metadata.PinnedObject
-	(*Job)(nil),            // 29: mobula.metadata.Job
-	(*PhaseCount)(nil),     // 30: mobula.metadata.PhaseCount
-	(*TaskResult)(nil),     // 31: mobula.metadata.TaskResult
-	(*Writer)(nil),         // 32: mobula.metadata.Writer
-	(*Pin)(nil),            // 33: mobula.metadata.Pin
-	(*BucketState)(nil),    // 34: mobula.metadata.BucketState
+	(Table)(0),               // 0: mobula.metadata.Table
+	(OwnerKind)(0),           // 1: mobula.metadata.OwnerKind
+	(CopyStatus)(0),          // 2: mobula.metadata.CopyStatus
+	(*Query)(nil),            // 3: mobula.metadata.Query
+	(*FindForeignFence)(nil), // 4: mobula.metadata.FindForeignFence
+	(*NodeList)(nil),         // 5: mobula.metadata.NodeList
+	(*KeyList)(nil),          // 6: mobula.metadata.KeyList
+	(*ListObjects)(nil),      // 7: mobula.metadata.ListObjects
+	(*ListVersions)(nil),     // 8: mobula.metadata.ListVersions
+	(*GetUpload)(nil),        // 9: mobula.metadata.GetUpload
+	(*ListUploads)(nil),      // 10: mobula.metadata.ListUploads
+	(*PinQuery)(nil),         // 11: mobula.metadata.PinQuery
+	(*ListJobs)(nil),         // 12: mobula.metadata.ListJobs
+	(*ScanResults)(nil),      // 13: mobula.metadata.ScanResults
+	(*Lookup)(nil),           // 14: mobula.metadata.Lookup
+	(*BlobRecord)(nil),       // 15: mobula.metadata.BlobRecord
+	(*BucketUpload)(nil),     // 16: mobula.metadata.BucketUpload
+	(*Answer)(nil),           // 17: mobula.metadata.Answer
+	(*CopyList)(nil),         // 18: mobula.metadata.CopyList
+	(*blobpb.WriteID)(nil),   // 19: mobula.blob.WriteID
+	(*Attempt)(nil),          // 20: mobula.metadata.Attempt
+	(*NamedKey)(nil),         // 21: mobula.metadata.NamedKey
+	(*BucketRef)(nil),        // 22: mobula.metadata.BucketRef
+	(*UploadName)(nil),       // 23: mobula.metadata.UploadName
+	(Code)(0),                // 24: mobula.metadata.Code
+	(*Object)(nil),           // 25: mobula.metadata.Object
+	(*blobpb.Blob)(nil),      // 26: mobula.blob.Blob
+	(*blobpb.Copy)(nil),      // 27: mobula.blob.Copy
+	(*Upload)(nil),           // 28: mobula.metadata.Upload
+	(*Part)(nil),             // 29: mobula.metadata.Part
+	(*PinnedObject)(nil),     // 30: mobula.metadata.PinnedObject
+	(*Job)(nil),              // 31: mobula.metadata.Job
+	(*PhaseCount)(nil),       // 32: mobula.metadata.PhaseCount
+	(*TaskResult)(nil),       // 33: mobula.metadata.TaskResult
+	(*Writer)(nil),           // 34: mobula.metadata.Writer
+	(*Pin)(nil),              // 35: mobula.metadata.Pin
+	(*BucketState)(nil),      // 36: mobula.metadata.BucketState
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
-	5,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
-	6,  // 1: mobula.metadata.Query.list_objects:type_name -> mobula.metadata.ListObjects
-	8,  // 2: mobula.metadata.Query.get_upload:type_name -> mobula.metadata.GetUpload
-	9,  // 3: mobula.metadata.Query.list_uploads:type_name -> mobula.metadata.ListUploads
-	10, // 4: mobula.metadata.Query.scan_pin:type_name -> mobula.metadata.PinQuery
-	10, // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
-	10, // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
-	11, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
-	12, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
-	4,  // 9: mobula.metadata.Query.scan_garbage:type_name -> mobula.metadata.NodeList
-	17, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
+	6,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
+	7,  // 1: mobula.metadata.Query.list_objects:type_name -> mobula.metadata.ListObjects
+	9,  // 2: mobula.metadata.Query.get_upload:type_name -> mobula.metadata.GetUpload
+	10, // 3: mobula.metadata.Query.list_uploads:type_name -> mobula.metadata.ListUploads
+	11, // 4: mobula.metadata.Query.scan_pin:type_name -> mobula.metadata.PinQuery
+	11, // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
+	11, // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
+	12, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
+	13, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
+	5,  // 9: mobula.metadata.Query.scan_garbage:type_name -> mobula.metadata.NodeList
+	18, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
 	0,  // 11: mobula.metadata.Query.scan_table:type_name -> mobula.metadata.Table
-	18, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
-	7,  // 13: mobula.metadata.Query.list_versions:type_name -> mobula.metadata.ListVersions
-	19, // 14: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
-	20, // 15: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
-	6,  // 16: mobula.metadata.ListVersions.keys:type_name -> mobula.metadata.ListObjects
-	20, // 17: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
-	21, // 18: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
-	20, // 19: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
-	21, // 20: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
-	19, // 21: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
-	22, // 22: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
-	23, // 23: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
-	1,  // 24: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
-	24, // 25: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
-	25, // 26: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
-	26, // 27: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
-	22, // 28: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
-	13, // 29: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
-	23, // 30: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
-	15, // 31: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
-	27, // 32: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
-	28, // 33: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
-	29, // 34: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
-	30, // 35: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
-	31, // 36: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
-	14, // 37: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
-	25, // 38: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
-	2,  // 39: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
-	32, // 40: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
-	33, // 41: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
-	34, // 42: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	19, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
+	8,  // 13: mobula.metadata.Query.list_versions:type_name -> mobula.metadata.ListVersions
+	4,  // 14: mobula.metadata.Query.find_foreign_fence:type_name -> mobula.metadata.FindForeignFence
+	20, // 15: mobula.metadata.FindForeignFence.attempt:type_name -> mobula.metadata.Attempt
+	21, // 16: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
+	22, // 17: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
+	7,  // 18: mobula.metadata.ListVersions.keys:type_name -> mobula.metadata.ListObjects
+	22, // 19: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
+	23, // 20: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
+	22, // 21: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
+	23, // 22: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
+	21, // 23: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
+	24, // 24: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
+	25, // 25: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
+	1,  // 26: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
+	26, // 27: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
+	27, // 28: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
+	28, // 29: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
+	24, // 30: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
+	14, // 31: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
+	25, // 32: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
+	16, // 33: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
+	29, // 34: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
+	30, // 35: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
+	31, // 36: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
+	32, // 37: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
+	33, // 38: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
+	15, // 39: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
+	27, // 40: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
+	2,  // 41: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
+	34, // 42: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
+	35, // 43: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
+	36, // 44: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }
@@ -1768,15 +1845,16 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_WaitForHold)(nil),
 		(*Query_WaitForMutation)(nil),
 		(*Query_ListVersions)(nil),
+		(*Query_FindForeignFence)(nil),
 	}
-	file_internal_metadata_metadatapb_query_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_metadata_metadatapb_query_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_query_proto_rawDesc), len(file_internal_metadata_metadatapb_query_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

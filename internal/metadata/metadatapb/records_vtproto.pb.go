@@ -435,6 +435,11 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.SentUnixS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentUnixS))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.PartRuns) > 0 {
 		for iNdEx := len(m.PartRuns) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PartRuns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1464,6 +1469,9 @@ func (m *Object) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SentUnixS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentUnixS))
 	}
 	if m.InvocationId != 0 {
 		n += 9
@@ -2991,6 +2999,25 @@ func (m *Object) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentUnixS", wireType)
+			}
+			m.SentUnixS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentUnixS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InvocationId", wireType)
@@ -6443,6 +6470,25 @@ func (m *Object) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentUnixS", wireType)
+			}
+			m.SentUnixS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentUnixS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InvocationId", wireType)

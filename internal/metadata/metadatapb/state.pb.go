@@ -188,11 +188,13 @@ type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Their answer. Unset for plain success, and in the fence of a refusal.
 	Outcome *Outcome `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// The greatest among the retries that have met the fence.
+	// The greatest among the attempts that have met the fence.
 	Number      uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	SignedUnixS int64  `protobuf:"varint,3,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
-	// The shard time of the last of those retries.
-	TimeMs        int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The shard time of the last of those attempts.
+	TimeMs int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The bucket in which outcome was decided.
+	BucketId      uint64 `protobuf:"varint,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *Fence) GetSignedUnixS() int64 {
 func (x *Fence) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Fence) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
 	}
 	return 0
 }
@@ -353,7 +362,11 @@ type BucketState struct {
 	NoncurrentBytes   int64 `protobuf:"varint,21,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
 	DeleteMarkerCount int64 `protobuf:"varint,22,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"`
 	// The last Object.ordinal. Positive once the shard has applied a versioned write.
-	LastOrdinal   uint64 `protobuf:"varint,23,opt,name=last_ordinal,json=lastOrdinal,proto3" json:"last_ordinal,omitempty"`
+	LastOrdinal uint64 `protobuf:"varint,23,opt,name=last_ordinal,json=lastOrdinal,proto3" json:"last_ordinal,omitempty"`
+	// The latest Attempt.signed_unix_s of the bucket's mutations.
+	LastSignedUnixS int64 `protobuf:"varint,24,opt,name=last_signed_unix_s,json=lastSignedUnixS,proto3" json:"last_signed_unix_s,omitempty"`
+	// The owner when a deletion began, who is charged for the versions that pins retain after it.
+	OwnerId       uint64 `protobuf:"varint,25,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +481,20 @@ func (x *BucketState) GetDeleteMarkerCount() int64 {
 func (x *BucketState) GetLastOrdinal() uint64 {
 	if x != nil {
 		return x.LastOrdinal
+	}
+	return 0
+}
+
+func (x *BucketState) GetLastSignedUnixS() int64 {
+	if x != nil {
+		return x.LastSignedUnixS
+	}
+	return 0
+}
+
+func (x *BucketState) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
 	}
 	return 0
 }
@@ -1175,18 +1202,19 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\rclock_unix_ms\x18\x14 \x01(\x03R\vclockUnixMs\x12\x17\n" +
 	"\atime_ms\x18F \x01(\x03R\x06timeMs\x12\"\n" +
 	"\rleader_unix_s\x18G \x01(\x03R\vleaderUnixS\x121\n" +
-	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\"\x90\x01\n" +
+	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\"\xad\x01\n" +
 	"\x05Fence\x122\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x18.mobula.metadata.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\"\n" +
 	"\rsigned_unix_s\x18\x03 \x01(\x03R\vsignedUnixS\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xaa\x01\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1b\n" +
+	"\tbucket_id\x18\x05 \x01(\x04R\bbucketId\"\xaa\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x12-\n" +
 	"\x13last_active_unix_ms\x18\x03 \x01(\x03R\x10lastActiveUnixMs\x125\n" +
 	"\bprogress\x18\x04 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x16\n" +
-	"\x06states\x18\x05 \x01(\fR\x06states\"\xc5\x03\n" +
+	"\x06states\x18\x05 \x01(\fR\x06states\"\x8d\x04\n" +
 	"\vBucketState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11fenced_generation\x18\x02 \x01(\x04R\x10fencedGeneration\x12!\n" +
@@ -1201,7 +1229,9 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x10noncurrent_count\x18\x14 \x01(\x03R\x0fnoncurrentCount\x12)\n" +
 	"\x10noncurrent_bytes\x18\x15 \x01(\x03R\x0fnoncurrentBytes\x12.\n" +
 	"\x13delete_marker_count\x18\x16 \x01(\x03R\x11deleteMarkerCount\x12!\n" +
-	"\flast_ordinal\x18\x17 \x01(\x04R\vlastOrdinal\"\x81\x01\n" +
+	"\flast_ordinal\x18\x17 \x01(\x04R\vlastOrdinal\x12+\n" +
+	"\x12last_signed_unix_s\x18\x18 \x01(\x03R\x0flastSignedUnixS\x12\x19\n" +
+	"\bowner_id\x18\x19 \x01(\x04R\aownerId\"\x81\x01\n" +
 	"\bJobState\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +
