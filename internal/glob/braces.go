@@ -18,24 +18,60 @@ var (
 
 // expandBraces expands lists and ranges as bash does. It escapes every other brace, which therefore stands for itself.
 func expandBraces(text string) ([]string, error) {
-	expansions := []string{""}
+	var terms [][]string
+	count := 1
 	for text != "" {
 		alternatives, size, err := expandLeadingTerm(text)
 		if err != nil {
 			return nil, err
 		}
-		if len(expansions)*len(alternatives) > MaxAlternativeCount {
+		if count *= len(alternatives); count > MaxAlternativeCount {
 			return nil, errTooManyAlternatives
 		}
-		product := make([]string, 0, len(expansions)*len(alternatives))
-		for _, start := range expansions {
-			for _, alternative := range alternatives {
-				product = append(product, start+alternative)
-			}
+		terms, text = append(terms, alternatives), text[size:]
+	}
+	expansions := make([]string, count)
+	var expansion []byte
+	for index := range expansions {
+		expansion = expansion[:0]
+		period := count
+		for _, alternatives := range terms {
+			period /= len(alternatives)
+			expansion = append(expansion, alternatives[index/period%len(alternatives)]...)
 		}
-		expansions, text = product, text[size:]
+		expansions[index] = string(expansion)
 	}
 	return expansions, nil
+}
+
+// CountAlternatives returns the number of expansions of text's braces, at most MaxAlternativeCount, without building them.
+func CountAlternatives(text string) int {
+	count := 1
+	for text != "" {
+		items, size := splitList(text)
+		termCount := 0
+		if len(items) > 1 {
+			for _, item := range items {
+				termCount += CountAlternatives(item)
+			}
+		} else if len(items) == 1 {
+			if match := numberRangePattern.FindStringSubmatch(items[0]); match != nil {
+				first, _ := strconv.Atoi(match[1])
+				last, _ := strconv.Atoi(match[2])
+				termCount = max(first-last, last-first) + 1
+			} else if letters, _ := expandRange(items[0]); letters != nil {
+				termCount = len(letters)
+			}
+		}
+		if termCount == 0 {
+			termCount, size = 1, 1
+			if text[0] == '\\' {
+				size = min(2, len(text))
+			}
+		}
+		count, text = min(count*termCount, MaxAlternativeCount), text[size:]
+	}
+	return count
 }
 
 // expandLeadingTerm expands the first size bytes of text: an escape, a brace expression, or the text before either.

@@ -5,6 +5,7 @@
 package glob
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -123,13 +124,12 @@ func parseAlternative(text string) (Selection, error) {
 		selection.Text = selection.Prefix
 		return selection, nil
 	}
-	if selection.Glob = text; isDirectory(text) {
-		selection.Glob += "**/*"
+	if isDirectory(text) {
+		text += "**"
 	}
-	if !doublestar.ValidatePattern(selection.Glob) {
-		return Selection{}, fmt.Errorf("%w: it is malformed; escape special characters with a backslash", ErrInvalid)
-	}
-	return selection, nil
+	var err error
+	selection.Glob, err = translatePattern(text)
+	return selection, err
 }
 
 // ResolveUnambiguous is Resolve for a caller that must not read more than was named. If text has a wildcard and is also
@@ -150,7 +150,7 @@ func ResolveUnambiguous(text string, keys Keys) ([]Selection, error) {
 	if err != nil {
 		return nil, err
 	} else if !exists {
-		return selections, resolveErr
+		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys))
 	}
 	for _, selection := range selections {
 		for key, err := range keys.ListKeys(selection.Prefix) {

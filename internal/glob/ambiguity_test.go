@@ -1,0 +1,19 @@
+package glob
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestClassThatOmitsAStoredNameIsAmbiguous(t *testing.T) {
+	keys := storedKeys{"a/r1.fq", "a/s1.fq", "b/s[1].fq", "b/t[old].fq"}
+	for _, pattern := range []string{"**/s[1].fq", "*/{r,s}[1].fq", "*/t[old].*"} {
+		_, err := ResolveUnambiguous(pattern, keys)
+		assert.ErrorContains(t, err, "ambiguous", pattern)
+	}
+	for _, pattern := range []string{`**/s\[1\].fq`, "**/s[12].fq", "**/r[1].fq", "**/*[1]*", `**/s{[1],\[1\]}.fq`, "**/s[[:digit:]].fq"} {
+		_, err := ResolveUnambiguous(pattern, keys)
+		assert.NoError(t, err, pattern)
+	}
+}
