@@ -82,6 +82,9 @@ func (t *Ticket) ReserveMemory(ctx context.Context, purpose Purpose, size int64)
 	return nil
 }
 
+// GetReservedBytes returns the size of the request's reservation.
+func (t *Ticket) GetReservedBytes() int64 { return t.reservation.size }
+
 // ReadBody reads from the request's body, with the idle timeout.
 func (t *Ticket) ReadBody(body io.Reader, buffer []byte) (int, error) {
 	start := t.beginClientWait()

@@ -13,6 +13,8 @@ const (
 	maxMemoryBytes = 2 << 30
 	// An account holds at most shareRatio times the memory that stays free: alone 3/4, and so it leaves some to the next.
 	shareRatio = 3
+	// MaxReservationBytes is the share of an account on an idle gateway.
+	MaxReservationBytes = maxMemoryBytes / (shareRatio + 1) * shareRatio
 	// SmallBytes bounds the buffers of a small request. Those have an account of their own, whatever their purpose.
 	SmallBytes = 64 << 10
 	// minReservationBytes covers a connection's own buffers and stack.

@@ -23,6 +23,7 @@ import (
 func TestRejectsBadRequests(t *testing.T) {
 	cluster := nodetest.New(t, nodetest.Options{})
 	const user = `{"name":"alice"}`
+	expandingSpec := `{"inputs":["s3://runs/{1..10000}` + strings.Repeat("x", 1000) + `"],"sidecars":[` + strings.Repeat(`".a",`, 99) + `".b"]}`
 	for _, test := range []struct {
 		method, path, body string
 		// signedBody replaces body in the signature.
@@ -40,6 +41,7 @@ func TestRejectsBadRequests(t *testing.T) {
 		{method: "POST", path: "jobs", body: `{"token":`, expectedStatus: 400, expectedText: "invalid request body"},
 		{method: "POST", path: "jobs", body: `{"spec":{"phases":[` + strings.Repeat("{},", 10_000), expectedStatus: 400, expectedText: "10000 objects and arrays"},
 		{method: "POST", path: "jobs", body: `{"token":"\"` + strings.Repeat("{", 10_001) + `"}`, expectedStatus: 400, expectedText: "the token has"},
+		{method: "POST", path: "jobs", body: `{"spec":` + expandingSpec + `}`, expectedStatus: 400, expectedText: "MiB of memory"},
 		{method: "GET", path: "jobs/x?wait_ms=60001", expectedStatus: 400, expectedText: "wait_ms"},
 		{method: "GET", path: "jobs/x/outputs?offset=-1", expectedStatus: 400, expectedText: "offset"},
 		{method: "GET", path: "jobs/x/results?failed=yes", expectedStatus: 400, expectedText: "failed"},

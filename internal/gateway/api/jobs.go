@@ -7,17 +7,36 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const streamBufferBytes = 64 << 10
 
+// reserveExpansion adds the memory for the keys that spec expands to, to that of its text.
+func (c *call) reserveExpansion(spec *api.JobSpec) error {
+	size := c.ticket.GetReservedBytes() + job.EstimateExpansionMemory(spec)
+	if size > admission.MaxReservationBytes {
+		return rpc.Errorf(rpc.Invalid, "the job's named inputs, their sidecars and the alternatives of its braces need %d MiB of memory, and the limit is %d MiB; "+
+			"select the inputs by prefix or glob, or split the job", size>>20, admission.MaxReservationBytes>>20)
+	}
+	return c.ticket.ReserveMemory(c.Context(), admission.Documents, size)
+}
+
 func (h *handler) submitJob(c *call, request *api.SubmitRequest) (*api.JobReference, error) {
+	if err := c.reserveExpansion(&request.Spec); err != nil {
+		return nil, err
+	}
 	id, err := h.jobs.SubmitJob(c.Context(), c.user, request)
 	c.auditBody(api.JobReference{ID: id})
 	return &api.JobReference{ID: id}, err
 }
 
 func (h *handler) dryRunJob(c *call, spec *api.JobSpec) (*api.DryRun, error) {
+	if err := c.reserveExpansion(spec); err != nil {
+		return nil, err
+	}
 	plan, err := h.jobs.DryRunJob(c.Context(), c.user, spec)
 	if err == nil && plan.Missing == nil {
 		plan.Missing = []string{}
