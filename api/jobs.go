@@ -22,7 +22,7 @@ type Phase struct {
 	ReducerCount int `json:"reducer_count,omitempty"`
 }
 
-// JoinMode says how a single reducer's pieces are concatenated.
+// JoinMode says how a single reducer's pieces, and the outputs of a split input's, are concatenated.
 type JoinMode string
 
 // Join modes.
@@ -66,7 +66,7 @@ type JobSpec struct {
 	Overwrite bool   `json:"overwrite,omitempty"`
 	// Reuse is the ID of a job whose results are taken for unchanged inputs.
 	Reuse string `json:"reuse,omitempty"`
-	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 1.
+	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 4 for FASTQ, and otherwise 1.
 	SplitBytes  int64 `json:"split_bytes,omitempty"`
 	RecordLines int   `json:"record_lines,omitempty"`
 }

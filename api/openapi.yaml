@@ -708,13 +708,13 @@ components:
         sidecars: {type: array, items: {type: string}, description: SUFFIX or OLD=NEW.}
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean}
-        join: {type: string, enum: [text, bytes], default: text, description: "With bytes, unterminated text gains no newline before a single reducer."}
+        join: {type: string, enum: [text, bytes], default: text, description: "With bytes, unterminated text gains no newline before a single reducer, or between the outputs of a split input's pieces."}
         env: {type: array, items: {type: string}, description: NAME=VALUE.}
         publish: {type: string, description: The s3://BUCKET/PREFIX/ that receives the files of $MOBULA_OUTPUT_DIR.}
         overwrite: {type: boolean, description: Published files may replace objects that the job did not write.}
         reuse: {type: string, description: The ID of an ended job whose results are taken for unchanged inputs.}
         split_bytes: {type: integer, description: Run the leading maps over pieces of about this size.}
-        record_lines: {type: integer, default: 1}
+        record_lines: {type: integer, description: "The default is 4 for a FASTQ input, and 1 for any other."}
     Phase:
       type: object
       required: [type, command]

@@ -65,7 +65,9 @@ func printProvenance(table *tabwriter.Writer, origin *api.Provenance) {
 	for _, assignment := range origin.Environment {
 		printRow(table, "env", assignment)
 	}
-	if origin.SplitBytes > 0 {
+	if origin.SplitBytes > 0 && origin.RecordLines == 0 {
+		printRow(table, "split", formatBytes(origin.SplitBytes))
+	} else if origin.SplitBytes > 0 {
 		printRow(table, "split", fmt.Sprintf("%s, records of %d lines", formatBytes(origin.SplitBytes), origin.RecordLines))
 	}
 	if limits := origin.Limits; limits != nil {

@@ -14,13 +14,13 @@ import (
 func testJoin(f *fixture) {
 	large := strings.Repeat("é", blob.MaxSmallSize)
 	pieces := []struct{ content, addition string }{
-		{"1", "\n"}, {"", ""}, {"2\n", ""}, {"\x1f\x8b\x00", ""}, {"caf\xe9", ""}, {"a\r", "\n"},
+		{"1", "\n"}, {"", ""}, {"2\n", ""}, {"\x1f\x8b\x00", ""}, {"caf\xe9", "\n"}, {"\x9c\x03\xf1\x17\xe2", ""}, {"a\r", "\n"},
 		{large, "\n"}, {large + "\n", ""}, {"\x00" + large, ""}, {"last", "\n"},
 	}
 	contents := map[string]string{}
 	var text, exact string
 	for index, piece := range pieces {
-		contents[fmt.Sprint("in/", index)] = piece.content
+		contents[fmt.Sprintf("in/%02d", index)] = piece.content
 		text, exact = text+piece.content+piece.addition, exact+piece.content
 	}
 	f.putObjects(contents)

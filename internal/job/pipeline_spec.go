@@ -94,7 +94,7 @@ func (p *parsedSpec) parseSplit(spec *api.JobSpec) error {
 	case len(spec.Sidecars) > 0:
 		return rpc.Errorf(rpc.Invalid, "split excludes sidecars: an index or a mate file does not match a piece of its input")
 	}
-	p.plan.PieceSize, p.plan.RecordLineCount = spec.SplitBytes, int64(max(1, spec.RecordLines))
+	p.plan.PieceSize, p.plan.RecordLineCount = spec.SplitBytes, int64(spec.RecordLines)
 	return nil
 }
 

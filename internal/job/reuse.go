@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -28,6 +29,9 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 	}
 	for _, rule := range plan.Sidecars {
 		others = append(others, fmt.Sprintf("sidecar %q %q", rule.OldSuffix, rule.NewSuffix))
+	}
+	if plan.PieceSize > 0 {
+		others = append(others, fmt.Sprintf("joins bytes %t", plan.JoinsBytes))
 	}
 	slices.Sort(others)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %d %d %d",
@@ -99,6 +103,9 @@ func (r ReusableOutputs) addRows(plan *jobpb.Plan, rows []*metadatapb.TaskResult
 		result, err := DecodeResult(row)
 		if err != nil {
 			return err
+		}
+		if plan.PieceSize > 0 && result.FormatVersion < format.Version3 {
+			continue // Its pieces' records may have been merged, or its input truncated.
 		}
 		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result}
 		for _, file := range result.Files {

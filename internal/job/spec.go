@@ -118,8 +118,8 @@ func (p *parsedSpec) parseJoin(spec *api.JobSpec) error {
 	case spec.Join == "" || spec.Join == api.JoinText:
 	case !p.plan.JoinsBytes:
 		return rpc.Errorf(rpc.Invalid, "join %.200q is neither text nor bytes", spec.Join)
-	case !slices.ContainsFunc(p.plan.Stages, func(stage *jobpb.Stage) bool { return stage.ReducerCount == 1 }):
-		return rpc.Errorf(rpc.Invalid, "join bytes requires a reduce phase with a single reducer")
+	case spec.SplitBytes == 0 && !slices.ContainsFunc(p.plan.Stages, func(stage *jobpb.Stage) bool { return stage.ReducerCount == 1 }):
+		return rpc.Errorf(rpc.Invalid, "join bytes requires split, or a reduce phase with a single reducer")
 	}
 	return nil
 }

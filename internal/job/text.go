@@ -4,25 +4,35 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/mobula-store/mobula/internal/object"
 )
 
-// TextDetector reports whether the bytes written to it are text: valid UTF-8 with no control character but tab, CR and LF.
+// TextDetector reports whether the bytes written to it are text, in UTF-8 or any 8-bit encoding. Text has no NUL byte, which every
+// compressed file has. Its rare control bytes are less than a quarter of it, and it has none unless it is valid UTF-8.
 type TextDetector struct {
-	isBinary bool
+	hasNUL, isInvalidUTF8  bool
+	size, rareControlCount int64
 	// partialRune holds the start of a character that the next write continues.
 	partialRune []byte
 }
 
+// isRareControl excludes the control bytes of terminals, and those that separate fields and records.
+func isRareControl(value byte) bool {
+	return 0x02 <= value && value <= 0x06 || 0x10 <= value && value <= 0x19
+}
+
 func (d *TextDetector) Write(data []byte) (int, error) {
+	if d.hasNUL = d.hasNUL || bytes.IndexByte(data, 0) >= 0; d.hasNUL {
+		return len(data), nil
+	}
+	d.size += int64(len(data))
 	remainder := data
-	for len(d.partialRune) > 0 && len(remainder) > 0 && !d.isBinary {
+	for len(d.partialRune) > 0 && len(remainder) > 0 {
 		d.partialRune, remainder = d.scanRunes(append(d.partialRune, remainder[0])), remainder[1:]
 	}
-	if len(remainder) > 0 && !d.isBinary {
+	if len(remainder) > 0 {
 		d.partialRune = bytes.Clone(d.scanRunes(remainder))
 	}
 	return len(data), nil
@@ -31,25 +41,25 @@ func (d *TextDetector) Write(data []byte) (int, error) {
 // scanRunes checks the complete characters of data, and returns an incomplete last one.
 func (d *TextDetector) scanRunes(data []byte) []byte {
 	for index := 0; index < len(data); {
-		if first := data[index]; first >= ' ' && first <= '~' || first == '\n' || first == '\t' || first == '\r' {
-			index++
+		if first := data[index]; first < utf8.RuneSelf {
+			if index++; isRareControl(first) {
+				d.rareControlCount++
+			}
 			continue
 		}
 		if !utf8.FullRune(data[index:]) {
 			return data[index:]
 		}
-		character, size := utf8.DecodeRune(data[index:])
-		if size == 1 || unicode.IsControl(character) {
-			d.isBinary = true
-			return nil
-		}
-		index += size
+		_, size := utf8.DecodeRune(data[index:])
+		index, d.isInvalidUTF8 = index+size, d.isInvalidUTF8 || size == 1
 	}
 	return nil
 }
 
 // IsText reports whether everything written so far is text.
-func (d *TextDetector) IsText() bool { return !d.isBinary && len(d.partialRune) == 0 }
+func (d *TextDetector) IsText() bool {
+	return !d.hasNUL && (d.rareControlCount == 0 || !d.isInvalidUTF8 && len(d.partialRune) == 0 && 4*d.rareControlCount < d.size)
+}
 
 // terminateText writes the non-empty extent, whose bytes are data unless that is nil, and then a newline if it is text
 // without a last one. It looks at the last byte first, so that a terminated extent is never scanned.

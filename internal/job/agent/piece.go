@@ -108,7 +108,10 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 		}
 	}
 	defer input.remove()
-	if err = errors.Join(err, input.finish(0o444)); err != nil {
+	if err = errors.Join(err, input.finish(0o444)); err == nil && request.IsFastq {
+		err = readFile(input.getFile(""), split.CheckFASTQPiece)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	output = a.newSpool()

@@ -37,6 +37,8 @@ type attempt struct {
 	isRemote bool
 	// isOverflow marks a remote attempt whose input's holders are usable but saturated.
 	isOverflow bool
+	// maxPieceCount, unless zero, bounds the pieces of a split input that run at once.
+	maxPieceCount int
 
 	// id is the attempt's ID in the current session. detachedKey is set once an earlier session has left it running.
 	id          uint64
@@ -218,7 +220,7 @@ func (a *Agent) getSession(request *jobpb.ExchangeRequest) (*jobState, error) {
 func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, reply func(*jobpb.ExchangeResponse, error)) {
 	attempts := make([]*attempt, len(request.Assignments))
 	for index, assignment := range request.Assignments {
-		attempts[index] = &attempt{id: assignment.Attempt, isRemote: assignment.Remote, isOverflow: assignment.Overflow}
+		attempts[index] = &attempt{id: assignment.Attempt, isRemote: assignment.Remote, isOverflow: assignment.Overflow, maxPieceCount: int(assignment.MaxPieceCount)}
 		if err := attempts[index].task.UnmarshalVTUnsafe(assignment.Task); err != nil {
 			reply(nil, rpc.Errorf(rpc.Invalid, "decode task: %w", err))
 			return

@@ -57,6 +57,12 @@ type splitRun struct {
 	ownSlot, remoteSlots chan struct{}
 	// slotCount is that of both holders. It bounds the pieces that have been started and are not done.
 	slotCount int
+
+	// recordLineCount is the plan's, or the one that suits the input. isFASTQ is set only in the second case.
+	recordLineCount int64
+	isFASTQ         bool
+	// lacksNewline is set while the output ends in a piece of text without its last newline.
+	lacksNewline bool
 }
 
 // pieceSlot is where a piece runs. The zero value is no slot.
@@ -86,7 +92,13 @@ func (e *execution) runSplit(output io.Writer) (*jobpb.Failure, error) {
 }
 
 func (e *execution) splitFile(input sandbox.File, output io.Writer) (*jobpb.Failure, error) {
-	err := readFile(input, func(content *io.SectionReader) error { return e.newSplitRun(content).runPieces(output) })
+	err := readFile(input, func(content *io.SectionReader) error {
+		s := e.newSplitRun(content)
+		if err := s.inspectInput(); err != nil {
+			return err
+		}
+		return s.runPieces(output)
+	})
 	if failed, ok := errors.AsType[pieceFailure](err); ok {
 		return failed.failure, nil
 	}
@@ -114,7 +126,23 @@ func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
 	if self := member.GetMap().GetNode(e.agent.self.ID); self != nil {
 		s.slotCount += job.CountSlots(self, e.plan.Limits)
 	}
+	if limit := e.attempt.maxPieceCount; limit > 0 {
+		s.slotCount = min(s.slotCount, limit)
+	}
 	return s
+}
+
+// inspectInput sets the size of a record. It refuses a gzip file that was truncated to nothing, which only its name shows.
+func (s *splitRun) inspectInput() (err error) {
+	if key := s.attempt.task.Input.Key; s.file.Size() == 0 && getPieceName(key) != job.GetFileName(key) {
+		return fmt.Errorf("%w: %s is empty, so it is truncated gzip", split.ErrMalformed, job.GetFileName(key))
+	}
+	if s.recordLineCount = max(1, s.plan.RecordLineCount); s.plan.RecordLineCount == 0 {
+		if s.isFASTQ, err = split.IsFASTQ(s.file); s.isFASTQ {
+			s.recordLineCount = split.FASTQLineCount
+		}
+	}
+	return err
 }
 
 // runPieces starts each piece as soon as there is a slot, and collects the finished ones in order.
@@ -194,7 +222,7 @@ func (s *splitRun) listPieces(ctx context.Context, emit func(*pieceRun) error) e
 	}
 	for hasMore := cutter != nil; hasMore && err == nil; {
 		input := s.agent.newSpool()
-		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}, s.plan.RecordLineCount); err == nil {
+		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}, s.recordLineCount); err == nil {
 			err = emit(&pieceRun{input: input})
 		} else {
 			input.remove()
@@ -234,11 +262,11 @@ func (s *splitRun) completeRun(ctx context.Context, run, previous *pieceRun, slo
 	newRequest := func(piece split.Piece) *jobpb.PieceRequest {
 		return &jobpb.PieceRequest{
 			JobId: s.plan.Id, Input: s.attempt.task.Input, Id: id, IsFirst: previous == nil, Offset: piece.Offset, End: piece.End,
-			Size: piece.Size, IsCompressed: piece.IsCompressed, HeadLineCount: piece.HeadLineCount, TailLineCount: piece.TailLineCount,
+			Size: piece.Size, IsCompressed: piece.IsCompressed, HeadLineCount: piece.HeadLineCount, TailLineCount: piece.TailLineCount, IsFastq: s.isFASTQ,
 		}
 	}
 	var startLineCount int64
-	if s.plan.RecordLineCount > 1 && run.input == nil {
+	if s.recordLineCount > 1 && run.input == nil {
 		request := newRequest(split.Piece{Chunk: run.chunk})
 		request.CountsLines = true
 		response, err := s.serveRequest(ctx, run, request, &slot)
@@ -258,7 +286,7 @@ func (s *splitRun) completeRun(ctx context.Context, run, previous *pieceRun, slo
 		run.endLineCount = startLineCount + response.LineCount
 		close(run.counted)
 	}
-	response, err := s.serveRequest(ctx, run, newRequest(split.Align(run.chunk, startLineCount, run.endLineCount, s.plan.RecordLineCount)), &slot)
+	response, err := s.serveRequest(ctx, run, newRequest(split.Align(run.chunk, startLineCount, run.endLineCount, s.recordLineCount)), &slot)
 	if err == nil {
 		run.result = response.Result
 		close(run.done)
@@ -316,7 +344,31 @@ func (s *splitRun) collectPiece(run *pieceRun, number int, output io.Writer) err
 	s.stderr.WriteString(result.GetStderr())
 	s.stderr.Next(max(0, s.stderr.Len()-job.MaxStderrSize))
 	s.stagedFiles = append(s.stagedFiles, result.GetFiles()...)
-	return copyFile(run.output.getFile(""), output)
+	return readFile(run.output.getFile(""), func(content *io.SectionReader) error { return s.appendOutput(content, output) })
+}
+
+// appendOutput writes a piece's output, after the newline that the text before it lacks.
+func (s *splitRun) appendOutput(content *io.SectionReader, output io.Writer) error {
+	if content.Size() == 0 {
+		return nil
+	}
+	if s.lacksNewline {
+		if _, err := io.WriteString(output, "\n"); err != nil {
+			return err
+		}
+	}
+	var lastByte [1]byte
+	if _, err := content.ReadAt(lastByte[:], content.Size()-1); err != nil {
+		return err
+	}
+	var detector job.TextDetector
+	mayNeedNewline := lastByte[0] != '\n' && !s.plan.JoinsBytes
+	if mayNeedNewline {
+		output = io.MultiWriter(output, &detector)
+	}
+	_, err := io.Copy(output, content)
+	s.lacksNewline = mayNeedNewline && detector.IsText()
+	return err
 }
 
 // contextWriter fails once its context has ended.

@@ -484,7 +484,7 @@ type Plan struct {
 	SnapshotIndexes []uint64 `protobuf:"varint,14,rep,packed,name=snapshot_indexes,json=snapshotIndexes,proto3" json:"snapshot_indexes,omitempty"`
 	// Cover every key that the job reads.
 	ReadScopes []*ReadScope `protobuf:"bytes,30,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`
-	// A single reducer reads its pieces exactly, and unterminated text gains no newline.
+	// A single reducer's pieces, and the outputs of a split input's, are joined exactly: unterminated text gains no newline.
 	JoinsBytes bool `protobuf:"varint,15,opt,name=joins_bytes,json=joinsBytes,proto3" json:"joins_bytes,omitempty"`
 	// NAME=VALUE, sorted.
 	Environment []string `protobuf:"bytes,40,rep,name=environment,proto3" json:"environment,omitempty"`
@@ -499,7 +499,8 @@ type Plan struct {
 	// Equal in two plans whose leading maps make the same of one input.
 	MapDigest []byte `protobuf:"bytes,47,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
 	// Zero unless inputs are split.
-	PieceSize       int64 `protobuf:"varint,48,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
+	PieceSize int64 `protobuf:"varint,48,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
+	// Zero selects 4 for a FASTQ input, and 1 for any other.
 	RecordLineCount int64 `protobuf:"varint,49,opt,name=record_line_count,json=recordLineCount,proto3" json:"record_line_count,omitempty"`
 	// The first inputs as they were submitted, for display, and the number of the others.
 	ShownInputs       []string `protobuf:"bytes,60,rep,name=shown_inputs,json=shownInputs,proto3" json:"shown_inputs,omitempty"`
@@ -1800,7 +1801,9 @@ type Assignment struct {
 	// The node has no usable copy of the input.
 	Remote bool `protobuf:"varint,3,opt,name=remote,proto3" json:"remote,omitempty"`
 	// The input's holders are saturated. The node makes a temporary copy, or declines if other jobs occupy it.
-	Overflow      bool `protobuf:"varint,4,opt,name=overflow,proto3" json:"overflow,omitempty"`
+	Overflow bool `protobuf:"varint,4,opt,name=overflow,proto3" json:"overflow,omitempty"`
+	// Unless zero, it bounds the pieces of a split input that run at once.
+	MaxPieceCount uint32 `protobuf:"varint,5,opt,name=max_piece_count,json=maxPieceCount,proto3" json:"max_piece_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1864,13 @@ func (x *Assignment) GetOverflow() bool {
 		return x.Overflow
 	}
 	return false
+}
+
+func (x *Assignment) GetMaxPieceCount() uint32 {
+	if x != nil {
+		return x.MaxPieceCount
+	}
+	return 0
 }
 
 // ExchangeRequest belongs to a session of one job between its scheduler and one agent.
@@ -2865,9 +2875,11 @@ type PieceRequest struct {
 	TailLineCount int64                    `protobuf:"varint,7,opt,name=tail_line_count,json=tailLineCount,proto3" json:"tail_line_count,omitempty"`
 	IsFirst       bool                     `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	// Count the chunk's newlines, and run nothing. A compressed chunk is kept for the next request with this id.
-	CountsLines   bool   `protobuf:"varint,9,opt,name=counts_lines,json=countsLines,proto3" json:"counts_lines,omitempty"`
-	Id            uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
-	End           int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
+	CountsLines bool   `protobuf:"varint,9,opt,name=counts_lines,json=countsLines,proto3" json:"counts_lines,omitempty"`
+	Id          uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
+	End         int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
+	// The piece must start with a FASTQ record.
+	IsFastq       bool `protobuf:"varint,12,opt,name=is_fastq,json=isFastq,proto3" json:"is_fastq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2977,6 +2989,13 @@ func (x *PieceRequest) GetEnd() int64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *PieceRequest) GetIsFastq() bool {
+	if x != nil {
+		return x.IsFastq
+	}
+	return false
 }
 
 type PieceResponse struct {
@@ -3228,13 +3247,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0eupstream_count\x18\x06 \x01(\x03R\rupstreamCount\x12-\n" +
 	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\x12\x14\n" +
 	"\x05shard\x18\x14 \x01(\rR\x05shard\x12\x18\n" +
-	"\aordinal\x18\x15 \x01(\x04R\aordinal\"n\n" +
+	"\aordinal\x18\x15 \x01(\x04R\aordinal\"\x96\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
-	"\boverflow\x18\x04 \x01(\bR\boverflow\"\xc7\x02\n" +
+	"\boverflow\x18\x04 \x01(\bR\boverflow\x12&\n" +
+	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\xc7\x02\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3314,7 +3334,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\aR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xdb\x02\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xf6\x02\n" +
 	"\fPieceRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x12\x16\n" +
@@ -3327,7 +3347,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\fcounts_lines\x18\t \x01(\bR\vcountsLines\x12\x0e\n" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\v \x01(\x03R\x03end\"\xaf\x01\n" +
+	"\x03end\x18\v \x01(\x03R\x03end\x12\x19\n" +
+	"\bis_fastq\x18\f \x01(\bR\aisFastq\"\xaf\x01\n" +
 	"\rPieceResponse\x12\x1d\n" +
 	"\n" +
 	"line_count\x18\x01 \x01(\x03R\tlineCount\x12*\n" +

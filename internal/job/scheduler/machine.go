@@ -155,7 +155,7 @@ func (m *machine) startTask(t *task) {
 func (m *machine) recordWaiting(reason string) { m.waiting, m.waitingSince = reason, m.now }
 
 func (m *machine) removeAttempt(a *attempt) {
-	m.budget.count--
+	m.budget.count -= 1 + int(a.extraPieceCount)
 	if a.node.attempts.remove(a.id); len(a.node.attempts) == 0 {
 		a.node.idleSince = m.now
 	}

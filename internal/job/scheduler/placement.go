@@ -162,9 +162,10 @@ func (m *machine) placeQueueElsewhere(n *node) {
 }
 
 func (m *machine) assignTask(t *task, n *node) *attempt {
-	m.budget.count++
+	pieceCount := m.getPieceLimit(n)
+	m.budget.count += max(1, pieceCount)
 	m.lastAttemptID++
-	a := &attempt{id: m.lastAttemptID, task: t, node: n, since: m.now}
+	a := &attempt{id: m.lastAttemptID, task: t, node: n, since: m.now, extraPieceCount: uint16(max(0, pieceCount-1))}
 	if t.attempts == nil {
 		t.attempts = t.firstAttempt[:0]
 	}
@@ -178,7 +179,9 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 	}
 	n.attempts, t.attempts, t.state = append(n.attempts, attemptEntry{a.id, m.now, a}), append(t.attempts, a), taskAssigned
 	m.markDirty(n)
-	n.request.Assignments = append(n.request.Assignments, &jobpb.Assignment{Attempt: a.id, Task: t.payload, Remote: !slices.Contains(t.holders, n.id)})
+	n.request.Assignments = append(n.request.Assignments, &jobpb.Assignment{
+		Attempt: a.id, Task: t.payload, Remote: !slices.Contains(t.holders, n.id), MaxPieceCount: uint32(pieceCount),
+	})
 	return a
 }
 

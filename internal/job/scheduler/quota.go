@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -18,11 +19,23 @@ type attemptBudget struct {
 	limit, count int
 	// isBacklogged is set while too many results wait for their commit.
 	isBacklogged bool
+	// countsPieces is set in a stage whose inputs are split. An attempt then counts as the pieces that it may run at once.
+	countsPieces bool
 }
 
 func (b *attemptBudget) hasRoom() bool { return !b.isLimited || b.count < b.limit }
 
 func (b *attemptBudget) admitsAttempt() bool { return !b.isBacklogged && b.hasRoom() }
+
+// getPieceLimit returns how many pieces a new attempt on n may run at once, or 0 for no limit: its task's
+// share of the budget, as far as that is free and two holders like n could use it.
+func (m *machine) getPieceLimit(n *node) int {
+	if !m.budget.isLimited || !m.budget.countsPieces {
+		return 0
+	}
+	share := m.budget.limit / max(1, m.unfinishedCount-m.uncommittedCount)
+	return max(1, min(share, m.budget.limit-m.budget.count, 2*n.slotCount, math.MaxUint16))
+}
 
 // spendBudget gives a limited job's free attempts to the least loaded holders, one at a time.
 // Refilling only the node that reported last would queue the whole budget there.

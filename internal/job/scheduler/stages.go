@@ -196,7 +196,7 @@ func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 		if stage == 1 {
 			r.inputCounts = r.machine.counts
 		}
-		r.stage = stage
+		r.stage, r.machine.budget.countsPieces = stage, stage == 0 && r.initial.Plan.PieceSize > 0
 		r.machine.beginStage(counts)
 	})
 	return finished, nil

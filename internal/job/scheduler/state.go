@@ -51,6 +51,8 @@ type attempt struct {
 	isSpeculative bool
 	// isOverflow marks an attempt on a temporary copy.
 	isOverflow bool
+	// extraPieceCount is the attempt's charge to the budget beyond one, for the pieces that it may run in other slots.
+	extraPieceCount uint16
 }
 
 // nodeInfo describes a node that may run the job's tasks.

@@ -34,7 +34,8 @@ const (
 var (
 	gzipMagic = []byte{0x1f, 0x8b}
 	// ErrMalformed means that the file's bytes cannot be split, whoever reads them.
-	ErrMalformed = errors.New("the input cannot be split")
+	ErrMalformed   = errors.New("the input cannot be split")
+	errNoEOFMarker = fmt.Errorf("%w: it is truncated BGZF, which lacks the EOF marker", ErrMalformed)
 )
 
 // Chunk is a range of a file.
@@ -56,34 +57,73 @@ func openStream(file *io.SectionReader, offset, end int64, isCompressed bool) (*
 	if !isCompressed || offset == end {
 		return source, nil
 	}
-	return bufio.NewReaderSize(&gzipReader{source: source}, bufferSize), nil
+	return bufio.NewReaderSize(&gzipReader{source: source, endsFile: end == file.Size()}, bufferSize), nil
 }
 
-// gzipReader decodes BGZF blocks whole, which is faster. From the first member that is no intact block it streams, which names the error.
+// gzipReader decodes BGZF blocks whole, which is faster. It streams each member that is no intact block, which names the error.
 type gzipReader struct {
-	source  *bufio.Reader
-	decoder gunzip.Decoder
-	decoded []byte
-	members *gzip.Reader
+	source *bufio.Reader
+	// endsFile is set if source ends where the file does.
+	endsFile bool
+	decoder  gunzip.Decoder
+	decoded  []byte
+	member   gzip.Reader
+	// These describe the current member.
+	isStreamed, isBlock, hasData bool
+	err                          error
 }
 
-func (r *gzipReader) Read(data []byte) (count int, err error) {
-	for len(r.decoded) == 0 && r.members == nil {
-		if !r.decodeBlock() {
-			members, err := gzip.NewReader(r.source)
-			if err != nil {
-				return 0, classifyError(err)
-			}
-			r.members = members
+func (r *gzipReader) Read(data []byte) (count int, _ error) {
+	for count == 0 && r.err == nil && len(data) > 0 {
+		switch {
+		case len(r.decoded) > 0:
+			count = copy(data, r.decoded)
+			r.decoded = r.decoded[count:]
+		case r.isStreamed:
+			count, r.err = r.member.Read(data)
+			r.isStreamed, r.err = r.err == nil, ignoreEOF(r.err)
+		default:
+			r.err = r.startMember()
 		}
 	}
-	if r.members != nil {
-		count, err = r.members.Read(data)
-		return count, classifyError(err)
+	r.hasData = r.hasData || count > 0
+	return count, classifyError(r.err)
+}
+
+// startMember returns io.EOF only at the end of an intact file, which like zcat it lets end in zeros.
+func (r *gzipReader) startMember() error {
+	header, err := r.source.Peek(bgzfHeaderSize)
+	if ignoreEOF(err) != nil {
+		return err
 	}
-	count = copy(data, r.decoded)
-	r.decoded = r.decoded[count:]
-	return count, nil
+	if len(header) == 0 || header[0] == 0 {
+		if r.endsFile && r.isBlock && r.hasData {
+			return errNoEOFMarker
+		}
+		return r.skipPadding()
+	}
+	if r.isBlock, r.hasData = parseBlockSize(header) > 0, false; r.decodeBlock() {
+		return nil
+	}
+	// The library reports a header that ends inside its file name or comment as io.EOF.
+	if err = r.member.Reset(r.source); errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	r.member.Multistream(false)
+	r.isStreamed = true
+	return err
+}
+
+func (r *gzipReader) skipPadding() error {
+	for {
+		value, err := r.source.ReadByte()
+		if err != nil {
+			return err
+		}
+		if value != 0 {
+			return gzip.ErrHeader
+		}
+	}
 }
 
 func (r *gzipReader) decodeBlock() (isDecoded bool) {
@@ -117,14 +157,21 @@ func classifyError(err error) error {
 	return err
 }
 
+// openContent returns the uncompressed bytes of the whole file. A file that ends inside gzip's magic number is gzip.
+func openContent(file *io.SectionReader) (stream *bufio.Reader, isCompressed bool, err error) {
+	magic := make([]byte, len(gzipMagic))
+	count, err := file.ReadAt(magic, 0)
+	if ignoreEOF(err) != nil {
+		return nil, false, err
+	}
+	isCompressed = count > 0 && bytes.HasPrefix(gzipMagic, magic[:count])
+	stream, err = openStream(file, 0, file.Size(), isCompressed)
+	return stream, isCompressed, err
+}
+
 // Divide returns the file's chunks of about chunkSize bytes, of which there is at least one. For plain gzip it returns a Cutter instead.
 func Divide(file *io.SectionReader, chunkSize int64) ([]Chunk, *Cutter, error) {
-	magic := make([]byte, len(gzipMagic))
-	if _, err := file.ReadAt(magic, 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, nil, err
-	}
-	isCompressed := bytes.Equal(magic, gzipMagic)
-	stream, err := openStream(file, 0, file.Size(), isCompressed)
+	stream, isCompressed, err := openContent(file)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -142,24 +189,24 @@ func Divide(file *io.SectionReader, chunkSize int64) ([]Chunk, *Cutter, error) {
 		}
 		return chunks, nil, nil
 	}
-	if chunks := divideBlocks(file, chunkSize); chunks != nil {
-		return chunks, nil, nil
+	if chunks, err := divideBlocks(file, chunkSize); chunks != nil || err != nil {
+		return chunks, nil, err
 	}
 	return nil, &Cutter{stream: stream, pieceSize: chunkSize}, nil
 }
 
 // divideBlocks returns nil unless the whole file is BGZF blocks. It reads only their headers and trailers, which decompression checks later.
-func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk) {
+func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk, err error) {
 	var buffer [4 + bgzfHeaderSize]byte
 	dataSize, header := buffer[:4], buffer[4:]
 	count, _ := file.ReadAt(header, 0)
 	for offset := int64(0); offset < file.Size(); {
 		blockSize := int64(parseBlockSize(header[:count]))
 		if blockSize < bgzfHeaderSize+gzipTrailerSize {
-			return nil
+			return nil, nil
 		}
 		if count, _ = file.ReadAt(buffer[:], offset+blockSize-4); count < len(dataSize) {
-			return nil
+			return nil, nil
 		}
 		size := int64(binary.LittleEndian.Uint32(dataSize))
 		if len(chunks) == 0 || chunks[len(chunks)-1].Size >= chunkSize && size > 0 {
@@ -169,7 +216,10 @@ func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk) {
 		offset, count = offset+blockSize, count-len(dataSize)
 		chunks[len(chunks)-1].End = offset
 	}
-	return chunks
+	if binary.LittleEndian.Uint32(dataSize) > 0 {
+		return nil, errNoEOFMarker
+	}
+	return chunks, nil
 }
 
 // copyBytes copies up to size bytes. It returns how many it has copied, and how many of them are newlines.

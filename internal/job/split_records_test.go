@@ -1,0 +1,93 @@
+package job_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+const sumNumbers = `awk '{n += $1} END {print n + 0}'`
+
+func TestJoinsNeverMergeRecords(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": strings.Repeat("1234567\n", 1000)})
+	count := mapPhase(`printf %d "$(wc -l)"`)
+	for _, reducerCount := range []int{1, 3} {
+		spec := f.newSpec(count, reducePhase(sumNumbers, reducerCount), reducePhase(sumNumbers, 1))
+		spec.SplitBytes = 3 << 10
+		require.Equal(t, "1000\n", f.runJob(spec), "%d reducers", reducerCount)
+	}
+	spec := f.newSpec(count)
+	spec.SplitBytes = 3 << 10
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	require.Equal(t, "385\n384\n231", f.readOutputs(status.ID))
+	spec.Join, spec.Reuse = api.JoinBytes, status.ID
+	require.Equal(t, "385384231", f.runJob(spec))
+	spec.Join, spec.Phases = "", []api.Phase{mapPhase("gzip"), reducePhase("zcat | wc -l", 1)}
+	require.Equal(t, "1000\n", f.runJob(spec))
+
+	contents := map[string]string{}
+	for index, mark := range []string{"\xb5", "\x1b[31m", "\f", "\x01", "\x02", "\x85\x1c", "é\x14"} {
+		contents[fmt.Sprint("text/", index)] = "1 sample" + mark
+	}
+	f.putObjects(contents)
+	for _, reducerCount := range []int{1, 2} {
+		spec := f.newSpec(reducePhase(sumNumbers, reducerCount), reducePhase(sumNumbers, 1))
+		spec.Inputs = []string{f.getURL("text/")}
+		require.Equal(t, fmt.Sprintln(len(contents)), f.runJob(spec), "%d reducers", reducerCount)
+	}
+}
+
+func TestSplitNeverCutsFASTQByDefault(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	records, bases := generateRecords(500), strings.Repeat("A", 300<<10)
+	wrapped := strings.Repeat("@read\nACGTACGT\nACGT\n+\nIIIIIIII\nIII@\n", 500)
+	f.putObjects(map[string]string{
+		"in/a": records, "in/b.gz": compressText(records), "in/long": "@" + bases + "\n" + bases + "\n+\n" + bases + "\n" + records + "\n",
+		"in/sam":      "@HD\tVN:1.6\n@SQ\tSN:1\n" + strings.Repeat("read\t0\n", 2000),
+		"bad/wrapped": wrapped, "bad/later": records + wrapped, "bad/blank": records + "\n" + records, "bad/first": "\n" + records, "bad/empty.gz": "",
+	})
+	spec := f.newSpec(mapPhase(`awk 'NR % 4 == 3 && $0 == "+" {n++} END {print n + 0}'`), reducePhase(sumNumbers, 1))
+	spec.SplitBytes = 5000
+	require.Equal(t, "1501\n", f.runJob(spec))
+
+	spec.Inputs = []string{f.getURL("bad/")}
+	status, results := f.runToEnd(spec, api.JobFailed)
+	require.Zero(t, status.SucceededCount)
+	for _, result := range results[:status.InputCount] {
+		require.Regexp(t, "--record-lines|empty.gz is empty", result.Error.Message, result.Input)
+	}
+	spec.Inputs, spec.RecordLines = []string{f.getURL("bad/wrapped")}, 6
+	f.runJob(spec)
+}
+
+func TestKnownBugSplitGivesTheHeaderToOnePiece(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": "header\n" + strings.Repeat("1234567\n", 1000)})
+	spec := f.newSpec(mapPhase("tail -n +2 | wc -l"), reducePhase(sumNumbers, 1))
+	spec.SplitBytes = 3 << 10
+	var violation error
+	if output := f.runJob(spec); output != "1000\n" {
+		violation = fmt.Errorf("a map that skips the header counted %q rows, expected 1000", output)
+	}
+	testenv.ExpectBug(t, "K17", violation)
+}
+
+func TestKnownBugBinaryThatLooksLikeTextGainsANewline(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": "\xdb\x0f\x49\x40"})
+	var violation error
+	if output := f.runJob(f.newSpec(reducePhase("wc -c", 1))); output != "4\n" {
+		violation = fmt.Errorf("the reducer read %q bytes of one float32, expected 4", output)
+	}
+	testenv.ExpectBug(t, "K12", violation)
+}
