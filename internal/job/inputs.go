@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -52,23 +53,61 @@ func ScanInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range plan.SnapshotIndexes {
 		group.Go(func() error {
-			numbering := NewTaskNumbering(records, plan, shard, len(plan.SnapshotIndexes))
-			var tasks []*jobpb.Task
-			return records.ScanSnapshot(ctx, getSnapshot(plan), uint32(shard), func(page []*metadatapb.PinnedObject) (err error) {
-				if tasks, err = buildTasks(ctx, records, plan, page, tasks); err != nil {
-					return err
-				}
-				// A dry run and a shell have no output bucket, and commit nothing.
-				if plan.OutputBucket != nil {
-					for _, task := range tasks {
-						numbering.NumberTask(task)
-					}
-				}
-				return visit(tasks)
-			})
+			_, err := NewInputScan(records, plan, shard).ScanPages(ctx, func(tasks []*jobpb.Task) (bool, error) { return true, visit(tasks) })
+			return err
 		})
 	}
 	return group.Wait()
+}
+
+// InputScan is one shard's part of ScanInputs. It holds no page between calls of ScanPages.
+type InputScan struct {
+	records   *metadata.Client
+	plan      *jobpb.Plan
+	shard     uint32
+	numbering *TaskNumbering
+	cursor    []byte
+}
+
+// NewInputScan returns a scan that starts at the shard's first input.
+func NewInputScan(records *metadata.Client, plan *jobpb.Plan, shard int) *InputScan {
+	return &InputScan{records: records, plan: plan, shard: uint32(shard), numbering: NewTaskNumbering(records, plan, shard, len(plan.SnapshotIndexes))}
+}
+
+var errScanPaused = errors.New("the scan of the inputs is paused")
+
+// ScanPages visits the next pages, until visit returns false or the shard has no more.
+func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bool, error)) (hasMore bool, err error) {
+	var tasks []*jobpb.Task
+	err = s.records.ScanSnapshotFrom(ctx, getSnapshot(s.plan), s.shard, s.cursor, func(page []*metadatapb.PinnedObject, nextCursor []byte) (err error) {
+		if tasks, err = buildTasks(ctx, s.records, s.plan, page, tasks); err != nil {
+			return err
+		}
+		// A dry run and a shell have no output bucket, and commit nothing.
+		if s.plan.OutputBucket != nil {
+			for _, task := range tasks {
+				s.numbering.NumberTask(task)
+			}
+		}
+		if continues, err := visit(tasks); err != nil || continues || len(nextCursor) == 0 {
+			return err
+		}
+		s.cursor = slices.Clone(nextCursor)
+		return errScanPaused
+	})
+	if errors.Is(err, errScanPaused) {
+		return true, nil
+	}
+	return false, err
+}
+
+// CountInputs returns the number of the tasks of stage 0 whose inputs are in shard.
+func CountInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, shard int) (count int64, err error) {
+	err = records.ScanSnapshot(ctx, getSnapshot(plan), uint32(shard), func(page []*metadatapb.PinnedObject) error {
+		count += int64(len(page))
+		return nil
+	})
+	return count, err
 }
 
 // buildTasks returns one task for each input. It reuses tasks, which may be nil.

@@ -77,6 +77,15 @@ func (s *Service) authorizeReuse(ctx context.Context, user *clusterpb.User, id s
 // ReusableOutputs holds the results that a job may take over, by row key, each as an encoded jobpb.ReusedOutput.
 type ReusableOutputs map[string][]byte
 
+// EstimateSize returns the bytes of memory that r occupies.
+func (r ReusableOutputs) EstimateSize() (size int64) {
+	const entrySize = 80
+	for rowKey, encoded := range r {
+		size += int64(entrySize + len(rowKey) + len(encoded))
+	}
+	return size
+}
+
 // ListReusableOutputs returns the results with an intact stdout of the jobs that record reuses and retries. Nodes check their files.
 func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *jobpb.Record) (ReusableOutputs, error) {
 	reusable := ReusableOutputs{}

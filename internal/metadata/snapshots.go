@@ -193,15 +193,24 @@ func (c *Client) checkSnapshot(snapshot *Snapshot) error {
 // ScanSnapshot streams one shard's pinned objects and absent named keys, each once, in (bucket ID, key) order.
 // The objects are as StripForTask leaves them, and valid only during the call of visit. It needs no quorum.
 func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, visit func(page []*metadatapb.PinnedObject) error) error {
+	return c.ScanSnapshotFrom(ctx, snapshot, shard, nil, func(page []*metadatapb.PinnedObject, _ []byte) error { return visit(page) })
+}
+
+// ScanSnapshotFrom is ScanSnapshot from cursor on. visit also gets the cursor of the next page, which is empty after the last.
+func (c *Client) ScanSnapshotFrom(ctx context.Context, snapshot *Snapshot, shard uint32, cursor []byte, visit func(page []*metadatapb.PinnedObject, nextCursor []byte) error) error {
 	if err := c.checkSnapshot(snapshot); err != nil {
 		return err
 	}
 	var decoders []metadatapb.InputDecoder
 	var inputs []*metadatapb.PinnedObject
 	return scanShard(ctx, c, shard, &metadatapb.Query{
-		MinimumIndex: snapshot.Indexes[shard], Limit: snapshotPageRowCount,
+		MinimumIndex: snapshot.Indexes[shard], Limit: snapshotPageRowCount, Cursor: cursor,
 		Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
-	}, (*metadatapb.Answer).GetEncodedPinned, func(page [][]byte) (err error) {
+	}, func(answer *metadatapb.Answer) []*metadatapb.Answer { return []*metadatapb.Answer{answer} }, func(answers []*metadatapb.Answer) (err error) {
+		page := answers[0].EncodedPinned
+		if len(page) == 0 {
+			return nil
+		}
 		if len(page) > len(decoders) {
 			decoders, inputs = make([]metadatapb.InputDecoder, len(page)), make([]*metadatapb.PinnedObject, len(page))
 		}
@@ -210,7 +219,7 @@ func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uin
 				return rpc.Errorf(rpc.Corrupt, "decode an input of shard %d: %w", shard, err)
 			}
 		}
-		return visit(inputs[:len(page)])
+		return visit(inputs[:len(page)], answers[0].Cursor)
 	})
 }
 

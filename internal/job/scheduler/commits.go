@@ -126,6 +126,7 @@ func (m *machine) handleBatch(batch *commitBatch) {
 			c.keeper.settledAttempts = append(c.keeper.settledAttempts, c.outcome.Attempt)
 		}
 		if c.status == commitDone {
+			m.unfinishedSize -= c.task.estimateSize()
 			*c.task = task{state: taskFinished}
 			m.unfinishedCount--
 			m.counts.add(c.outcome)

@@ -16,20 +16,26 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 )
 
-// startClaimedRunner returns the runner of a job without tasks or results.
-func startClaimedRunner(t *testing.T, inputCount int64) (*runner, *clustertest.Cluster) {
+// startMetadataCluster starts a cluster in which no task can run.
+func startMetadataCluster(t *testing.T) (*object.Service, *clustertest.Cluster) {
 	var objects *object.Service
-	cluster := clustertest.New(t, clustertest.Options{GatewaysPerSite: 1, Setup: func(node *clustertest.Node) {
+	cluster := clustertest.New(t, clustertest.Options{GatewaysPerSite: 1, StorageNodesPerSite: 1, TaskMillicores: 1000, Setup: func(node *clustertest.Node) {
 		records := metadata.NewClient(node.Member, node.Logger)
 		node.AddCleanup(records.Close)
 		if node.Host != nil {
 			server, err := metadata.NewServer(node.Host, records, node.Logger)
 			require.NoError(t, err)
 			node.AddCleanup(server.Close)
-		} else if node.Site == clustertest.East {
+		} else if node.Site == clustertest.East && !node.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			objects = object.NewService(node.Member, records, blob.NewClient(node.Transport), node.Logger)
 		}
 	}})
+	return objects, cluster
+}
+
+// startClaimedRunner returns the runner of a job without tasks or results.
+func startClaimedRunner(t *testing.T, inputCount int64) (*runner, *clustertest.Cluster) {
+	objects, cluster := startMetadataCluster(t)
 	plan := &jobpb.Plan{Id: "job", Stages: []*jobpb.Stage{{}}}
 	r := newRunner(t.Context(), objects, &jobpb.Record{Plan: plan, Epoch: 1, State: jobpb.State_STATE_RUNNING})
 	r.quotas, r.inputCount = &taskQuotas{claims: map[uint64]map[string]taskClaim{}}, inputCount

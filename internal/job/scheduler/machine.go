@@ -73,6 +73,7 @@ type machine struct {
 	budget                     attemptBudget
 
 	unfinishedCount int
+	unfinishedSize  int64
 	counts          stageCounts
 	retryCount      int64
 	cpuMicroseconds int64
@@ -140,6 +141,7 @@ func (m *machine) beginStage(counts stageCounts) {
 
 func (m *machine) addTask(spec taskSpec) {
 	m.unfinishedCount++
+	m.unfinishedSize += spec.estimateSize()
 	m.startTask(&task{taskSpec: spec})
 }
 
@@ -224,7 +226,9 @@ func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 		m.acceptResult(a, outcome)
 		return
 	case jobpb.OutcomeKind_OUTCOME_KIND_REPLACED:
+		m.unfinishedSize -= t.estimateSize()
 		t.taskSpec = newTaskSpec(outcome.Replacement)
+		m.unfinishedSize += t.estimateSize()
 	case jobpb.OutcomeKind_OUTCOME_KIND_DECLINED:
 		a.node.declinedUntil = m.now + declineBackoff
 	case jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE:

@@ -32,12 +32,13 @@ const maxHeldCount = 4096
 // addListedTask holds a large input back. The shards list their inputs separately, and the first tasks go to their nodes at once.
 func (m *machine) addListedTask(spec taskSpec) {
 	m.unfinishedCount++
+	m.unfinishedSize += spec.estimateSize()
 	if t := (&task{taskSpec: spec}); t.isLarge() {
 		m.held = append(m.held, t)
 	} else {
 		m.startTask(t)
 	}
-	if len(m.held) >= maxHeldCount || m.unfinishedCount > maxUnfinishedCount {
+	if len(m.held) >= maxHeldCount {
 		m.startHeldTasks()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -35,6 +36,7 @@ var errSuperseded = errors.New("another scheduler has claimed the job")
 type runner struct {
 	objects   *object.Service
 	quotas    *taskQuotas
+	memory    *memoryBudget
 	publisher *job.Publisher
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
@@ -43,6 +45,9 @@ type runner struct {
 
 	// claimed and listed are closed when the claim has committed, and when the input count is known.
 	claimed, listed chan struct{}
+	// paused is closed when the listing first waits for memory.
+	paused                 chan struct{}
+	markListed, markPaused func()
 	// ended is closed when final has been committed.
 	ended chan struct{}
 	final *jobpb.Record
@@ -58,7 +63,9 @@ type runner struct {
 	stage     uint32
 	// inputCounts are the counts of stage 0, once a later stage has begun.
 	inputCounts stageCounts
-	inputCount  int64
+	// inputCount counts the listed inputs. totalInputCount is set only if the listing has paused.
+	inputCount, totalInputCount int64
+	listing                     listingState
 	// waiters are closed when the count of unfinished tasks is at most their value.
 	waiters map[chan struct{}]int
 }
@@ -68,6 +75,8 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
+	r.memory, r.paused = newMemoryBudget(), make(chan struct{})
+	r.markListed, r.markPaused = sync.OnceFunc(func() { close(r.listed) }), sync.OnceFunc(func() { close(r.paused) })
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.publisher = job.NewPublisher(objects, claim, r.retryTransient)
 	r.machine.retryCount, r.machine.cpuMicroseconds = claim.Progress.GetRetryCount(), claim.Progress.GetCpuUs()
@@ -113,6 +122,7 @@ func (r *runner) runLoop() {
 	defer ticker.Stop()
 	flushTimer := time.NewTimer(tickInterval)
 	defer flushTimer.Stop()
+	defer func() { r.memory.listedSize.Add(-r.listing.chargedSize) }()
 	// Changes are applied once a tick, so that a burst of them costs one pass over the nodes.
 	changes := r.refreshNodes()
 	var events []func()
@@ -143,6 +153,12 @@ func (r *runner) runLoop() {
 				ticker.Reset(shortTickInterval)
 			} else {
 				ticker.Reset(tickInterval)
+			}
+		}
+		if r.resumeScans() {
+			r.machine.startHeldTasks()
+			if r.markPaused(); r.inputCount > maxCountedInputCount {
+				r.markListed()
 			}
 		}
 		if r.isClaimed {
@@ -272,8 +288,8 @@ func (r *runner) getProgress() *jobpb.Progress {
 	}
 	return &jobpb.Progress{
 		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed, CpuUs: r.machine.cpuMicroseconds,
-		InputCount: r.inputCount, SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
+		InputCount: max(r.inputCount, r.totalInputCount), SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
-		Waiting: cmp.Or(r.machine.describeWaiting(), r.describeQuotaWait()), Stderr: r.machine.stderr.Summarize(),
+		Waiting: cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait()), Stderr: r.machine.stderr.Summarize(),
 	}
 }

@@ -53,6 +53,7 @@ type Scheduler struct {
 	lastSweep        time.Time
 	lastSnapshotScan time.Time
 	quotas           *taskQuotas
+	memory           *memoryBudget
 
 	mutex   sync.Mutex
 	runners map[string]*runner
@@ -61,7 +62,7 @@ type Scheduler struct {
 // New registers the scheduler's methods and starts to claim jobs.
 func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	transport := objects.Member.GetTransport()
-	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}}
+	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}, memory: newMemoryBudget()}
 	s.quotas = &taskQuotas{self: s.self, claims: map[uint64]map[string]taskClaim{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	job.NotifyMethod.Handle(transport, s.handleNotify)
@@ -102,7 +103,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 	claim := proto.CloneOf(record)
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
-	r.quotas = s.quotas
+	r.quotas, r.memory = s.quotas, s.memory
 	s.runners[id] = r
 	s.group.Go(func() {
 		err := r.run()

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// maxUnfinishedCount pauses the listing of inputs, which bounds a job's memory.
-	maxUnfinishedCount = 1 << 20
-	checkpointInterval = time.Second
+	// If the listing pauses beyond maxCountedInputCount inputs, the status does not wait for the count of the others.
+	maxCountedInputCount = 1 << 19
+	checkpointInterval   = time.Second
 	// The CPU time is saved once it has grown by this fraction, and by minCPUCheckpoint.
 	cpuCheckpointDivisor = 20
 	minCPUCheckpoint     = time.Minute
@@ -166,18 +166,18 @@ func (r *runner) runStages() error {
 }
 
 // beginStage returns the keys of the rows that were committed under earlier schedulers.
-func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
-	finished := map[string]struct{}{}
+func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
+	finished := rowKeySet{}
 	var counts stageCounts
-	if r.initial.Epoch > 1 {
-		err := r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
+	scanResults := func() error {
+		return r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			var rowsWithFiles []*metadatapb.TaskResult
 			for _, row := range rows {
 				outcome, err := job.NewCommittedOutcome(row)
 				if err != nil {
 					return err
 				}
-				finished[string(row.Task)] = struct{}{}
+				finished.addKey(row.Task)
 				counts.add(outcome)
 				if outcome.HasStderr {
 					r.post(func() { r.machine.stderr.Add(outcome) })
@@ -188,6 +188,14 @@ func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 			}
 			return r.finishPublications(stage, rowsWithFiles)
 		})
+	}
+	if r.initial.Epoch > 1 {
+		isSmall, err := r.hasFewResults(stage, r.initial.Plan.Id)
+		if isSmall {
+			err = scanResults()
+		} else if err == nil {
+			err = runWithPermit(r.ctx, r.memory.resultScans, scanResults)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -202,49 +210,7 @@ func (r *runner) beginStage(stage uint32) (map[string]struct{}, error) {
 	return finished, nil
 }
 
-// addInputTasks streams the inputs without a row to the machine, while the shards are being scanned.
-func (r *runner) addInputTasks(finished map[string]struct{}) error {
-	plan := r.initial.Plan
-	reusable, err := job.ListReusableOutputs(r.ctx, r.objects.Metadata, r.initial)
-	if err != nil {
-		return err
-	}
-	markListed := sync.OnceFunc(func() { close(r.listed) })
-	err = job.ScanInputs(r.ctx, r.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
-		specs := make([]taskSpec, 0, len(tasks))
-		for _, task := range tasks {
-			if len(finished)+len(reusable) > 0 {
-				rowKey := job.GetRowKey(plan, task)
-				if _, isFinished := finished[string(rowKey)]; isFinished {
-					continue
-				}
-				if err := reusable.Attach(rowKey, task); err != nil {
-					return err
-				}
-			}
-			specs = append(specs, newTaskSpec(task))
-		}
-		unfinishedCount, err := queryLoop(r, func() int {
-			r.inputCount += int64(len(tasks))
-			for _, spec := range specs {
-				r.machine.addListedTask(spec)
-			}
-			return r.machine.unfinishedCount
-		})
-		if err != nil || unfinishedCount <= maxUnfinishedCount {
-			return err
-		}
-		markListed() // The status shows a growing input count instead of waiting for tasks to finish.
-		return r.waitForUnfinished(maxUnfinishedCount)
-	})
-	if err == nil {
-		r.post(r.machine.startHeldTasks)
-		markListed()
-	}
-	return err
-}
-
-func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upstream stageCounts, upstreamFailure *jobpb.Failure) {
+func (r *runner) addReduceTasks(stage uint32, finished rowKeySet, upstream stageCounts, upstreamFailure *jobpb.Failure) {
 	r.post(func() {
 		plan := r.initial.Plan
 		numbering := job.NewTaskNumbering(r.objects.Metadata, plan, 0, 1)
@@ -253,7 +219,7 @@ func (r *runner) addReduceTasks(stage uint32, finished map[string]struct{}, upst
 			if numbering.NumberTask(task); r.machine.cancellation == nil {
 				task.Failure = upstreamFailure
 			}
-			if _, isFinished := finished[string(job.GetRowKey(plan, task))]; !isFinished {
+			if !finished.hasKey(job.GetRowKey(plan, task)) {
 				r.machine.addTask(newTaskSpec(task))
 			}
 		}

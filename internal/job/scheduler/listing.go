@@ -1,0 +1,172 @@
+package scheduler
+
+import (
+	"context"
+	"hash/maphash"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const reuseWaitingReason = "the results that other jobs reuse occupy the scheduler's memory"
+
+// rowKeySet holds 128-bit hashes, so that its size does not depend on the keys' length.
+type rowKeySet map[[2]uint64]struct{}
+
+var rowKeySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func hashRowKey(rowKey []byte) [2]uint64 {
+	return [2]uint64{maphash.Bytes(rowKeySeeds[0], rowKey), maphash.Bytes(rowKeySeeds[1], rowKey)}
+}
+
+func (s rowKeySet) addKey(rowKey []byte) { s[hashRowKey(rowKey)] = struct{}{} }
+
+func (s rowKeySet) hasKey(rowKey []byte) bool {
+	_, isFound := s[hashRowKey(rowKey)]
+	return isFound
+}
+
+// addInputTasks streams the inputs without a row to the machine, as far as the scheduler has memory for them.
+func (r *runner) addInputTasks(finished rowKeySet) error {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	go r.countInputsAfterPause(ctx)
+	reusable, err := r.loadReusableOutputs()
+	if err != nil {
+		return err
+	}
+	defer r.memory.reusableSize.Add(-reusable.EstimateSize())
+	plan := r.initial.Plan
+	addPage := func(tasks []*jobpb.Task) (continues bool, err error) {
+		specs := make([]taskSpec, 0, len(tasks))
+		for _, task := range tasks {
+			if len(finished)+len(reusable) > 0 {
+				rowKey := job.GetRowKey(plan, task)
+				if finished.hasKey(rowKey) {
+					continue
+				}
+				if err := reusable.Attach(rowKey, task); err != nil {
+					return false, err
+				}
+			}
+			specs = append(specs, newTaskSpec(task))
+		}
+		return queryLoop(r, func() bool {
+			r.inputCount += int64(len(tasks))
+			for _, spec := range specs {
+				r.machine.addListedTask(spec)
+			}
+			return r.memory.admitsPage(r.chargeMemory() - scanSize)
+		})
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for shard := range plan.SnapshotIndexes {
+		group.Go(func() error { return r.listShard(groupContext, shard, addPage) })
+	}
+	if err = group.Wait(); err == nil {
+		r.post(r.machine.startHeldTasks)
+		r.markListed()
+	}
+	return err
+}
+
+// listShard scans the shard's inputs whenever resumeScans permits it.
+func (r *runner) listShard(ctx context.Context, shard int, addPage func([]*jobpb.Task) (bool, error)) (err error) {
+	scan := job.NewInputScan(r.objects.Metadata, r.initial.Plan, shard)
+	for hasMore := true; hasMore && err == nil; {
+		waiter := make(chan struct{})
+		r.post(func() { r.listing.waiters = append(r.listing.waiters, waiter) })
+		select {
+		case <-waiter:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		err = runWithPermit(ctx, r.memory.scans, func() (err error) {
+			hasMore, err = scan.ScanPages(ctx, addPage)
+			return err
+		})
+		r.post(func() { r.listing.scanCount-- })
+	}
+	return err
+}
+
+// countInputsAfterPause gives the status the input count of a job whose listing has paused.
+func (r *runner) countInputsAfterPause(ctx context.Context) {
+	select {
+	case <-r.paused:
+	case <-ctx.Done():
+		return
+	}
+	var total atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(maxScanCount / 4)
+	for shard := range r.initial.Plan.SnapshotIndexes {
+		group.Go(func() error {
+			return runWithPermit(ctx, r.memory.scans, func() error {
+				count, err := job.CountInputs(ctx, r.objects.Metadata, r.initial.Plan, shard)
+				total.Add(count)
+				return err
+			})
+		})
+	}
+	// The listing meets the same error.
+	if group.Wait() == nil {
+		r.post(func() { r.totalInputCount = total.Load() })
+		r.markListed()
+	}
+}
+
+// loadReusableOutputs waits until the scheduler has memory for the results that the job may reuse, and charges them to the budget.
+func (r *runner) loadReusableOutputs() (reusable job.ReusableOutputs, err error) {
+	load := func() (err error) {
+		reusable, err = job.ListReusableOutputs(r.ctx, r.objects.Metadata, r.initial)
+		r.memory.reusableSize.Add(reusable.EstimateSize())
+		return err
+	}
+	isSmall, err := r.hasFewResults(0, r.initial.Plan.ReusedJobId, r.initial.RetryOfId)
+	if isSmall {
+		err = load()
+	}
+	for err == nil && reusable == nil {
+		err = runWithPermit(r.ctx, r.memory.reusableLoads, func() error {
+			if r.memory.reusableSize.Load() >= r.memory.reusableLimit {
+				return nil
+			}
+			return load()
+		})
+		if err != nil || reusable != nil {
+			break
+		}
+		isCancelled, _ := queryLoop(r, func() bool {
+			r.listing.waiting = reuseWaitingReason
+			return r.machine.cancellation != nil
+		})
+		if isCancelled {
+			break
+		}
+		r.markPaused()
+		err = wait.Sleep(r.ctx, tickInterval)
+	}
+	r.post(func() { r.listing.waiting = "" })
+	return reusable, err
+}
+
+// hasFewResults reports whether the jobs with these IDs, which may be empty, have at most smallResultCount results in stage.
+func (r *runner) hasFewResults(stage uint32, ids ...string) (bool, error) {
+	var total int64
+	for _, id := range ids {
+		if id == "" {
+			continue
+		}
+		counts, err := r.objects.Metadata.CountResults(r.ctx, id)
+		if err != nil {
+			return false, err
+		}
+		total += counts[stage].Succeeded + counts[stage].Failed
+	}
+	return total <= smallResultCount, nil
+}

@@ -1,0 +1,106 @@
+package scheduler
+
+import (
+	"crypto/md5"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// queueFixture is a scheduler without agents, so its jobs stay queued.
+type queueFixture struct {
+	*testing.T
+	*Scheduler
+	jobs *job.Service
+	user *clusterpb.User
+}
+
+// newQueueFixture stores inputCount inputs, all in one shard.
+func newQueueFixture(t *testing.T, inputCount int) *queueFixture {
+	objects, _ := startMetadataCluster(t)
+	logger := slog.New(slog.DiscardHandler)
+	started, err := New(objects, logger)
+	require.NoError(t, err)
+	t.Cleanup(started.Close)
+	user, _, err := objects.Member.CreateUser(t.Context(), "user", false)
+	require.NoError(t, err)
+	bucket, err := objects.CreateBucket(t.Context(), "runs", user.Id)
+	require.NoError(t, err)
+	var group errgroup.Group
+	group.SetLimit(256)
+	for number := 0; inputCount > 0; number++ {
+		if key := fmt.Sprint("in/", number); objects.Metadata.ComputeShard(bucket.Id, key) == 0 {
+			inputCount--
+			group.Go(func() error {
+				ticket, digest := objects.Metadata.OpenTicket(0), md5.Sum(nil)
+				defer ticket.Close()
+				input := &metadatapb.Object{Key: key, Blob: &blobpb.Blob{Id: ticket.ID}, Md5: digest[:]}
+				return objects.Metadata.PutObject(t.Context(), ticket, metadatapb.NewBucketRef(bucket), input, nil)
+			})
+		}
+	}
+	require.NoError(t, group.Wait())
+	return &queueFixture{t, started, job.NewService(objects, logger), user}
+}
+
+func (f *queueFixture) submitJob(reusedID string) string {
+	spec := api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: "cat"}}, Inputs: []string{"s3://runs/in/"}, Output: "s3://runs/out/", Reuse: reusedID}
+	id, err := f.jobs.SubmitJob(f.Context(), f.user, &api.SubmitRequest{Spec: spec})
+	require.NoError(f, err)
+	return id
+}
+
+func (f *queueFixture) waitForStatus(id string, isSatisfied func(*api.JobStatus) bool) (status *api.JobStatus) {
+	require.Eventually(f, func() bool {
+		status, _ = f.jobs.GetStatus(f.Context(), f.user, id, 0)
+		return status != nil && isSatisfied(status)
+	}, time.Minute, 10*time.Millisecond)
+	return status
+}
+
+func hasEnded(status *api.JobStatus) bool { return status.State != api.JobRunning }
+
+func TestQueuedJobsShareTheSchedulersMemory(t *testing.T) {
+	const inputCount, pageRowCount = 3000, 1024
+	f := newQueueFixture(t, inputCount)
+	f.mutex.Lock()
+	f.memory.listedLimit, f.memory.reusableLimit = 0, 0
+	f.mutex.Unlock()
+	cancelJob := func(id string) {
+		require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+		status := f.waitForStatus(id, hasEnded)
+		require.Equal(t, api.JobCancelled, status.State, status.Error)
+		require.EqualValues(t, inputCount, status.FailedCount)
+	}
+	ids := []string{f.submitJob(""), f.submitJob("")}
+	for _, id := range ids {
+		var r *runner
+		f.waitForStatus(id, func(*api.JobStatus) bool {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			r = f.runners[id]
+			return r != nil
+		})
+		require.NoError(t, r.waitFor(r.listed))
+		counts, err := queryLoop(r, func() [2]int { return [2]int{r.machine.unfinishedCount, int(r.getProgress().InputCount)} })
+		require.NoError(t, err)
+		require.LessOrEqual(t, counts[0], pageRowCount)
+		require.Equal(t, inputCount, counts[1])
+		cancelJob(id)
+	}
+	id := f.submitJob(ids[0])
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.Waiting == reuseWaitingReason })
+	cancelJob(id)
+	require.Eventually(t, func() bool { return f.GetJobCount() == 0 }, time.Minute, 10*time.Millisecond)
+	require.Zero(t, f.memory.listedSize.Load())
+}
