@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +18,8 @@ const (
 	// preallocationBytes is how far the active segment is allocated beyond its records.
 	preallocationBytes = 2 << 20
 )
+
+var errSegmentUnlinked = errors.New("the active segment has lost its name")
 
 // appendRequest is one record to append.
 type appendRequest struct {
@@ -117,7 +121,11 @@ func (a *appender) run() {
 		stallTimer.Reset(a.store.tuning.stallTimeout)
 		var err error
 		if len(batch) > 0 {
-			err = classifyWriteError(a.commitBatch(batch))
+			if err = a.commitBatch(batch); errors.Is(err, errSegmentUnlinked) {
+				a.seal()
+				err = a.commitBatch(batch)
+			}
+			err = classifyWriteError(err)
 		}
 		if err != nil {
 			a.store.logger.Error("group commit failed", "copy_count", len(batch), "error", err)
@@ -219,6 +227,9 @@ func (a *appender) commitBatch(batch []appendRequest) error {
 	}
 	if err := g.file.SyncData(); err != nil {
 		return err
+	}
+	if err := g.checkName(a.store.fs); IsDamage(err) {
+		return fmt.Errorf("%w: %s", errSegmentUnlinked, err.Error())
 	}
 	a.store.space.addUsage(int64(len(a.buffer)))
 	a.publishBatch(batch)

@@ -102,7 +102,7 @@ func (w *blockWriter) syncFiles() error {
 // close ignores errors, because only syncFiles establishes durability.
 func (w *blockWriter) close() { _, _ = w.data.Close(), w.crcs.Close() }
 
-// readBlockFileChecksum validates the header and the size of a finished block file, and returns its checksum.
+// readBlockFileChecksum validates the header of a finished block file, and returns its checksum.
 func readBlockFileChecksum(fileSystem vfs.FS, path string, size int64) (uint64, error) {
 	header := make([]byte, blockFileHeaderSize)
 	if err := readPathAt(fileSystem, path+crcSuffix, header, 0); err != nil {
@@ -112,14 +112,18 @@ func readBlockFileChecksum(fileSystem vfs.FS, path string, size int64) (uint64, 
 	if !valid || kind != blockFileFrame || int64(littleEndian.Uint64(payload)) != size {
 		return 0, rpc.Errorf(rpc.Corrupt, "%s has an invalid header", path+crcSuffix)
 	}
+	return littleEndian.Uint64(payload[8:]), nil
+}
+
+func checkDataSize(fileSystem vfs.FS, path string, size int64) error {
 	info, err := fileSystem.Stat(path + dataSuffix)
 	if err != nil {
-		return 0, classifyReadError(path+dataSuffix, err)
+		return classifyReadError(path+dataSuffix, err)
 	}
 	if info.Size() != size {
-		return 0, rpc.Errorf(rpc.Corrupt, "%s has size %d, expected %d", path+dataSuffix, info.Size(), size)
+		return rpc.Errorf(rpc.Corrupt, "%s has size %d, expected %d", path+dataSuffix, info.Size(), size)
 	}
-	return littleEndian.Uint64(payload[8:]), nil
+	return nil
 }
 
 // readBlocks fills destination, of at most chunkSize, with verified bytes of a block file whose blocks end at fileSize.

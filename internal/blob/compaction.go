@@ -3,6 +3,7 @@ package blob
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	retryDelayPasses = 30
 	// relocationBatchBytes bounds what compaction adds to one group commit.
 	relocationBatchBytes = 512 << 10
+	// nameChecksPerPass bounds the segments whose names one pass checks.
+	nameChecksPerPass = 256
 )
 
 // segmentState is a snapshot of the fields that Store.mutex guards.
@@ -67,10 +70,16 @@ func (s *Store) maintainSegments() bool {
 	}
 	for _, state := range states {
 		g := state.segment
+		if !g.isUnlinked && rand.IntN(len(states)) < nameChecksPerPass {
+			if err := g.checkName(s.fs); IsDamage(err) {
+				s.logger.Error("segment file is gone, so its copies are stored again", "error", err)
+				g.isUnlinked, g.compactionTime = true, startTime.Add(-1)
+			}
+		}
 		isGrowing := !state.sealed && state.size != g.observedSize
 		g.observedSize = state.size
 		switch {
-		case isGrowing || state.getGarbageRatio() < threshold:
+		case !g.isUnlinked && (isGrowing || state.getGarbageRatio() < threshold):
 			g.compactionTime = time.Time{}
 		case g.compactionTime.IsZero():
 			g.compactionTime = startTime.Add(compactionDelayPasses * s.tuning.maintenanceInterval)

@@ -6,6 +6,7 @@
 //     and directory entry. After a failed fsync the bytes are written again elsewhere or not at all.
 //   - Bytes are checked against a stored CRC before they are returned or relocated.
 //   - A copy of at most MaxSmallSize is a record in a segment. A larger copy is a block file or a manifest.
+//   - Recovery removes no data file unless another one with the same ID has been verified (duplicates.go).
 //   - A deletion is not synced. A crash may bring a deleted copy back, and never removes another copy.
 //
 // # Directory layout
@@ -17,6 +18,7 @@
 //	large/ID-SIZE-NUMBER.label         the label of either kind of large copy (label.go)
 //	large/ID-SIZE-NUMBER.parts/        a composed copy: a manifest (manifest.go) and hard links to block files
 //	ballast                            preallocated; removed when compaction finds the disk full (reclaim.go)
+//	health                             one block that the check of the disk rewrites (health.go)
 //	incoming/                          uncommitted files, and a link to each open assembly (assembly.go); emptied by OpenStore
 //
 // Integers are hexadecimal in names and little-endian in files.
@@ -24,6 +26,6 @@
 // # Concurrency
 //
 // Store.mutex guards the index, the segment table and the open large copies, and is never held during I/O.
-// One goroutine appends to segments, one writes index files and compacts, and one consolidates composed
+// One goroutine appends to segments, one writes index files and compacts, one checks the disk, and one consolidates composed
 // copies. All exported methods of Store and Client are safe for concurrent use; a Writer or reader is not.
 package blob

@@ -65,14 +65,21 @@ func (s *Store) removePaths(paths ...string) {
 	}
 }
 
+// isResourceError reports whether err is about the process or the call, and so says nothing about the disk.
+func isResourceError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && (errno.Temporary() || errno == syscall.ENOMEM || errno == syscall.EINVAL || errno == syscall.EBADF)
+}
+
 // classifyReadError distinguishes damage to an indexed file from a failure that says nothing about the file.
+// File systems report damage with many codes, such as EIO, EBADMSG, EUCLEAN, ENOTDIR and ESTALE.
 func classifyReadError(path string, err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, io.EOF):
 		return rpc.Errorf(rpc.Corrupt, "%s is truncated", path)
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+	case errors.Is(err, fs.ErrNotExist), errors.As(err, new(syscall.Errno)) && !isResourceError(err):
 		return rpc.Errorf(rpc.Corrupt, "read %s: %w", path, err)
 	default:
 		return rpc.Errorf(rpc.NotReady, "read %s: %w", path, err)

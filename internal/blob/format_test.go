@@ -16,7 +16,7 @@ func TestIntactFrameOfAnUnknownKindIsNoDamage(t *testing.T) {
 	config := Config{FS: vfs.NewMem(), Directory: memoryDirectory}
 	store := openTestStore(t, config, manualTuning)
 	require.NoError(t, durable.ReplaceFile(config.FS, config.FS.PathJoin(store.largeDirectory, manifestName), encodeFrame(0, futureKind, nil)))
-	_, _, err := store.readManifest(store.largeDirectory, 0)
+	_, _, err := store.readManifest(store.fs, store.largeDirectory, 0)
 	require.ErrorIs(t, err, format.ErrUnsupported)
 	require.False(t, IsDamage(err))
 	require.NoError(t, store.Close())

@@ -37,6 +37,8 @@ type largeCopy struct {
 	layoutMutex sync.RWMutex
 	isLoaded    atomic.Bool
 	checksum    uint64
+	// sizeErr is Corrupt if the data file had another size at the load. Its intact blocks can still be read.
+	sizeErr error
 	// isComposed means that extents name parts. Otherwise the only extent is the block file at path.
 	isComposed bool
 	extents    extents
@@ -57,8 +59,18 @@ func (s *Store) referenceLargeCopy(e entry) *largeCopy {
 	return c
 }
 
-// openLargeCopy returns a reference to a loaded copy.
+// openLargeCopy returns a reference to a loaded copy of the right size.
 func (s *Store) openLargeCopy(k key) (*largeCopy, error) {
+	c, err := s.loadLargeCopy(k)
+	if err == nil && c.sizeErr != nil {
+		defer c.release()
+		return nil, s.recordCorruption(c.entry, c.sizeErr)
+	}
+	return c, err
+}
+
+// loadLargeCopy returns a reference to a loaded copy.
+func (s *Store) loadLargeCopy(k key) (*largeCopy, error) {
 	s.mutex.Lock()
 	e, err := s.findEntry(k)
 	if err == nil && !e.isLarge() {
@@ -87,10 +99,14 @@ func (c *largeCopy) loadLayout() (err error) {
 	switch {
 	case c.isLoaded.Load():
 	case c.isComposed:
-		c.extents, c.checksum, err = c.store.readManifest(c.path+partsSuffix, size)
+		c.extents, c.checksum, err = c.store.readManifest(c.store.fs, c.path+partsSuffix, size)
 	default:
 		c.extents = extents{}.replacePrefix(size)
-		c.checksum, err = readBlockFileChecksum(c.store.fs, c.path, size)
+		if c.checksum, err = readBlockFileChecksum(c.store.fs, c.path, size); err == nil {
+			if c.sizeErr = checkDataSize(c.store.fs, c.path, size); !IsDamage(c.sizeErr) {
+				err = c.sizeErr
+			}
+		}
 	}
 	c.isLoaded.Store(err == nil)
 	return err

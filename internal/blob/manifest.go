@@ -6,6 +6,8 @@ import (
 	"sort"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -91,9 +93,9 @@ func (s *Store) writeManifest(directory string, list extents, sum uint64) error 
 	return durable.SyncDirectory(s.fs, directory)
 }
 
-func (s *Store) readManifest(directory string, size int64) (extents, uint64, error) {
+func (s *Store) readManifest(fileSystem vfs.FS, directory string, size int64) (extents, uint64, error) {
 	path := s.fs.PathJoin(directory, manifestName)
-	content, err := readFile(s.fs, path)
+	content, err := readFile(fileSystem, path)
 	if err != nil {
 		return nil, 0, err
 	}

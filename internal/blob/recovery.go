@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -30,9 +31,7 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	if err := s.ratchetFormatVersion(directory); err != nil {
 		return err
 	}
-	if err := s.fs.RemoveAll(s.incomingDirectory); err != nil {
-		return err
-	}
+	s.removePaths(s.incomingDirectory)
 	// After a process crash, entries may exist that are not durable yet.
 	for _, subdirectory := range []string{s.segmentDirectory, s.largeDirectory, s.incomingDirectory} {
 		if err := errors.Join(s.fs.MkdirAll(subdirectory, directoryMode), durable.SyncDirectory(s.fs, subdirectory)); err != nil {
@@ -83,15 +82,15 @@ func (f fileGroup) hasSuffix(suffix string) bool { return slices.Contains(f.suff
 // listFileGroups returns the groups in order of stem.
 func (s *Store) listFileGroups(directory string) ([]fileGroup, error) {
 	names, err := s.fs.List(directory)
-	slices.Sort(names)
-	var groups []fileGroup
+	suffixes := map[string][]string{}
 	for _, name := range names {
 		suffix := path.Ext(name)
-		if stem := strings.TrimSuffix(name, suffix); len(groups) == 0 || groups[len(groups)-1].stem != stem {
-			groups = append(groups, fileGroup{stem: stem})
-		}
-		last := &groups[len(groups)-1]
-		last.suffixes = append(last.suffixes, suffix)
+		stem := strings.TrimSuffix(name, suffix)
+		suffixes[stem] = append(suffixes[stem], suffix)
+	}
+	groups := make([]fileGroup, 0, len(suffixes))
+	for _, stem := range slices.Sorted(maps.Keys(suffixes)) {
+		groups = append(groups, fileGroup{stem, suffixes[stem]})
 	}
 	return groups, err
 }
@@ -103,7 +102,8 @@ func (s *Store) recoverSegments() error {
 	}
 	for _, group := range groups {
 		var number, salt uint32
-		if _, err := fmt.Sscanf(group.stem, segmentNameFormat, &number, &salt); err != nil {
+		// Sscanf alone accepts trailing text.
+		if _, err := fmt.Sscanf(group.stem, segmentNameFormat, &number, &salt); err != nil || group.stem != fmt.Sprintf(segmentNameFormat, number, salt) {
 			s.logger.Warn("ignoring an unknown file", "directory", s.segmentDirectory, "name", group.stem)
 			continue
 		}
@@ -129,7 +129,10 @@ func (s *Store) recoverSegment(g *segment) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		// If the file became readable again, its deletions could contradict this recovery's choice among duplicates.
 		s.logger.Warn("removing an unreadable index file", "error", err)
-		if err := errors.Join(s.fs.Remove(g.path+indexSuffix), durable.SyncDirectory(s.fs, s.segmentDirectory)); err != nil {
+		if err := s.fs.Remove(g.path + indexSuffix); err != nil {
+			return classifyReadError(g.path+indexSuffix, err)
+		}
+		if err := durable.SyncDirectory(s.fs, s.segmentDirectory); err != nil {
 			return err
 		}
 		indexContent = nil
@@ -142,7 +145,7 @@ func (s *Store) recoverSegment(g *segment) error {
 	g.needsTable = !stored.hasTable || stored.validSize < len(indexContent)
 	info, err := s.fs.Stat(g.path + segmentSuffix)
 	if err != nil {
-		return err
+		return classifyReadError(g.path+segmentSuffix, err)
 	}
 	g.size = info.Size()
 	if !stored.hasTable {
@@ -153,15 +156,16 @@ func (s *Store) recoverSegment(g *segment) error {
 		stored.entries = scanRecords(content, g.number, g.salt)
 	}
 	if g.file, err = s.fs.Open(g.path + segmentSuffix); err != nil {
-		return err
+		return classifyReadError(g.path+segmentSuffix, err)
 	}
-	s.segments[g.number] = g
 	if !stored.hasTable {
 		// After a process crash, the last batch may be in the page cache only.
 		if err := g.file.SyncData(); err != nil {
-			return err
+			g.release()
+			return classifyReadError(g.path+segmentSuffix, err)
 		}
 	}
+	s.segments[g.number] = g
 	for _, e := range stored.entries {
 		if stored.deletedOffsets[e.getOffset()] {
 			continue
@@ -177,14 +181,18 @@ func (s *Store) recoverSegment(g *segment) error {
 	return nil
 }
 
-// recoverSmallEntry resolves a duplicate in favor of the older record if that is
-// intact: the newer one may be from a compaction whose fsync failed.
+// recoverSmallEntry resolves a duplicate in favor of the older record unless only the
+// newer one is intact: that may be from a compaction whose fsync failed.
 func (s *Store) recoverSmallEntry(e entry) {
 	previous, replaced := s.index.insert(e)
 	if !replaced {
 		return
 	}
-	if _, _, err := s.segments[previous.number].readRecord(previous, nil); err == nil || e.isCorrupt() {
+	isIntact := func(e entry) bool {
+		_, _, err := s.segments[e.number].readRecord(e, nil)
+		return err == nil
+	}
+	if isIntact(previous) || !isIntact(e) {
 		previous, _ = s.index.insert(previous)
 	}
 	s.discardEntry(nil, previous)
@@ -195,36 +203,37 @@ func (s *Store) recoverLargeCopies() error {
 	if err != nil {
 		return err
 	}
-	// Copies with one ID are in order of number, so the newest replaces the others.
+	// Copies with one ID are in order of number.
 	for _, group := range groups {
 		var (
 			k      key
 			size   int64
 			number uint32
 		)
-		if _, err := fmt.Sscanf(group.stem, largeNameFormat, &k.shard, &k.writer, &k.sequence, &size, &number); err != nil || size <= MaxSmallSize {
+		_, err := fmt.Sscanf(group.stem, largeNameFormat, &k.shard, &k.writer, &k.sequence, &size, &number)
+		e, path := makeLargeEntry(k, number, size), s.fs.PathJoin(s.largeDirectory, group.stem)
+		if err != nil || size <= MaxSmallSize || path != s.getLargePath(e) {
 			s.logger.Warn("ignoring an unknown file", "directory", s.largeDirectory, "name", group.stem)
 			continue
 		}
 		s.lastNumber.Store(max(s.lastNumber.Load(), number))
-		e, path := makeLargeEntry(k, number, size), s.fs.PathJoin(s.largeDirectory, group.stem)
 		switch isPlain := group.hasSuffix(dataSuffix) && group.hasSuffix(crcSuffix); {
 		case isPlain && group.hasSuffix(partsSuffix):
 			s.removePaths(path + partsSuffix)
+		case isPlain:
 		case group.hasSuffix(partsSuffix):
 			e.location |= composedFlag
 			s.consolidationTimes[k] = time.Now()
-		case !isPlain:
-			s.removeLargeFiles(path) // A commit or a deletion was interrupted.
+		case group.hasSuffix(dataSuffix):
+			// Only its shard can tell a damaged copy from an interrupted commit or deletion, which is an orphan.
+			s.logger.Warn("copy has no CRC file", "path", path)
+			e.location |= corruptFlag
+		default:
+			s.removeLargeFiles(path) // These files hold no bytes of the copy.
 			continue
 		}
 		s.space.addUsage(size)
-		if previous, replaced := s.index.insert(e); replaced {
-			if previous.isLarge() {
-				s.inheritLabel(s.getLargePath(previous), path)
-			}
-			releaseAll(s.discardEntry(nil, previous))
-		}
+		s.recoverLargeEntry(e)
 	}
 	return nil
 }

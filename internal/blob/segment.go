@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +45,8 @@ type segment struct {
 	observedSize int64
 	// compactionTime is the earliest time of a background compaction, or zero if there is too little garbage.
 	compactionTime time.Time
+	// isUnlinked is set once checkName has failed. Compaction then relocates the records.
+	isUnlinked bool
 }
 
 func (s *Store) newSegment(number, salt uint32) *segment {
@@ -77,6 +80,24 @@ func (g *segment) release() {
 	}
 }
 
+// checkName returns Corrupt if the open file has been removed or replaced, so that a restart would not find its records.
+func (g *segment) checkName(fileSystem vfs.FS) error {
+	path := g.path + segmentSuffix
+	named, err := fileSystem.Stat(path)
+	if err != nil {
+		return classifyReadError(path, err)
+	}
+	opened, err := g.file.Stat()
+	if err != nil {
+		return classifyReadError(path, err)
+	}
+	namedInode, _ := named.Sys().(*syscall.Stat_t)
+	if openedInode, _ := opened.Sys().(*syscall.Stat_t); namedInode != nil && openedInode != nil && namedInode.Ino != openedInode.Ino {
+		return rpc.Errorf(rpc.Corrupt, "%s has been replaced by another file", path)
+	}
+	return nil
+}
+
 // readRecord returns the verified data and header of e.
 func (g *segment) readRecord(e entry, buffer []byte) ([]byte, recordHeader, error) {
 	record := slices.Grow(buffer[:0], int(e.getRecordSize()))[:e.getRecordSize()]
@@ -85,6 +106,10 @@ func (g *segment) readRecord(e entry, buffer []byte) ([]byte, recordHeader, erro
 			return nil, recordHeader{}, classifyReadError(g.path+segmentSuffix, err)
 		}
 	}
+	return g.decodeRecord(e, record)
+}
+
+func (g *segment) decodeRecord(e entry, record []byte) ([]byte, recordHeader, error) {
 	header, valid := decodeRecordHeader(record, g.salt)
 	data := record[e.getHeaderSize():]
 	if !valid || header.key != e.getKey() || header.size != len(data) || header.checksum != checksum.Compute(data) {

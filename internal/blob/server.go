@@ -159,7 +159,7 @@ func (s *server) openLeasedCopy(id *blobpb.WriteID, lease uint64, acquireLease b
 	if lease != 0 && s.readers.renew(lease, useLeased) {
 		return o, nil
 	}
-	if o, err = s.store.open(makeKey(id)); err != nil || o.large == nil || !acquireLease {
+	if o, err = s.store.openIntactBlocks(makeKey(id)); err != nil || o.large == nil || !acquireLease {
 		return o, err
 	}
 	_, err = s.readers.acquire(lease, func() *largeCopy {
@@ -225,7 +225,7 @@ func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb
 		if data := s.store.readKnownRange(r); data != nil {
 			return data, nil
 		}
-		o, err := s.store.open(makeKey(r.Id))
+		o, err := s.store.openIntactBlocks(makeKey(r.Id))
 		if err != nil {
 			return nil, err
 		}
@@ -276,9 +276,12 @@ func (s *server) handleReplicate(ctx context.Context, request *blobpb.ReplicateR
 		return nil
 	}
 	source, label, err := s.client.openWithLabel(ctx, request.Source)
-	if err != nil {
-		return err
+	if err == nil {
+		defer source.Close()
+		err = s.store.storeStream(request.Id, source, size, sum, label)
 	}
-	defer source.Close()
-	return s.store.storeStream(request.Id, source, size, sum, label)
+	if err != nil && ctx.Err() == nil && s.store.restoreFromOwnData(request.Id, size, sum) {
+		return nil
+	}
+	return err
 }

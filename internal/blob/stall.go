@@ -4,11 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// runUnlessStalled runs a write whose duration has no bound. Meanwhile it syncs a directory once in each
+// runUnlessStalled runs a write whose duration has no bound. Meanwhile it checks the disk once in each
 // stallTimeout, and fails with NotReady if that takes as long. write is then cancelled, but may still succeed.
 func (s *Store) runUnlessStalled(ctx context.Context, write func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -26,13 +25,12 @@ func (s *Store) runUnlessStalled(ctx context.Context, write func(context.Context
 			select {
 			case <-synced:
 			default:
-				return rpc.Errorf(rpc.NotReady, "disk is stalled: a directory sync has not completed in %v", s.tuning.stallTimeout)
+				return rpc.Errorf(rpc.NotReady, "disk is stalled: a write of one block has not completed in %v", s.tuning.stallTimeout)
 			}
 		}
 		synced = make(chan struct{})
 		go func(done chan struct{}) {
-			// No write relies on this directory's entries, so an error that the probe consumes hides no loss.
-			_ = durable.SyncDirectory(s.fs, s.incomingDirectory)
+			_ = s.checkDisk() // The write reports its own errors.
 			close(done)
 		}(synced)
 	}

@@ -58,9 +58,10 @@ var defaultTuning = tuning{
 // Store is the set of copies on one disk. Its errors are Absent, Corrupt, NoSpace, Overloaded or NotReady,
 // and Invalid for a bad argument.
 type Store struct {
-	fs     vfs.FS
-	logger *slog.Logger
-	tuning tuning
+	// uncachedFS reads past the page cache.
+	fs, uncachedFS vfs.FS
+	logger         *slog.Logger
+	tuning         tuning
 
 	segmentDirectory, largeDirectory, incomingDirectory string
 	directoryLock                                       io.Closer
@@ -82,6 +83,10 @@ type Store struct {
 	ballastPath     string
 	// hasBallast is guarded by compactionMutex.
 	hasBallast bool
+	healthPath string
+	health     diskHealth
+	// duplicates belongs to resolveNextDuplicate once the store is open.
+	duplicates []entry
 
 	mutex    sync.RWMutex
 	closed   bool
@@ -100,6 +105,8 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	s := &Store{
 		fs:                 config.FS,
+		uncachedFS:         directFS{FS: config.FS},
+		healthPath:         config.FS.PathJoin(config.Directory, healthFileName),
 		logger:             cmp.Or(config.Logger, slog.Default()),
 		tuning:             tuning,
 		segmentDirectory:   config.FS.PathJoin(config.Directory, "segments"),
@@ -120,8 +127,12 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.appender = newAppender(s)
 	s.operations.Go(s.appender.run)
-	s.operations.Go(func() { s.runPeriodically(s.maintainSegments) })
-	s.operations.Go(func() { s.runPeriodically(s.consolidateNextCopy) })
+	for _, pass := range []func() bool{s.maintainSegments, s.consolidateNextCopy, s.monitorDisk} {
+		s.operations.Go(func() { s.runPeriodically(pass) })
+	}
+	if len(s.duplicates) > 0 {
+		s.operations.Go(func() { s.runPeriodically(s.resolveNextDuplicate) })
+	}
 	return s, nil
 }
 

@@ -22,6 +22,17 @@ type openCopy struct {
 
 func (s *Store) open(k key) (openCopy, error) { return s.openWithBuffer(k, nil) }
 
+// openIntactBlocks is open for a reader of ranges, to which a truncated copy is still of use.
+func (s *Store) openIntactBlocks(k key) (openCopy, error) {
+	o, err := s.open(k)
+	if rpc.GetCode(err) == rpc.Corrupt {
+		if c, loadErr := s.loadLargeCopy(k); loadErr == nil {
+			return c.asOpenCopy(), nil
+		}
+	}
+	return o, err
+}
+
 // openWithBuffer reads a small copy into buffer, if that has room for its record.
 func (s *Store) openWithBuffer(k key, buffer []byte) (openCopy, error) {
 	s.mutex.RLock()
@@ -141,11 +152,13 @@ func (s *Store) findIntactEntry(k key) (entry, error) {
 }
 
 // CheckCopy returns nil, Absent or Corrupt, or another error if it cannot tell.
-// With verify it reads every block, and records a damaged copy as corrupt.
+// With verify it reads every block from the disk, and records a damaged copy as corrupt.
 func (s *Store) CheckCopy(ctx context.Context, id *blobpb.WriteID, verify bool) error {
 	k := makeKey(id)
 	if e, err := s.findIntactEntry(k); err != nil || !verify && !e.isLarge() {
 		return err
+	} else if !e.isLarge() {
+		return s.verifyRecord(ctx, e)
 	}
 	o, err := s.open(k)
 	if err != nil {
@@ -155,7 +168,7 @@ func (s *Store) CheckCopy(ctx context.Context, id *blobpb.WriteID, verify bool) 
 	if !verify || o.large == nil {
 		return nil
 	}
-	return o.large.verifyRange(ctx, 0, o.size)
+	return o.large.verifyOnDisk(ctx)
 }
 
 // hasCopy reports whether a write of this content to id has already succeeded.

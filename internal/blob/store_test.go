@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -86,9 +88,9 @@ func TestOpenRefusesUnknownVersionAndSecondProcess(t *testing.T) {
 	require.NoError(t, store.Close())
 	requireCode(t, rpc.NotReady, store.Put(makeID(1), nil, 0, nil))
 	requireCode(t, rpc.NotReady, store.CheckCopy(t.Context(), makeID(1), false))
-	require.NoError(t, memory.Rename(memoryDirectory+"/format-2", memoryDirectory+"/format-3"))
+	require.NoError(t, memory.Rename(fmt.Sprint(memoryDirectory, "/format-", format.Current), fmt.Sprint(memoryDirectory, "/format-", format.Current+1)))
 	_, err = OpenStore(Config{FS: memory, Directory: memoryDirectory})
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, fmt.Sprint("format version ", format.Current+1))
 }
 
 // TestDamageToOneFile flips a bit in, truncates or removes each file of a store.

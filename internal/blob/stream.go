@@ -18,6 +18,10 @@ const prefetchChunkCount = 3
 // scanChunks is forEachChunk for bytes that are read once: it reads ahead while consume runs, and bypasses
 // the page cache, which costs ten times as much CPU time to fill as the read itself (journal/compose.md).
 func (c *largeCopy) scanChunks(ctx context.Context, start, end int64, consume func(chunk []byte, offset int64) error) error {
+	return c.scanChunksIn(ctx, directFS{c.store.fs, dataSuffix}, start, end, consume)
+}
+
+func (c *largeCopy) scanChunksIn(ctx context.Context, fileSystem vfs.FS, start, end int64, consume func(chunk []byte, offset int64) error) error {
 	type pendingRead struct {
 		buffer *chunkBuffer
 		chunk  []byte
@@ -37,7 +41,7 @@ func (c *largeCopy) scanChunks(ctx context.Context, start, end int64, consume fu
 		for ; next < end && len(queue) <= prefetchChunkCount; next += chunkSize {
 			buffer := chunkBuffers.Get().(*chunkBuffer)
 			read := pendingRead{buffer, buffer[:min(chunkSize, end-next)], make(chan error, 1)}
-			go func(offset int64) { read.result <- c.readAt(directFS{c.store.fs}, read.chunk, offset) }(next)
+			go func(offset int64) { read.result <- c.readAt(fileSystem, read.chunk, offset) }(next)
 			queue = append(queue, read)
 		}
 		read := queue[0]
@@ -53,12 +57,15 @@ func (c *largeCopy) scanChunks(ctx context.Context, start, end int64, consume fu
 	return nil
 }
 
-// directFS opens data files with O_DIRECT, for reads that start at a block boundary and fit in a chunkBuffer.
-type directFS struct{ vfs.FS }
+// directFS opens the files whose names end in suffix with O_DIRECT.
+type directFS struct {
+	vfs.FS
+	suffix string
+}
 
 func (fs directFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(path, options...)
-	if err == nil && strings.HasSuffix(path, dataSuffix) && enableDirectIO(file) {
+	if err == nil && strings.HasSuffix(path, fs.suffix) && enableDirectIO(file) {
 		return directFile{file}, nil
 	}
 	return file, err
@@ -66,17 +73,33 @@ func (fs directFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 
 type directFile struct{ vfs.File }
 
-func (f directFile) ReadAt(destination []byte, offset int64) (int, error) {
-	if len(destination)%directIOAlignment == 0 && uintptr(unsafe.Pointer(unsafe.SliceData(destination)))%directIOAlignment == 0 {
-		return f.File.ReadAt(destination, offset)
+func (f directFile) ReadAt(destination []byte, offset int64) (total int, err error) {
+	if (uint64(len(destination))|uint64(offset)|uint64(uintptr(unsafe.Pointer(unsafe.SliceData(destination)))))%directIOAlignment == 0 {
+		return f.readAligned(destination, offset, len(destination))
 	}
 	buffer := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buffer)
-	count, err := f.File.ReadAt(buffer[:roundUp(int64(len(destination)), directIOAlignment)], offset)
-	if count >= len(destination) {
-		err = nil
+	for total < len(destination) && err == nil {
+		position := offset + int64(total)
+		skipped := int(position % directIOAlignment)
+		end := min(skipped+len(destination)-total, len(buffer))
+		var count int
+		count, err = f.readAligned(buffer[:roundUp(int64(end), directIOAlignment)], position-int64(skipped), end)
+		total += copy(destination[total:], buffer[skipped:max(count, skipped)])
 	}
-	return copy(destination, buffer[:count]), err
+	return total, err
+}
+
+// readAligned succeeds if it has read minCount bytes. After the end of a file, ReadAt continues at an unaligned offset, which O_DIRECT may reject.
+func (f directFile) readAligned(buffer []byte, offset int64, minCount int) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if count >= minCount {
+		return count, nil
+	}
+	if count%directIOAlignment != 0 {
+		err = io.EOF
+	}
+	return count, err
 }
 
 // Stream is a copy larger than MaxSmallSize, in whatever files it has. It outlives a deletion of the copy until Close.

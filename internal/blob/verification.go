@@ -1,0 +1,76 @@
+package blob
+
+// Verification reads what a restart would find: the files by name, and past the page cache.
+
+import (
+	"context"
+	"io"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+)
+
+// verifyRecord reads the record of the small copy e, or of its relocation.
+func (s *Store) verifyRecord(ctx context.Context, e entry) error {
+	s.mutex.RLock()
+	g := s.segments[e.number]
+	s.mutex.RUnlock()
+	var err error
+	if g != nil {
+		record := make([]byte, e.getRecordSize())
+		if err = readPathAt(s.uncachedFS, g.path+segmentSuffix, record, e.getOffset()); err == nil {
+			if _, _, err = g.decodeRecord(e, record); err == nil {
+				return nil
+			}
+		}
+	}
+	s.mutex.RLock()
+	isCurrent := s.findCurrent(e) != nil
+	s.mutex.RUnlock()
+	if !isCurrent {
+		return s.CheckCopy(ctx, e.getKey().toWriteID(), true)
+	}
+	return s.recordCorruption(e, err)
+}
+
+// verifyOnDisk reads the header or manifest, the CRCs and the data of a loaded copy.
+func (c *largeCopy) verifyOnDisk(ctx context.Context) (err error) {
+	s, size := c.store, c.entry.getSize()
+	c.layoutMutex.RLock()
+	if c.isComposed {
+		_, _, err = s.readManifest(s.uncachedFS, c.path+partsSuffix, size)
+	} else if _, err = readBlockFileChecksum(s.uncachedFS, c.path, size); err == nil {
+		err = checkDataSize(s.fs, c.path, size)
+	}
+	c.layoutMutex.RUnlock()
+	if err != nil {
+		return s.recordCorruption(c.entry, err)
+	}
+	return c.scanChunksIn(ctx, s.uncachedFS, 0, size, func([]byte, int64) error { return nil })
+}
+
+// restoreFromOwnData stores a damaged copy again if its bytes match sum, so that
+// only its CRC file or a header was damaged. It reports whether it has.
+func (s *Store) restoreFromOwnData(id *blobpb.WriteID, size int64, sum uint64) bool {
+	s.mutex.RLock()
+	e, err := s.findEntry(makeKey(id))
+	g := s.segments[e.number]
+	s.mutex.RUnlock()
+	if err != nil || e.getSize() != size {
+		return false
+	}
+	var path string
+	var offset int64
+	var label []byte
+	if e.isLarge() {
+		path = s.getLargePath(e) + dataSuffix
+		label, _ = s.readLabelFile(s.getLargePath(e)) // The bytes matter more than their label.
+	} else {
+		path, offset = g.path+segmentSuffix, e.getOffset()+e.getHeaderSize()
+	}
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return s.storeStream(id, io.NewSectionReader(file, offset, size), size, sum, label) == nil
+}
