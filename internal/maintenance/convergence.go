@@ -30,12 +30,13 @@ const (
 )
 
 // formatPolicy returns a string that changes with the number of copies that any blob needs in any site.
+// A bucket's number can fall and rise again between two calls, which only the placement epoch shows.
 func formatPolicy(clusterMap *cluster.Map) string {
 	var policy strings.Builder
 	fmt.Fprint(&policy, clusterMap.GetDataSites())
 	for _, bucket := range clusterMap.ListBuckets() {
 		if bucket.CopiesPerSite > 1 {
-			fmt.Fprint(&policy, " ", bucket.Id)
+			fmt.Fprint(&policy, " ", bucket.Id, ":", clusterMap.GetPlacementEpoch())
 		}
 	}
 	return policy.String()

@@ -26,3 +26,6 @@ func RaiseSavedMarks(directory string, addition uint64) error {
 	}
 	return file.saveState(saved)
 }
+
+// FormatPolicy returns the text whose change starts an audit.
+var FormatPolicy = formatPolicy

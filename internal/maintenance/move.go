@@ -14,12 +14,15 @@ import (
 )
 
 // convergeBlob executes steps until the blob has its placement. A blob that changes meanwhile is left to the next scan.
+// A site that cannot take a copy does not keep the other from getting its own.
 func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord) error {
 	stored := record.Blob
+	var failedSites []string
+	var failure error
 	for {
-		next := planStep(t, copiesPerSite, stored.Copies)
+		next := planStep(t, copiesPerSite, stored.Copies, failedSites...)
 		if next.isEmpty() {
-			return nil
+			return failure
 		}
 		var added *blobpb.Copy
 		var err error
@@ -29,11 +32,16 @@ func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite in
 			added, err = s.addCopyInSite(ctx, t, copiesPerSite, stored, next)
 		}
 		if err != nil {
-			return ignoreChangedBlob(fmt.Errorf("key %q of bucket %d: %w", record.Key, record.BucketId, err))
+			failure = ignoreChangedBlob(fmt.Errorf("key %q of bucket %d: %w", record.Key, record.BucketId, err))
+			if code := rpc.GetCode(err); next.addSite == "" || code != rpc.NoSpace && code != rpc.SiteUnreachable {
+				return failure
+			}
+			failedSites = append(failedSites, next.addSite)
+			continue
 		}
 		stored.Copies = applyStep(stored.Copies, next.remove, added)
 		if added != nil && (t.getHolder(added).site != next.addSite || t.getHolder(added).leaving) {
-			return nil // The node joined or returned after t was read.
+			return failure // The node joined or returned after t was read.
 		}
 	}
 }
@@ -48,18 +56,16 @@ func listNodes(copies []*blobpb.Copy) []rpc.NodeID {
 
 // addCopyInSite chooses among the partners of the kept copies' nodes, so a lost node's copies spread over many.
 func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite int, stored *blobpb.Blob, next step) (*blobpb.Copy, error) {
-	member := s.objects.Member
-	nodes, err := member.ChooseNodes(cluster.PlacementRequest{
-		Size: stored.Size, CopiesPerSite: copiesPerSite, Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies),
+	nodes, err := s.objects.Member.ChooseNodes(cluster.PlacementRequest{
+		Size: stored.Size, CopiesPerSite: copiesPerSite, Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies), Site: next.addSite,
 	})
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(nodes, func(node rpc.NodeID) bool { return member.GetMap().GetNode(node).GetSite() == next.addSite })
-	if index < 0 {
+	if len(nodes) == 0 {
 		return nil, rpc.Errorf(rpc.Stale, "data sites are no longer %v", t.dataSites)
 	}
-	return s.copyToNode(ctx, stored, nodes[index], next.remove)
+	return s.copyToNode(ctx, stored, nodes[0], next.remove)
 }
 
 // copyToNode makes a verified copy on node and links it, instead of replaced unless that is nil.

@@ -24,8 +24,8 @@ func (t topology) isDataSite(site string) bool { return slices.Contains(t.dataSi
 func (t topology) getHolder(stored *blobpb.Copy) nodeState { return t.nodes[rpc.NodeID(stored.Node)] }
 
 // planStep returns the next step toward the placement that t and copiesPerSite ask for.
-// It fills every deficit before it removes a surplus, and keeps the copies on live nodes.
-func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy) step {
+// It fills every deficit before it removes a surplus, and keeps the copies on live nodes. It adds no copy in skippedSites.
+func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy, skippedSites ...string) step {
 	if len(copies) == 0 {
 		return step{}
 	}
@@ -44,7 +44,7 @@ func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy) step {
 		}
 	}
 	for _, site := range t.dataSites {
-		if keptCounts[site] < copiesPerSite {
+		if keptCounts[site] < copiesPerSite && !slices.Contains(skippedSites, site) {
 			next := step{addSite: site, kept: kept}
 			// Only a copy in the same site is replaced at once: that step is safe under any map.
 			if index := slices.IndexFunc(surplus, func(stored *blobpb.Copy) bool { return t.getHolder(stored).site == site }); index >= 0 {
@@ -53,7 +53,7 @@ func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy) step {
 			return next
 		}
 	}
-	if len(surplus) == 0 {
+	if len(surplus) == 0 || len(skippedSites) > 0 {
 		return step{}
 	}
 	return step{remove: surplus[len(surplus)-1], kept: kept}

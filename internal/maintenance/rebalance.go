@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -128,13 +129,17 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 }
 
 func (w *storageWorker) chooseReceiver(receivers []rpc.NodeID, copies []*blobpb.Copy) (rpc.NodeID, bool) {
-	holders := listNodes(copies)
+	holders, clusterMap := listNodes(copies), w.objects.Member.GetMap()
 	for offset, first := 0, rand.IntN(len(receivers)); offset < len(receivers); offset++ {
 		receiver := receivers[(first+offset)%len(receivers)]
 		isPartner := func(holder rpc.NodeID) bool {
 			return holder != w.self && w.objects.Member.ArePartners(holder, receiver)
 		}
-		if !slices.Contains(holders, receiver) && slices.ContainsFunc(holders, isPartner) {
+		sharesMachine := func(holder rpc.NodeID) bool {
+			machine := clusterMap.GetNode(receiver)
+			return cluster.IsSameMachine(machine, clusterMap.GetNode(holder)) && !cluster.IsSameMachine(machine, clusterMap.GetNode(w.self))
+		}
+		if !slices.Contains(holders, receiver) && !slices.ContainsFunc(holders, sharesMachine) && slices.ContainsFunc(holders, isPartner) {
 			return receiver, true
 		}
 	}

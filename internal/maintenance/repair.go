@@ -115,6 +115,14 @@ func (q *repairQueue) setLacksSource(r *repair, lacksSource bool) {
 	r.lacksSource = lacksSource
 }
 
+// hasFailed is also true for a copy that did not fit in the queue.
+func (q *repairQueue) hasFailed(id *blobpb.WriteID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	r := q.repairs[makeCopyKey(id)]
+	return r == nil || r.retry.interval > 0
+}
+
 func (q *repairQueue) countCopies() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -153,7 +161,8 @@ func (w *storageWorker) startRestoration(ctx context.Context, pool *transferPool
 }
 
 func (w *storageWorker) startClaimedRestoration(ctx context.Context, pool *transferPool, record *metadatapb.BlobRecord) error {
-	if !hasOtherLiveCopy(w.objects, record) {
+	// Without another source, the damaged copy may still have all its bytes. One attempt tells.
+	if !hasOtherLiveCopy(w.objects, record) && (!w.store.IsIndexed(record.Copy.Id) || w.repairs.hasFailed(record.Copy.Id)) {
 		_ = w.repairs.finishRepair(record.Copy.Id, 0, errNoSource)
 		return nil
 	}
@@ -197,10 +206,10 @@ func (w *storageWorker) restoreCopy(ctx context.Context, record *metadatapb.Blob
 	transferContext, cancel := withTransferTimeout(ctx, record.Blob.Size)
 	defer cancel()
 	err := w.objects.Blobs.Replicate(transferContext, w.self, record.Copy.Id, record.Blob)
-	if rpc.GetCode(err) != rpc.NoSpace {
+	if code := rpc.GetCode(err); code != rpc.NoSpace && (code != rpc.NotReady || !w.repairs.hasFailed(record.Copy.Id)) {
 		return err
 	}
-	// Another node of the site takes the copy.
+	// The disk is full or keeps failing, so another node of the site takes the copy.
 	clusterMap := w.objects.Member.GetMap()
 	t := readTopology(w.objects.Member, clusterMap)
 	self := t.nodes[w.self]

@@ -297,7 +297,8 @@ func TestOnlyAFewDownNodesAreLost(t *testing.T) {
 	}
 	require.Zero(t, countLostNodes(1, delay-1))
 	require.Equal(t, 30, countLostNodes(30, delay))
-	require.Zero(t, countLostNodes(31, time.Hour))
+	require.Zero(t, countLostNodes(31, outageDelayFactor*delay-1))
+	require.Equal(t, 31, countLostNodes(31, outageDelayFactor*delay))
 	require.Zero(t, countLostNodes(600, time.Hour))
 	now = now.Add(delay - 1)
 	require.Zero(t, countLostNodes(5, time.Hour), "the slowest nodes are still returning")

@@ -48,6 +48,9 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	member := s.objects.Member
 	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
 		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
+		if duration, err := store.GetDiskFailure(); err != nil {
+			status.StoreProblem, status.StoreFailureMilliseconds = err.Error(), uint64(duration.Milliseconds())
+		}
 		status.Reconciling, status.SourcelessRepairCount = !w.hasReconciled.Load(), uint64(w.repairs.sourcelessCount.Load())
 	})
 	store.SetCorruptionHandler(w.queueRepair)

@@ -8,8 +8,13 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// outageDivisor defines a site outage: more than one storage node, and more than 1/outageDivisor of them, are down.
-const outageDivisor = 20
+const (
+	// A site has an outage while more than half of its storage nodes are down, or more than both minOutageCount and 1/outageDivisor of them.
+	outageDivisor  = 20
+	minOutageCount = 2
+	// outageDelayFactor multiplies the delay of the nodes in an outage, which are likely to return together.
+	outageDelayFactor = 3
+)
 
 // nodeState is what planning knows of a storage node.
 type nodeState struct {
@@ -32,7 +37,7 @@ func readTopology(member *cluster.Member, clusterMap *cluster.Map) topology {
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
 		if id := rpc.NodeID(node.Id); node.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			t.nodes[id] = nodeState{
-				site: node.Site, live: member.IsLive(id), downDuration: member.GetDownDuration(id),
+				site: node.Site, live: member.IsStoreLive(id), downDuration: member.GetStoreDownDuration(id),
 				leaving: node.State != clusterpb.NodeState_NODE_STATE_ACTIVE || !t.isDataSite(node.Site),
 			}
 		}
@@ -43,12 +48,12 @@ func readTopology(member *cluster.Member, clusterMap *cluster.Map) topology {
 // lossDetector decides which nodes are lost for good.
 type lossDetector struct {
 	delay time.Duration
-	// outageTimes holds the last time at which each site was seen in an outage.
-	outageTimes map[string]time.Time
+	// These hold the last time at which each site was seen in an outage, and without any live storage node.
+	outageTimes, totalOutageTimes map[string]time.Time
 }
 
-// markLostNodes marks a node as leaving once it has been down for the delay, and its site has had no
-// outage for as long. So neither an outage nor the slowest nodes to return from one cause any repair.
+// markLostNodes marks a node as leaving once it has been down for the delay, and its site has had no outage for as long, so
+// the slowest nodes to return from one cause no repair. A lasting outage only lengthens the delay, unless no node could take a copy.
 func (d *lossDetector) markLostNodes(t topology, now time.Time) {
 	nodeCounts, downCounts := map[string]int{}, map[string]int{}
 	for _, node := range t.nodes {
@@ -59,16 +64,20 @@ func (d *lossDetector) markLostNodes(t topology, now time.Time) {
 			}
 		}
 	}
+	if d.outageTimes == nil {
+		d.outageTimes, d.totalOutageTimes = map[string]time.Time{}, map[string]time.Time{}
+	}
 	for site, downCount := range downCounts {
-		if downCount > max(1, nodeCounts[site]/outageDivisor) || downCount == nodeCounts[site] {
-			if d.outageTimes == nil {
-				d.outageTimes = map[string]time.Time{}
-			}
+		if downCount > max(minOutageCount, nodeCounts[site]/outageDivisor) || 2*downCount > nodeCounts[site] {
 			d.outageTimes[site] = now
+		}
+		if downCount == nodeCounts[site] {
+			d.totalOutageTimes[site] = now
 		}
 	}
 	for id, node := range t.nodes {
-		if !node.live && node.downDuration >= d.delay && now.Sub(d.outageTimes[node.site]) >= d.delay {
+		if !node.live && (min(node.downDuration, now.Sub(d.outageTimes[node.site])) >= d.delay ||
+			min(node.downDuration, now.Sub(d.totalOutageTimes[node.site])) >= outageDelayFactor*d.delay) {
 			node.leaving = true
 			t.nodes[id] = node
 		}
