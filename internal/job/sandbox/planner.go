@@ -32,6 +32,8 @@ type planner struct {
 	searchPath  string
 	bashPath    string
 	environment []*byte
+	// assignments are the job's own part of environment.
+	assignments []string
 	// variables holds environment by name.
 	variables map[string]string
 	plans     map[string]*plan
@@ -114,7 +116,7 @@ func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error 
 		fmt.Sprintf("%s=-XX:MaxRAM=%d -XX:MaxRAMPercentage=%d -XX:ActiveProcessorCount=%d", javaOptionsVariable, setup.MemoryLimitBytes, getJavaHeapPercentage(setup.MemoryLimitBytes), coreCount),
 		outputDirectoryVariable+"="+outputPath,
 		shell.JobIDVariable+"="+replaceNUL(setup.JobId))
-	p.environment = applyAssignments(p.environment, setup.Environment)
+	p.environment, p.assignments = applyAssignments(p.environment, setup.Environment), setup.Environment
 	p.variables = map[string]string{}
 	for _, entry := range p.environment {
 		name, value, _ := strings.Cut(viewCString(entry), "=")
@@ -151,7 +153,7 @@ func (p *planner) setCommand(text string) error {
 	if p.current = p.plans[text]; p.current != nil {
 		return nil
 	}
-	command, err := shell.Parse(text)
+	command, err := shell.ParseWithEnvironment(text, p.assignments)
 	if err != nil {
 		return err
 	}

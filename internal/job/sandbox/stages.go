@@ -238,6 +238,7 @@ func (e *execution) reapChildren() (hasChildren bool, err error) {
 func (e *execution) recordEnd(pid int, status unix.WaitStatus, cpuTime time.Duration) {
 	index := slices.IndexFunc(e.processes, func(child process) bool { return child.pid == pid && child.status < 0 })
 	if index < 0 {
+		reportOrphan(pid, getShellStatus(status, 0))
 		return
 	}
 	child, stage := &e.processes[index], e.stages[index]

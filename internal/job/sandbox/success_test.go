@@ -52,6 +52,7 @@ func TestStagesAreEvaluatedSeparately(t *testing.T) {
 		{command: "x=$(false; true); sleep 1000", exitCode: 1, message: "false"},
 		{command: "{ sleep 0.01; false; } &", exitCode: 1, message: "false"},
 		{command: "grep X && echo found"},
+		{command: "sh -c 'while kill -0 $0; do :; done; exit 3' $$ &", exitCode: 3, message: "sh"},
 		{command: "exit 7", exitCode: 7},
 		{command: "cat |", exitCode: 2, message: "syntax error"},
 	} {
@@ -70,6 +71,22 @@ func TestStagesAreEvaluatedSeparately(t *testing.T) {
 				require.Equal(t, test.stdout, stdout, command)
 			}
 		}
+	}
+}
+
+// A command is interpreted once it has succeeded, so each of these first runs on an intact input.
+func TestInterpreterAppliesTheSuccessRule(t *testing.T) {
+	t.Parallel()
+	intact := compressBytes([]byte("1\n"))
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for command, invalid := range map[string][]byte{
+		"zcat >f && wc -l <f":                    intact[:len(intact)-4],
+		"f() { zcat | xargs seq; }; f && true":   compressBytes([]byte("x\n")),
+		"p=$(zcat); grep -c \"$p\" <<<1 || true": compressBytes([]byte("[\n")),
+	} {
+		s.requireTaskOutput(newTask(command, intact), "1\n")
+		_, failure := s.runTask(newTask(command, invalid))
+		require.NotNil(t, failure, command)
 	}
 }
 

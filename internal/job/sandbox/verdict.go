@@ -12,7 +12,7 @@ import (
 )
 
 // maxReportBytes bounds what is read of the script's report, whose first records decide.
-const maxReportBytes = 16 << 10
+const maxReportBytes = 1 << 20
 
 // runsBash reports whether the task's only stage is the command's script.
 func (e *execution) runsBash() bool { return e.stages[0].name == "" }
@@ -47,6 +47,14 @@ func (e *execution) newStageFailure(failed shell.StageFailure, child process) *s
 		message += ": cannot execute: " + errno.Error()
 	}
 	return &sandboxpb.Failure{Code: string(api.NonZeroExit), ExitCode: int32(failed.Status), Message: []byte(message)}
+}
+
+// reportOrphan adds the status of a process that outlived its shell to the report, if there is one. It may be a job that the report names.
+func reportOrphan(pid, status int) {
+	if report, err := unix.Open(shell.ReportPath, unix.O_WRONLY|unix.O_APPEND|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+		_, _ = unix.Write(report, []byte(shell.FormatOrphanStatus(pid, status)))
+		closeAll(report)
+	}
 }
 
 // readStageReport returns what the script has recorded so far. The task controls the file.

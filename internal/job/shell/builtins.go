@@ -54,6 +54,9 @@ func (i *interpreter) runBuiltin(stage Stage, isTested bool) (status int) {
 	default:
 		i.require(false)
 	}
+	if name != "return" && name != "exit" {
+		return i.checkPredicate(status, isTested)
+	}
 	return i.checkStage(status, isTested)
 }
 

@@ -21,6 +21,25 @@ var (
 type commandGenerator struct {
 	*rand.Rand
 	functions []string
+	// extraLeaves may stand wherever the command does not test a status.
+	extraLeaves []string
+}
+
+// commandHeaders precede a command, and change the text that is inserted into it.
+var commandHeaders = []string{
+	"true; ", "true; ", ". /dev/null; ", "eval :\n", "trap 'echo exit $?' EXIT; ", "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT; ", "kill -0 $$; ", "set -u; ",
+}
+
+func (g *commandGenerator) generateCommand() string {
+	body := g.generateList(1+g.IntN(3), false)
+	return strings.Join(g.functions, "") + g.pick(commandHeaders...) + body
+}
+
+func listSeeds() (seeds []uint64) {
+	for index := range *differentialCount {
+		seeds = append(seeds, *differentialSeed+uint64(index))
+	}
+	return seeds
 }
 
 func (g *commandGenerator) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
@@ -38,16 +57,19 @@ func (g *commandGenerator) generatePipeline(depth int, isTested bool) string {
 			"echo a | cat", "x=$(" + reader + " $F)", "cat <<<a | grep b", "echo `echo \\`echo $?\\` | cat`",
 			// Without the redirection, bash 5.2 itself loses the next semicolon in a command substitution.
 			"{ cat <<E\n$(UNTESTED $F | wc -l)\nE\n} 2>&2", "{ cat <<E | grep -c X\na\nE\n} 2>&2", "{ true | cat <<E\na\nE\n} 2>&2",
+			"echo a | grep -c $F", "grep -c X <$(echo /dev/null)", "{ [ -f x ] && echo a; }", "{ echo a | grep -q $F && echo a; }",
 		}
 		if isTested {
 			leaves = append(leaves, "false", "[ -f x ]", "[[ a ]]", "true | sh -c 'exit 3'", "(exit 4)")
+		} else {
+			leaves = append(leaves, g.extraLeaves...)
 		}
 		return g.pick(leaves...)
 	}
 	tail := func() string { return g.generateList(depth-1, isTested) }
 	list := func() string { return g.generateList(depth-1, false) }
 	condition := func() string { return g.generateList(depth-1, true) }
-	switch g.IntN(17) {
+	switch g.IntN(20) {
 	case 0:
 		return "{ " + tail() + "; }" + g.pick("", " </dev/null", " 3>&1")
 	case 1:
@@ -78,6 +100,12 @@ func (g *commandGenerator) generatePipeline(depth int, isTested bool) string {
 		return "echo $(( $( { " + list() + "; } | wc -l) + 1 ))"
 	case 14:
 		return "{ " + g.generatePipeline(depth-1, false) + " & wait; }"
+	case 15:
+		return "( trap 'echo trap $?' EXIT; " + tail() + " )"
+	case 16:
+		return "echo ${F:$( { " + list() + "; } | wc -l):2}"
+	case 17:
+		return "for ((n = $(" + g.pick("UNTESTED $F | grep -c X", "echo 0") + "); n < 1; n++)); do " + list() + "; done"
 	}
 	body := tail()
 	name := fmt.Sprint("f", len(g.functions))
@@ -91,21 +119,17 @@ func (g *commandGenerator) generateList(depth int, isTested bool) string {
 	case 0:
 		return g.generatePipeline(depth, false) + g.pick("; ", "\n", " # comment\n") + last
 	case 1:
-		return g.generatePipeline(depth, true) + g.pick(" && ", " || ", " ||\n") + last
+		operator := g.pick(" && ", " || ", " ||\n")
+		return g.generatePipeline(depth, isTested || operator != " && ") + operator + last
 	}
 	return last
 }
 
 func TestGeneratedCommandsMatchBash(t *testing.T) {
 	const failureTrace = "untested stage failed"
-	seeds := make([]uint64, *differentialCount)
-	for index := range seeds {
-		seeds[index] = *differentialSeed + uint64(index)
-	}
-	runEach(t, seeds, func(t *testing.T, seed uint64) {
+	runEach(t, listSeeds(), func(t *testing.T, seed uint64) {
 		g := &commandGenerator{Rand: rand.New(rand.NewPCG(seed, 0))}
-		template := g.generateList(1+g.IntN(3), false)
-		template = strings.Join(g.functions, "") + "true; " + template
+		template := g.generateCommand()
 		text := strings.ReplaceAll(template, "UNTESTED", "zcat")
 		intact, truncated := smallInput, truncatedSmallInput
 		if seed%3 == 0 {
@@ -122,6 +146,27 @@ func TestGeneratedCommandsMatchBash(t *testing.T) {
 		require.NotNil(t, failure, text)
 		require.Equal(t, "zcat", failure.Program, text)
 		require.Equal(t, 1, failure.Status, text)
+	})
+}
+
+// A task must fail if plain bash ends it through set -e or exit N, or reports a failed redirection or expansion. If it succeeds, it has bash's output.
+func TestGeneratedCommandsFailWhereBashStops(t *testing.T) {
+	const library = "echo 'imported() { false; echo imported; }' >library; . ./library; "
+	runEach(t, listSeeds(), func(t *testing.T, seed uint64) {
+		g := &commandGenerator{Rand: rand.New(rand.NewPCG(seed, 1)), extraLeaves: []string{
+			"exit 3", "grep X <$(echo absent)", "echo a | grep a >absent/$F", "echo a | grep $((1 / 0))", "echo $((1 / 0))",
+		}}
+		header := g.pick("", "set -e; ", "set -e; shopt -s inherit_errexit; ", "set -eu; ")
+		if g.IntN(2) == 0 {
+			header, g.extraLeaves = header+library, append(g.extraLeaves, "imported", "imported | cat", "x=$(imported)")
+		}
+		text := header + g.generateCommand() + "; echo completed"
+		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
+		if actual, failure := runJudged(t, text, smallInput); failure == nil {
+			require.Contains(t, expected.stdout, "completed", text)
+			require.NotRegexp(t, "No such file|division by 0", expected.stderr, text)
+			require.Equal(t, expected.stdout, actual.stdout, text)
+		}
 	})
 }
 

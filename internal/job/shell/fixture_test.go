@@ -56,7 +56,7 @@ func runBash(t *testing.T, arguments []string, input testInput) bashResult {
 	defer stdin.Close()
 	arguments = slices.Clone(arguments)
 	for index := range arguments {
-		arguments[index] = strings.Replace(arguments[index], ReportPath, reportPath, 1)
+		arguments[index] = strings.ReplaceAll(arguments[index], ReportPath, reportPath)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -101,6 +101,8 @@ type interpretation struct {
 	host                 Host
 	task                 Variables
 	remainingWork, depth int
+	// failureCount counts the non-zero statuses that were not the answer of a predicate or a grep.
+	failureCount int
 	// needsBash is final. Once it is set, no program starts and all results are meaningless.
 	needsBash bool
 }
@@ -197,6 +199,12 @@ func (i *interpreter) checkStatus(status int, isTested bool) int {
 
 // checkStage also refuses the status of a stage that does not pass.
 func (i *interpreter) checkStage(status int, isTested bool) int {
+	i.failureCount += min(status, 1)
+	return i.checkPredicate(status, isTested)
+}
+
+// checkPredicate is checkStage for a status that is an answer.
+func (i *interpreter) checkPredicate(status int, isTested bool) int {
 	i.require(status == 0 || isTested || !i.isJudged)
 	return i.checkStatus(status, isTested)
 }
@@ -210,7 +218,10 @@ func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) (statu
 			status = 1 - min(i.runStatement(&plain, true), 1)
 			i.require(i.jump == noJump)
 		case binary != nil && (binary.Op == syntax.AndStmt || binary.Op == syntax.OrStmt):
-			if status = i.runStatement(binary.X, true); i.canContinue() && (status == 0) == (binary.Op == syntax.AndStmt) {
+			failureCount := i.failureCount
+			status = i.runStatement(binary.X, true)
+			i.require(status == 0 || isTested || !i.isJudged || binary.Op == syntax.OrStmt || i.failureCount == failureCount)
+			if i.canContinue() && (status == 0) == (binary.Op == syntax.AndStmt) {
 				status = i.runStatement(binary.Y, isTested)
 			}
 		default:
@@ -253,7 +264,7 @@ func (i *interpreter) runCompound(command syntax.Command, isTested bool) int {
 	case *syntax.DeclClause:
 		i.declareVariables(command)
 	case *syntax.TestClause:
-		return i.checkStage(getTestStatus(i.evaluateCondition(command.X)), isTested)
+		return i.checkPredicate(getTestStatus(i.evaluateCondition(command.X)), isTested)
 	case *syntax.ArithmCmd:
 		return i.checkStatus(getTestStatus(i.evaluateArithmetic(command.X) != 0), isTested)
 	default:

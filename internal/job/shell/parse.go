@@ -279,13 +279,27 @@ func getEndOffset(statement *syntax.Stmt) (end uint) {
 
 // findNodes returns the nodes of type T below root, without those in other ones or in nested statements.
 func findNodes[T syntax.Node](root *syntax.Stmt) (found []T) {
+	for _, node := range findMatches(root, func(node syntax.Node) bool { _, ok := node.(T); return ok }) {
+		found = append(found, node.(T))
+	}
+	return found
+}
+
+// findMatches is findNodes for any test of a node.
+func findMatches(root *syntax.Stmt, isMatch func(syntax.Node) bool) (found []syntax.Node) {
 	syntax.Walk(root, func(node syntax.Node) bool {
-		if match, ok := node.(T); ok {
-			found = append(found, match)
+		if node != nil && isMatch(node) {
+			found = append(found, node)
 			return false
 		}
-		statement, isStatement := node.(*syntax.Stmt)
-		return !isStatement || statement == root
+		switch node := node.(type) {
+		case *syntax.Stmt:
+			return node == root
+		case *syntax.Redirect:
+			// The parser finds expansions in a here-document if only the last part of its delimiter is unquoted, as in E"O"F.
+			return node.Hdoc == nil || node.Word.Lit() != ""
+		}
+		return true
 	})
 	return found
 }

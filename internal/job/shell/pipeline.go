@@ -294,7 +294,10 @@ func (r *pipelineRun) runPrograms() {
 		_, isLiteral := compileLiteral(r.script.source, r.statements[position].Cmd.(*syntax.CallExpr).Args[0])
 		isTested := r.isTested && position == len(r.statements)-1
 		r.require(status < cannotExecuteStatus || status == sigpipeStatus)
-		r.require(status == 0 || isTested || !r.isJudged || isLiteral && StagePassed(programs[index].Arguments[0], status))
+		if name := programs[index].Arguments[0]; status != 0 && (!isLiteral && r.isJudged || !StagePassed(name, status)) {
+			r.failureCount++
+			r.require((!r.isJudged || isTested && !StagePassed(name, 1)) && !IsDecompressor(name))
+		}
 	}
 	if len(r.statements) == 1 {
 		r.checkStatus(statuses[0], r.isTested)

@@ -3,6 +3,7 @@ package shell
 import (
 	_ "embed"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 )
@@ -12,9 +13,10 @@ var preludeSource string
 
 // foreignPrelude starts a function body. Another bash, which got the function from export -f or
 // declare -f, lacks the prelude and follows its own rules, so there the calls only keep $?.
-const foreignPrelude = `case ${_mb_off[1]-} in ('') ` +
-	`_mb_judge() { return; }; _mb_mark() { return; }; _mb_enter() { return; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
-	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { wait "$@"; };;& (*) `
+const foreignPrelude = `_mb_judge() { return; }; _mb_mark() { return; }; _mb_enter() { return; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
+	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; wait "$@"; }; ` +
+	`_mb_run() { "$@"; }; _mb_fork() ( "$@"; ); _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
+	`_mb_end() { return; }; _mb_leave_job() { return; }; _mb_launch() { exec "$@"; }`
 
 // listPreludeParts returns the top-level commands of prelude.bash, each as one line.
 var listPreludeParts = sync.OnceValue(func() (parts []string) {
@@ -46,6 +48,13 @@ func buildPrelude(script string, functions []string) string {
 	}
 	return strings.NewReplacer(
 		"@REPORT_PATH@", ReportPath,
+		"@DAMAGE_PATH@", DamagePath,
+		"@WAIT_ERROR_PATH@", ReportPath+"-wait",
+		"@JOB_SITE@", strconv.Itoa(jobSite),
+		"@JOB_END_SITE@", strconv.Itoa(jobEndSite),
+		"@JOB_STATUS_SITE@", strconv.Itoa(jobStatusSite),
+		"@PREDICATES@", "'"+strings.Join(predicates, "'|'")+"'",
+		"@DECOMPRESSORS@", strings.Join(Decompressors, "|"),
 		"@SEARCH_PROGRAMS@", strings.Join(searchPrograms, "|"),
 		"@FUNCTIONS@", strings.Join(patterns, "|"),
 	).Replace(prelude)

@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -18,6 +19,13 @@ const (
 
 	// endSite has no stages. It marks the record with which the main shell says that it reached its end with a non-zero status.
 	endSite = 0
+	// The other records that name no stage are about a background job that the command may kill. Their index is its process ID.
+	// jobSite has the job's site for a status, and its stageKind for a name.
+	jobSite = -1
+	// jobEndSite is from a subshell that reached its end with a non-zero status, or from _mb_launch.
+	jobEndSite = -2
+	// jobStatusSite is from the process that reaped the job.
+	jobStatusSite = -3
 )
 
 // searchPrograms exit 1 to report that nothing matched.
@@ -35,9 +43,14 @@ type StageFailure struct {
 	Index      int
 	StageCount int
 	Status     int
+	// HasDamagedInput is set for a decompressor whose status a script may have hidden.
+	HasDamagedInput bool
 }
 
 func (f StageFailure) String() string {
+	if f.HasDamagedInput {
+		return f.Program + " found its input truncated or corrupt, and " + DescribeStatus(f.Status)
+	}
 	if f.StageCount == 1 {
 		return f.Program + " " + DescribeStatus(f.Status)
 	}
@@ -60,6 +73,26 @@ type siteStage struct {
 	name string
 	// start and end are offsets in the command.
 	start, end uint
+	// position is the index and the stage count in a pipeline that has another site, or zero.
+	position [2]int
+}
+
+// FormatOrphanStatus returns the record that the runner appends to the report for a process that outlived its shell.
+func FormatOrphanStatus(pid, status int) string {
+	return fmt.Sprintf("%d %d %d\x00", jobStatusSite, pid, status)
+}
+
+// killableJob is what the report says of a background job.
+type killableJob struct {
+	siteIndex int
+	kind      string
+	hasEnded  bool
+}
+
+// hasPassed states the rule of _mb_reap.
+func (j killableJob) hasPassed(status int) bool {
+	return j.kind == "" || j.hasEnded && (status == 1 || j.kind != string(launchedStage)) ||
+		status == 0 || status > SignalStatusBase && status < 200 || status == 1 && j.kind == string(searchStage)
 }
 
 // Judge returns the first stage that did not pass, or nil. report is the content of ReportPath, which the
@@ -67,15 +100,28 @@ type siteStage struct {
 func (c *Command) Judge(report string, status int) *StageFailure {
 	var first *StageFailure
 	var firstStage siteStage
-	hasEnded := status == 0
+	endStatus, jobs := 0, map[int]killableJob{}
 	for record := range strings.SplitSeq(report, "\x00") {
 		var siteIndex int
 		var failure StageFailure
 		if _, err := fmt.Sscan(record, &siteIndex, &failure.Index, &failure.Status); err != nil {
 			continue
 		}
-		if siteIndex == endSite {
-			hasEnded = hasEnded || failure.Status == status
+		var name string
+		if fields := strings.SplitN(record, " ", 4); len(fields) == 4 {
+			name = fields[3]
+		}
+		switch job := jobs[failure.Index]; siteIndex {
+		case endSite:
+			endStatus = failure.Status
+		case jobSite:
+			jobs[failure.Index] = killableJob{siteIndex: failure.Status, kind: name, hasEnded: job.hasEnded}
+		case jobEndSite:
+			jobs[failure.Index] = killableJob{hasEnded: true}
+		case jobStatusSite:
+			if delete(jobs, failure.Index); !job.hasPassed(failure.Status) {
+				siteIndex, failure.Index = job.siteIndex, 0
+			}
 		}
 		if siteIndex < 0 || siteIndex >= len(c.sites) || failure.Index < 0 || failure.Index >= len(c.sites[siteIndex]) {
 			continue
@@ -86,13 +132,12 @@ func (c *Command) Judge(report string, status int) *StageFailure {
 		if first != nil && (firstStage.start < stage.end || firstStage.end > stages[len(stages)-1].end) {
 			continue
 		}
-		failure.Program, failure.StageCount = stage.name, len(stages)
-		if fields := strings.SplitN(record, " ", 4); len(fields) == 4 && fields[3] != "" {
-			failure.Program = fields[3]
+		if failure.Program, failure.StageCount = cmp.Or(name, stage.name), len(stages); stage.position[1] > 0 {
+			failure.Index, failure.StageCount = stage.position[0], stage.position[1]
 		}
 		first, firstStage = &failure, stage
 	}
-	if first == nil && !hasEnded {
+	if first == nil && status != 0 && status != endStatus {
 		return &StageFailure{Program: "command", StageCount: 1, Status: status}
 	}
 	return first

@@ -22,17 +22,19 @@ const (
 	callDepth = "${#BASH_LINENO[@]}"
 )
 
-// The values of position.tested that are known before the command runs.
+// The values of position.tested that are known before the command runs. They are bits, so 3 is as alwaysTested.
 const (
 	untested     = "0"
 	alwaysTested = "1"
+	// testedIfPredicate holds on the left side of an && list that is not tested itself.
+	testedIfPredicate = "2"
 	// testedByCaller holds in the last statement of a function.
 	testedByCaller = `"${_mb_tested[` + callDepth + `]-0}"`
 )
 
 // position says what becomes of a statement's status.
 type position struct {
-	// tested is a word that expands to 1 if the command tests the status.
+	// tested is a word that expands to untested, alwaysTested, testedIfPredicate or both of those.
 	tested string
 	// isFinal is set if only the end of the shell process follows, so that set -e skips nothing.
 	isFinal bool
@@ -40,20 +42,30 @@ type position struct {
 	isInFunction bool
 	// isPiped is set for a stage that reads an earlier one.
 	isPiped bool
+	// handlesFailure is set in a branch that depends on whether a program failed. There, return 1 is no predicate's answer.
+	handlesFailure bool
 }
 
 // withTested returns the position of a statement that is not the last of the one at p.
 func (p position) withTested(tested string) position {
-	return position{tested: tested, isInFunction: p.isInFunction}
+	return position{tested: tested, isInFunction: p.isInFunction, handlesFailure: p.handlesFailure}
 }
 
-var (
-	tracePattern        = regexp.MustCompile(`\bset\s[^;\n]*(-[a-zA-Z]*x|xtrace)`)
-	hereOperatorPattern = regexp.MustCompile(`(^|[^<])<<[^<]`)
-	killPattern         = regexp.MustCompile(`\bkill\s`)
-	// parserOptionPattern matches commands after which bash parses the next line differently.
-	parserOptionPattern = regexp.MustCompile(`\b(shopt|alias|source)\s|(^|[\s;])\.\s`)
-)
+// withPredicateTested returns the position of the left side of an && list at p.
+func (p position) withPredicateTested() position {
+	switch p.tested {
+	case untested:
+		return p.withTested(testedIfPredicate)
+	case testedByCaller:
+		return p.withTested(`"$((` + strings.Trim(p.tested, `"`) + "|" + testedIfPredicate + `))"`)
+	}
+	return p.withTested(p.tested)
+}
+
+var hereOperatorPattern = regexp.MustCompile(`(^|[^<])<<[^<]`)
+
+// parserBuiltins may change how bash parses the next line.
+var parserBuiltins = slices.Concat(evaluators, []string{"shopt", "alias", "unalias"})
 
 // scriptBuilder inserts text into the user's command, and never reprints it,
 // so bash sees the user's own quoting, here-documents and line breaks.
@@ -65,14 +77,16 @@ type scriptBuilder struct {
 	insertedBytes int
 	sites         []site
 
-	// arithmeticDepth counts the $((...)) around the current statement. There, bash 5.2 takes
+	// arithmeticDepth counts the arithmetic expressions around the current statement. There, bash 5.2 takes
 	// the unbalanced parenthesis of a case pattern for the end of a command substitution.
 	arithmeticDepth int
+	// listedJobDepth counts the background jobs around it that jobs may print. There, an inserted if or case would add lines.
+	listedJobDepth int
+	// pipelinePositions has the index and the stage count of each program that its own subshell judges.
+	pipelinePositions map[*syntax.Stmt][2]int
 
-	functions     []string
-	maxStageCount int
-	// These are set if the command's text suggests that it uses set -x, kill, PIPESTATUS, pipefail, lastpipe, trap or <<.
-	traces, killsJobs, readsStatuses, setsPipefail, setsLastpipe, setsTraps, hasHereDocument bool
+	features
+	hasHereDocument bool
 }
 
 type insertion struct {
@@ -81,41 +95,14 @@ type insertion struct {
 }
 
 // buildScript fails if the script would exceed maxScriptBytes.
-func buildScript(parsed parsedCommand) (_ string, _ []site, ok bool) {
+func buildScript(parsed parsedCommand, importsFunctions bool) (_ string, _ []site, ok bool) {
 	source := parsed.source
 	b := &scriptBuilder{
-		parsedCommand: parsed, sites: []site{endSite: nil},
-		traces: tracePattern.MatchString(source), killsJobs: killPattern.MatchString(source),
-		readsStatuses: strings.Contains(source, "PIPESTATUS"), setsPipefail: strings.Contains(source, "pipefail"),
-		setsLastpipe: strings.Contains(source, "lastpipe"), setsTraps: strings.Contains(source, "trap"),
-		hasHereDocument: strings.Contains(source, "<<"),
+		parsedCommand: parsed, sites: []site{endSite: nil}, pipelinePositions: map[*syntax.Stmt][2]int{},
+		features: findFeatures(parsed, importsFunctions), hasHereDocument: strings.Contains(source, "<<"),
 	}
-	syntax.Walk(b.file, func(node syntax.Node) bool {
-		if declaration, ok := node.(*syntax.FuncDecl); ok && declaration.Name != nil {
-			b.functions = append(b.functions, declaration.Name.Value)
-		}
-		if statement, ok := node.(*syntax.Stmt); ok && b.readsStatuses {
-			stages, _ := flattenPipeline(statement)
-			b.maxStageCount = max(b.maxStageCount, len(stages))
-		}
-		return true
-	})
-
-	// After an expansion error such as $((1/0)), bash goes on with the next line. In a group it skips all, _mb_leave included.
-	statements := b.file.Stmts
-	groupStart := statements[0]
-	for index, statement := range statements[:len(statements)-1] {
-		if parserOptionPattern.MatchString(getSource(source, statement)) {
-			groupStart = statements[index+1]
-		}
-	}
-	b.insert(groupStart.Pos().Offset(), "{ ")
-	b.addList(statements, position{tested: untested, isFinal: true})
-	ending := "\n}; "
-	if b.killsJobs {
-		ending += b.formatCall("_mb_end") + keepStatus + "; "
-	}
-	b.insert(uint(len(source)), ending+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
+	b.addGroups(func() { b.addList(b.file.Stmts, position{tested: untested, isFinal: true}) })
+	b.insert(uint(len(source)), "; "+b.formatJobsEnd()+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
 
 	if b.isTooLarge() {
 		return "", nil, false
@@ -128,9 +115,56 @@ func buildScript(parsed parsedCommand) (_ string, _ []site, ok bool) {
 		script.WriteString(insertion.text)
 		offset = insertion.offset
 	}
-	text := buildPrelude(script.String(), b.functions) + script.String()
+	text := buildPrelude(script.String(), b.functions)
+	if b.definesAliases {
+		text += "alias _mb_run='_mb_run '; " // Bash then expands an alias in the next word too.
+	}
+	text += script.String()
 	return text, b.sites, len(text) <= maxScriptBytes
 }
+
+// addGroups puts the command's statements into groups. After an expansion error such as $((1/0)), bash goes on with the next line, but in
+// a group it skips all, and what follows on the group's last line. Bash parses a group at once, so a line with one of parserBuiltins ends it.
+func (b *scriptBuilder) addGroups(addContents func()) {
+	statements := b.file.Stmts
+	b.insert(statements[0].Pos().Offset(), "{ ")
+	var groupEnds []*syntax.Stmt
+	changesParser := false
+	for index, statement := range statements[:len(statements)-1] {
+		next := statements[index+1].Pos().Offset()
+		changesParser = changesParser || b.callsBuiltin(statement, parserBuiltins...)
+		if changesParser && strings.Contains(strings.ReplaceAll(b.source[getEndOffset(statement):next], "\\\n", ""), "\n") {
+			groupEnds, changesParser = append(groupEnds, statement), false
+			failure := fmt.Sprintf("_mb_report %d 0 1; builtin exit 1", b.addSite(siteStage{name: "command"}))
+			b.insert(next, fmt.Sprintf("case ${_mb_groups[%d]-} in ('') %s;; (*) ", len(groupEnds), b.formatCall(failure)))
+		}
+	}
+	addContents()
+	closer := "}"
+	for index, statement := range groupEnds {
+		end, separator := getEndOffset(statement), "; "
+		if statement.Semicolon.IsValid() {
+			end, separator = statement.Semicolon.Offset()+1, " "
+		}
+		record := fmt.Sprintf(`_mb_save $((_mb_groups[%d]=1)) "$_"%s`, index+1, keepStatus)
+		if b.maxStageCount > 1 && !b.isTooLarge() {
+			record += "; " + b.formatAnyStatusRestore()
+		}
+		b.insert(end, separator+closer+"; "+b.formatCall(record))
+		closer = "esac"
+	}
+	b.insert(uint(len(b.source)), "\n"+closer)
+}
+
+// formatJobsEnd returns what precedes a shell's end, to judge the jobs that the command may kill.
+func (b *scriptBuilder) formatJobsEnd() string {
+	if !b.killsJobs {
+		return ""
+	}
+	return b.formatCall("_mb_end"+keepStatus) + "; "
+}
+
+func (b *scriptBuilder) avoidsCase() bool { return b.arithmeticDepth+b.listedJobDepth > 0 }
 
 func (b *scriptBuilder) isTooLarge() bool { return b.insertedBytes > maxScriptBytes }
 
@@ -138,6 +172,9 @@ func (b *scriptBuilder) insert(offset uint, text string) {
 	// Between backquotes, the parser's offset of an escaped character is after its backslashes.
 	if unescaped := uint(len(strings.TrimRight(b.source[:offset], `\`))); (offset-unescaped)%2 == 1 {
 		offset = unescaped
+	}
+	if b.listedJobDepth > 0 && !b.readsStatuses {
+		text = strings.ReplaceAll(text, keepStatus, " && [[ _ ]]") // That differs only in PIPESTATUS.
 	}
 	b.insertedBytes += len(text)
 	b.insertions = append(b.insertions, insertion{offset, text})
@@ -165,7 +202,7 @@ func (b *scriptBuilder) formatCall(commands string) string {
 
 // formatUnlessZero skips commands if all the statuses are 0.
 func (b *scriptBuilder) formatUnlessZero(statuses, commands string) string {
-	if b.arithmeticDepth > 0 {
+	if b.avoidsCase() {
 		return b.formatCall(commands)
 	}
 	return b.formatCall("case " + statuses + " in (*[1-9]*) " + commands + ";; esac")
@@ -182,8 +219,8 @@ func (b *scriptBuilder) formatGroup(start, end uint) (prefix, suffix string) {
 
 // formatAssignment returns the text around a statement before which expression is evaluated.
 func (b *scriptBuilder) formatAssignment(expression string) (prefix, suffix string) {
-	if b.arithmeticDepth > 0 {
-		return "{ _mb_return $? $((" + expression + "))" + keepStatus + "; ", "; }"
+	if b.avoidsCase() || b.traces && !b.readsStatuses {
+		return "{ " + b.formatCall("_mb_return $? $(("+expression+`)) "$_"`+keepStatus) + "; ", "; }"
 	}
 	return "case $((" + expression + ")) in (*) ", ";; esac"
 }
@@ -228,17 +265,23 @@ func (b *scriptBuilder) returnsLastStatus(statement *syntax.Stmt) bool {
 }
 
 func (b *scriptBuilder) addStatement(statement *syntax.Stmt, at position) {
-	start, end := statement.Pos().Offset(), getEndOffset(statement)
-	switch {
-	case !statement.Background:
+	if !statement.Background {
 		b.addForeground(statement, at)
 		return
+	}
+	if b.listsJobs {
+		b.listedJobDepth++
+		defer func() { b.listedJobDepth-- }()
+	}
+	start, end := statement.Pos().Offset(), getEndOffset(statement)
+	switch {
 	case !b.killsJobs:
-		b.addSubshell(start, end, untested, false, func(inner position) { b.addForeground(statement, inner) })
+		b.addSubshell(start, end, untested, func(inner position) { b.addForeground(statement, inner) })
 	case b.addKillableJob(statement):
 		return
 	default:
-		b.wrap(start, end, "{ ", "; }", func() { b.addForeground(statement, position{tested: untested}) })
+		b.addKillableShell(start, end, func(inner position) { b.addForeground(statement, inner) })
+		b.registerJob(statement, subshellStage, siteStage{name: "subshell", start: start, end: end})
 	}
 	if stages, _ := flattenPipeline(statement); len(stages) > 1 || redirectsStdin(statement) {
 		b.insert(end, keepStdin)
@@ -262,7 +305,12 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 	}
 	switch command := statement.Cmd.(type) {
 	case *syntax.BinaryCmd:
-		b.addForeground(command.X, at.withTested(alwaysTested))
+		if command.Op == syntax.AndStmt {
+			b.addForeground(command.X, at.withPredicateTested())
+		} else {
+			b.addForeground(command.X, at.withTested(alwaysTested))
+			at.handlesFailure = at.handlesFailure || at.isInFunction && !b.isQuestion(command.X)
+		}
 		b.addForeground(command.Y, at)
 	case *syntax.TimeClause:
 		if command.Stmt != nil {
@@ -273,26 +321,38 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 	}
 }
 
-// addSubshell wraps the text that a subshell runs. With needsPipefail, its status is tested only under set -o pipefail.
-func (b *scriptBuilder) addSubshell(start, end uint, tested string, needsPipefail bool, addContents func(position)) {
+// addSubshell wraps the text that a subshell runs.
+func (b *scriptBuilder) addSubshell(start, end uint, tested string, addContents func(position)) {
+	b.addShell(start, end, b.addSite(siteStage{name: "subshell", start: start, end: end}), tested, addContents)
+}
+
+// addKillableShell wraps the text of a background job that the command may kill. Its parent or the runner judges its status.
+func (b *scriptBuilder) addKillableShell(start, end uint, addContents func(position)) {
+	b.addShell(start, end, endSite, untested, addContents)
+}
+
+func (b *scriptBuilder) addShell(start, end uint, siteIndex int, tested string, addContents func(position)) {
 	if b.isTooLarge() {
 		return
 	}
-	siteIndex := b.addSite(siteStage{"subshell", start, end})
-	inner := position{tested: tested, isFinal: true}
-	pipefailArgument := 0
-	if needsPipefail && tested != untested {
-		inner.tested, pipefailArgument = fmt.Sprintf(`"${_mb_subshell[%d]-0}"`, siteIndex), 1
+	entry, leave, inner := fmt.Sprintf(`_mb_enter %d %s "$_"%s`, siteIndex, tested, keepStatus), "_mb_leave", position{tested: tested, isFinal: true}
+	if siteIndex == endSite {
+		leave, inner.isFinal = "_mb_leave_job", false
 	}
-	entry := fmt.Sprintf(`_mb_enter %d %s %d "$_"%s`, siteIndex, tested, pipefailArgument, keepStatus)
 	if b.readsStatuses && b.maxStageCount > 1 && (len(b.functions) > 0 || strings.Contains(b.source[start:end], "PIPESTATUS")) {
 		entry += "; " + b.formatAnyStatusRestore()
 	}
 	prefix, suffix := b.formatGroup(start, end)
-	b.wrap(start, end, "{ "+b.formatCall(entry)+"; "+prefix, suffix+"; "+b.formatUnlessZero("$?", "_mb_leave"+keepStatus)+"; }", func() { addContents(inner) })
+	suffix += "; " + b.formatJobsEnd() + b.formatUnlessZero("$?", leave+keepStatus) + "; }"
+	b.wrap(start, end, "{ "+b.formatCall(entry)+"; "+prefix, suffix, func() { addContents(inner) })
 }
 
 func (b *scriptBuilder) addSubshellList(statements []*syntax.Stmt, tested string) {
+	b.addShellList(statements, func(start, end uint, addContents func(position)) { b.addSubshell(start, end, tested, addContents) })
+}
+
+// addShellList adds statements within addShell, which is a form of addSubshell.
+func (b *scriptBuilder) addShellList(statements []*syntax.Stmt, addShell func(start, end uint, addContents func(position))) {
 	if len(statements) == 0 {
 		return
 	}
@@ -300,13 +360,13 @@ func (b *scriptBuilder) addSubshellList(statements []*syntax.Stmt, tested string
 	if last.Background {
 		// The group must close after the ampersand.
 		end := last.Semicolon.Offset() + 1
-		b.addSubshell(statements[0].Pos().Offset(), end, tested, false, func(inner position) {
+		addShell(statements[0].Pos().Offset(), end, func(inner position) {
 			b.addList(statements, inner)
 			b.insert(end, " case _ in esac")
 		})
 		return
 	}
-	b.addSubshell(statements[0].Pos().Offset(), getEndOffset(last), tested, false, func(inner position) { b.addList(statements, inner) })
+	addShell(statements[0].Pos().Offset(), getEndOffset(last), func(inner position) { b.addList(statements, inner) })
 }
 
 // addContents adds the statements and substitutions within one stage.
@@ -324,6 +384,7 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 	case *syntax.IfClause:
 		for clause := command; clause != nil; clause = clause.Else {
 			b.addList(clause.Cond, condition)
+			at.handlesFailure = at.handlesFailure || at.isInFunction && len(clause.Cond) > 0 && !b.isQuestion(clause.Cond[len(clause.Cond)-1])
 			b.addList(clause.Then, at)
 		}
 	case *syntax.WhileClause:
@@ -340,20 +401,39 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 			}
 		}
 	case *syntax.FuncDecl:
-		b.wrap(getStartOffset(command.Body), getEndOffset(command.Body), "{ "+foreignPrelude, ";; esac; }", func() {
+		prefix, suffix := b.formatFunctionBody(command)
+		b.wrap(getStartOffset(command.Body), getEndOffset(command.Body), prefix, suffix, func() {
 			b.addCommand(command.Body, position{tested: testedByCaller, isInFunction: true})
 		})
+	case *syntax.DeclClause:
+		// With this argument, the function's changes to the options end with it.
+		if command.Variant.Value == "local" && len(command.Args) == 1 && getSource(b.source, command.Args[0]) == "-" {
+			b.insert(command.End().Offset(), ` _mb_off=("${_mb_off[@]}")`)
+		}
 	case *syntax.CoprocClause:
-		b.addSubshell(getStartOffset(command.Stmt), getEndOffset(command.Stmt), untested, false, func(inner position) { b.addForeground(command.Stmt, inner) })
+		b.addSubshell(getStartOffset(command.Stmt), getEndOffset(command.Stmt), untested, func(inner position) { b.addForeground(command.Stmt, inner) })
 	}
 	b.addSubstitutions(stage, at)
+}
+
+// formatFunctionBody returns the text around a function's body, which sets the function's bit of _mb_called.
+func (b *scriptBuilder) formatFunctionBody(function *syntax.FuncDecl) (prefix, suffix string) {
+	var bit int
+	if function.Name != nil {
+		bit = b.getFunctionBit(function.Name.Value)
+	}
+	entry := fmt.Sprintf("case ${_mb_off[1]-}:$((_mb_called[%s]=${_mb_called[%[1]s]-0}|%d)) in (:*) %s;;& (*) ", callDepth, bit, foreignPrelude)
+	if b.traces && !b.readsStatuses {
+		return "{ " + b.formatCall(entry+`_mb_return $? "$_"`+keepStatus+";; esac") + "; ", "; }"
+	}
+	return "{ " + entry, ";; esac; }"
 }
 
 func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
 	for _, substitution := range findNodes[*syntax.ProcSubst](stage) {
 		b.addSubshellList(substitution.Stmts, untested)
 	}
-	substitutions, expansions := findNodes[*syntax.CmdSubst](stage), findNodes[*syntax.ArithmExp](stage)
+	substitutions, expansions := findNodes[*syntax.CmdSubst](stage), findArithmetic(stage)
 	outerDepth := b.arithmeticDepth
 	for index, substitution := range substitutions {
 		tested := untested
@@ -372,7 +452,7 @@ func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
 			b.addList(statements, at.withTested(tested))
 		case isFileRead(statements):
 			// Bash reads $(<FILE) itself only if nothing else is in it.
-			b.addSubshell(statements[0].Pos().Offset(), getEndOffset(statements[0]), tested, false, func(inner position) {
+			b.addSubshell(statements[0].Pos().Offset(), getEndOffset(statements[0]), tested, func(inner position) {
 				b.addJudged(statements, []stagePlan{{name: "redirection", kind: programStage}}, inner, func() {
 					b.insert(statements[0].Pos().Offset(), "command -p cat ")
 					b.addSubstitutions(statements[0], inner)
@@ -385,9 +465,22 @@ func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
 	}
 }
 
+// findArithmetic returns the outermost nodes of the stage within which bash looks for the end of an arithmetic expression.
+func findArithmetic(stage *syntax.Stmt) []syntax.Node {
+	return findMatches(stage, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.ArithmExp, *syntax.CStyleLoop:
+			return true
+		case *syntax.ParamExp:
+			return node.Slice != nil
+		}
+		return false
+	})
+}
+
 func isAssignment(stage *syntax.Stmt) bool {
 	call, ok := stage.Cmd.(*syntax.CallExpr)
-	return ok && len(call.Args) == 0 && len(stage.Redirs) == 0
+	return ok && len(call.Args) == 0
 }
 
 func isFileRead(statements []*syntax.Stmt) bool {

@@ -74,7 +74,7 @@ func TestPassingCommandsBehaveAsInBash(t *testing.T) {
 		"f() { false; }; f || echo a; g() { f; }; if g; then :; fi; ! true | g; h() { test -f x; return $?; }; h || echo b",
 		"f() { [ -f x ] || return 3; echo no; }; f || echo $?; x=$(f) || echo $?; (exit 4) || echo $?; { true; false; } || echo c",
 		"die() { exit 5; }; trap : EXIT; (die) || echo $?; if x=$(exec false); then :; fi; (: ${x:?}) || echo $?; { :; } <missing || echo d",
-		"set -o pipefail; false | true || echo $?; { false; } | (exit 2) | true || echo $?; f() { false | true; }; f || echo $?",
+		"set -o pipefail; grep X /dev/null | true || echo $?; { false || true; } | true; f() { yes | head -1; }; f || echo $?",
 		"set +e; false | true; sh -c 'exit 5'; echo $? $(false) $(exit 1); f() { false; return 2; }; f; false",
 		"(set +o errexit; false; echo a); f() { set -u +xe; }; f; false",
 	}, func(t *testing.T, text string) { requireSameAsBash(t, text, largeInput) })

@@ -12,6 +12,7 @@ package shell
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -43,7 +44,10 @@ func Validate(command string) error {
 }
 
 // Parse parses a command. It fails exactly when Validate does.
-func Parse(command string) (*Command, error) {
+func Parse(command string) (*Command, error) { return ParseWithEnvironment(command, nil) }
+
+// ParseWithEnvironment is Parse for a bash whose environment has these NAME=VALUE pairs, which may define functions.
+func ParseWithEnvironment(command string, environment []string) (*Command, error) {
 	if len(command) > MaxCommandBytes {
 		return nil, fmt.Errorf("command has %d bytes, and the limit is %d: pass a script as an asset", len(command), MaxCommandBytes)
 	}
@@ -70,7 +74,9 @@ func Parse(command string) (*Command, error) {
 	if len(parsed.file.Stmts) == 0 {
 		return nil, errors.New("command is empty")
 	}
-	script, sites, ok := buildScript(parsed)
+	script, sites, ok := buildScript(parsed, slices.ContainsFunc(environment, func(assignment string) bool {
+		return strings.HasPrefix(assignment, "BASH_ENV=") || strings.HasPrefix(assignment, "BASH_FUNC_")
+	}))
 	if !ok {
 		return nil, fmt.Errorf("command has too many statements: with their checks it exceeds %d bytes; pass a script as an asset", maxScriptBytes)
 	}

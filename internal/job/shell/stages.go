@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,13 @@ type stageKind byte
 const (
 	programStage stageKind = 'p'
 	searchStage  stageKind = 'g'
+	// predicateStage answers no with status 1, and checkStage with any but 126 and 127. See testedIfPredicate.
+	predicateStage stageKind = 'q'
+	checkStage     stageKind = 't'
+	// decompressorStage reports damage with its status. Status 1 of any other stage may be that of a grep in a script.
+	decompressorStage stageKind = 'd'
+	// launchedStage is a grep in a killable job, which passes with status 1 only after _mb_launch.
+	launchedStage stageKind = 'l'
 	// contentsStage passes with any status, because its contents are judged.
 	contentsStage stageKind = 'c'
 	// subshellStage passes unless a signal ended it.
@@ -28,10 +36,30 @@ type stagePlan struct {
 	kind stageKind
 	// nameWord expands to the program, if only the running command can tell whether that is a grep or a function.
 	nameWord string
-	// redirects are those whose failure, with status 1, would otherwise pass.
-	redirects []*syntax.Redirect
+	// functionBit is set if the name is that of a function of the command. See _mb_called.
+	functionBit int
+	// requiredBit is the bit of _mb_called without which the stage never ran, or 0.
+	requiredBit int
 	// runsShellCode is set if set -e can have an effect inside the stage.
 	runsShellCode bool
+	// mayBeImported is set if the stage may call a function that the command's text does not define.
+	mayBeImported bool
+	// mayDecompress is set if the stage may start a program, other than by the command's own text.
+	mayDecompress bool
+}
+
+// runBit is the bit of _mb_called that _mb_run sets.
+const runBit = 1
+
+func (b *scriptBuilder) getFunctionBit(name string) int {
+	const functionBitCount = 61
+	return runBit << (1 + slices.Index(b.functions, name)%functionBitCount)
+}
+
+// mayPassWithStatusOne reports whether the status of a failed redirection or expansion could pass for an answer of the stage.
+func (p stagePlan) mayPassWithStatusOne(tested string) bool {
+	isPredicate := p.kind == predicateStage || p.kind == checkStage
+	return p.kind == searchStage || p.nameWord != "" || isPredicate && tested != untested && tested != alwaysTested
 }
 
 // evaluators run shell code that the parser does not see.
@@ -45,16 +73,20 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 		if len(command.Args) > 0 {
 			return b.planCall(stage, command.Args)
 		}
-		if len(stage.Redirs) > 0 {
+		if slices.ContainsFunc(stage.Redirs, mayRedirectionFail) {
 			return stagePlan{name: "redirection", kind: programStage}
 		}
 		return stagePlan{name: "assignment", kind: contentsStage, runsShellCode: true}
 	case *syntax.DeclClause:
-		return stagePlan{name: command.Variant.Value, kind: programStage}
+		words := []string{command.Variant.Value}
+		for _, argument := range command.Args {
+			words = append(words, getSource(b.source, argument))
+		}
+		return stagePlan{name: words[0], kind: classifyCall(words, nil)}
 	case *syntax.LetClause:
-		return stagePlan{name: "let", kind: programStage}
+		return stagePlan{name: "let", kind: predicateStage}
 	case *syntax.TestClause:
-		return stagePlan{name: "[[", kind: programStage}
+		return stagePlan{name: "[[", kind: predicateStage}
 	}
 	if len(stage.Redirs) > 0 {
 		return stagePlan{name: "redirection", kind: redirectedStage, runsShellCode: true}
@@ -66,8 +98,8 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 }
 
 func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stagePlan {
-	mayBeFunction := len(b.functions) > 0
-	if prefix := words[0].Lit(); (prefix == "command" || prefix == "exec") && len(words) > 1 && !strings.HasPrefix(words[1].Lit(), "-") {
+	mayBeFunction := true
+	if prefix := words[0].Lit(); (prefix == "command" || prefix == "exec" || prefix == "builtin") && len(words) > 1 && !strings.HasPrefix(words[1].Lit(), "-") {
 		words, mayBeFunction = words[1:], false
 	}
 	name, isLiteral := compileLiteral(b.masked, words[0])
@@ -75,21 +107,24 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 	if text == "[" || text != getSource(b.masked, words[0]) {
 		name, isLiteral = text, true
 	}
-	plan := stagePlan{name: name, kind: programStage}
+	isProgram := !isLiteral || !isBuiltin(name)
+	plan := stagePlan{name: name, kind: programStage, mayBeImported: mayBeFunction && b.importsFunctions && isProgram, mayDecompress: isProgram}
 	switch {
 	case !isLiteral:
-		plan.name, plan.runsShellCode = text, mayBeFunction
-		if plan.redirects = stage.Redirs; b.isPure(words[0]) {
+		plan.name, plan.runsShellCode = text, mayBeFunction && len(b.functions) > 0
+		if b.isPure(words[0]) {
 			plan.nameWord = text
 		}
 	case mayBeFunction && slices.Contains(b.functions, name):
-		plan.nameWord, plan.redirects, plan.runsShellCode = text, stage.Redirs, true
-	case StagePassed(name, 1):
-		plan.kind, plan.redirects = searchStage, stage.Redirs
+		plan.nameWord, plan.functionBit, plan.runsShellCode, plan.mayDecompress = text, b.getFunctionBit(name), true, false
 	case slices.Contains(evaluators, name):
-		plan.runsShellCode = true
-	case name == "wait" && !b.killsJobs:
+		plan.runsShellCode, plan.mayDecompress = true, true
+	case name == "wait" && b.killsJobs:
+		plan.kind = contentsStage
+	case name == "wait":
 		plan.kind = subshellStage
+	default:
+		plan.kind = classifyCall(append([]string{name}, b.listLiterals(words[1:])...), stage.Redirs)
 	}
 	return plan
 }
@@ -112,75 +147,108 @@ func (b *scriptBuilder) isPure(word *syntax.Word) bool {
 }
 
 // addPipeline adds a pipeline of several stages. A stage with shell code is a subshell that judges itself.
+// So is one that must show that it ran.
 func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 	plans := make([]stagePlan, len(stages))
-	for index, stage := range stages {
-		if plans[index] = b.planStage(stage); plans[index].runsShellCode {
-			plans[index] = stagePlan{name: "subshell", kind: subshellStage, runsShellCode: true}
+	getTested := func(index int) string {
+		if index < len(stages)-1 {
+			return untested
 		}
+		return at.tested
+	}
+	for index, stage := range stages {
+		plan := b.planStage(stage)
+		if _, isCall := stage.Cmd.(*syntax.CallExpr); plan.runsShellCode {
+			plan = stagePlan{name: "subshell", kind: subshellStage, runsShellCode: true}
+		} else if isCall && plan.mayPassWithStatusOne(getTested(index)) && mayFailToStart(stage) {
+			plan.kind, plan.nameWord, plan.mayDecompress, b.pipelinePositions[stage] = subshellStage, "", false, [2]int{index, len(stages)}
+		}
+		plans[index] = plan
 	}
 	b.addJudged(stages, plans, at, func() {
 		for index, stage := range stages {
-			isLast, tested := index == len(stages)-1, at.tested
-			if !isLast && !b.setsPipefail {
-				tested = untested
+			tested := getTested(index)
+			_, isProgram := b.pipelinePositions[stage]
+			addStage := func(inner position) {
+				inner.tested, inner.isPiped = tested, index > 0
+				b.addCommand(stage, inner)
 			}
 			switch subshell, _ := stage.Cmd.(*syntax.Subshell); {
-			case !plans[index].runsShellCode:
+			case !plans[index].runsShellCode && !isProgram:
 				b.addSubstitutions(stage, at)
-			case subshell != nil && len(stage.Redirs) == 0 && (isLast || tested == untested):
+			case subshell != nil && len(stage.Redirs) == 0:
 				b.addSubshellList(subshell.Stmts, tested) // A group around it would cost a second fork.
-			case isLast && b.setsLastpipe:
+			case index == len(stages)-1 && b.setsLastpipe:
 				b.addCommand(stage, at.withTested(tested))
+			case isProgram:
+				// An expansion error is never a grep's answer.
+				b.addSubshell(getStartOffset(stage), getEndOffset(stage), untested, addStage)
 			default:
-				b.addSubshell(getStartOffset(stage), getEndOffset(stage), tested, !isLast, func(inner position) {
-					inner.isPiped = index > 0
-					b.addCommand(stage, inner)
-				})
+				b.addSubshell(getStartOffset(stage), getEndOffset(stage), tested, addStage)
 			}
 		}
 	})
 }
 
-// addKillableJob adds a background pipeline whose last stage is a program, which $! must name if the command
+// addKillableJob adds a background pipeline whose last stage is a program or a subshell, which $! must name if the command
 // signals it. So that stage is judged by _mb_reap. It reports whether the statement is such a pipeline.
 func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 	stages, _ := flattenPipeline(statement)
 	last := stages[len(stages)-1]
 	plan := b.planStage(last)
-	if plan.runsShellCode || statement.Negated {
+	subshell, isSubshell := last.Cmd.(*syntax.Subshell)
+	if plan.runsShellCode && !isSubshell || statement.Negated {
 		return false
 	}
 	for _, stage := range stages[:len(stages)-1] {
-		b.addSubshell(getStartOffset(stage), getEndOffset(stage), untested, false, func(inner position) { b.addCommand(stage, inner) })
+		b.addSubshell(getStartOffset(stage), getEndOffset(stage), untested, func(inner position) { b.addCommand(stage, inner) })
+	}
+	if isSubshell {
+		plan.name, plan.kind = "subshell", subshellStage
+		b.addShellList(subshell.Stmts, b.addKillableShell)
+	} else if call, _ := last.Cmd.(*syntax.CallExpr); plan.kind == searchStage && mayFailToStart(last) && !isBuiltin(call.Args[0].Lit()) {
+		plan.kind = launchedStage
+		b.insert(call.Args[0].Pos().Offset(), "_mb_launch ")
 	}
 	b.addSubstitutions(last, position{tested: untested})
-	siteIndex := b.addSite(siteStage{plan.name, getStartOffset(last), getEndOffset(last)})
-	b.insert(statement.Semicolon.Offset()+1, fmt.Sprintf(" case ${_mb_jobs[$!]:=%c %d} in esac; ", plan.kind, siteIndex))
+	b.registerJob(statement, plan.kind, siteStage{name: plan.name, start: getStartOffset(last), end: getEndOffset(last)})
 	return true
+}
+
+// registerJob adds the background statement's process to _mb_jobs.
+func (b *scriptBuilder) registerJob(statement *syntax.Stmt, kind stageKind, stage siteStage) {
+	b.insert(statement.Semicolon.Offset()+1, " "+b.formatCall(fmt.Sprintf("case ${_mb_jobs[$!]:=%c %d} in esac", kind, b.addSite(stage)))+"; ")
 }
 
 // addCommand adds a pipeline of one stage.
 func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
-	start, end, plan := getStartOffset(stage), getEndOffset(stage), b.planStage(stage)
+	start, plan := getStartOffset(stage), b.planStage(stage)
 	addContents := func() { b.addContents(stage, at) }
 	call, _ := stage.Cmd.(*syntax.CallExpr)
-	if call != nil && len(call.Args) > 0 && !plan.runsShellCode && b.addBuiltin(stage, call.Args, plan, at) {
+	isCall := call != nil && len(call.Args) > 0
+	if isCall && plan.mayPassWithStatusOne(at.tested) && slices.ContainsFunc(stage.Redirs, mayRedirectionFail) {
+		plan.requiredBit = cmp.Or(plan.functionBit, runBit)
+	}
+	if isCall && !plan.runsShellCode && b.addBuiltin(stage, call, plan, at) {
 		return
 	}
 	if inner := b.findSoleProgram(stage); inner != nil {
-		// The assignment has the program's status, so the subshell can execute the program without another fork.
-		b.addJudged([]*syntax.Stmt{stage}, []stagePlan{b.planStage(inner)}, at, func() { b.addSubstitutions(inner, at) })
-		return
+		if innerPlan := b.planStage(inner); !innerPlan.mayPassWithStatusOne(at.tested) || !mayFailToStart(inner) {
+			// The assignment has the program's status, so the subshell can execute the program without another fork.
+			b.addJudged([]*syntax.Stmt{stage}, []stagePlan{innerPlan}, at, func() { b.addSubstitutions(inner, at) })
+			return
+		}
 	}
 	switch {
 	case plan.kind == redirectedStage && at.tested != alwaysTested:
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
 		}
-	case plan.runsShellCode && call != nil && len(call.Args) > 0:
-		prefix, suffix := b.formatAssignment("_mb_tested[" + callDepth + "+1]=" + strings.Trim(at.tested, `"`))
-		addContents = func() { b.wrap(start, end, prefix, suffix, func() { b.addContents(stage, at) }) }
+	case plan.requiredBit == runBit:
+		addContents = func() {
+			b.insert(call.Args[0].Pos().Offset(), "_mb_run ")
+			b.addContents(stage, at)
+		}
 	}
 	b.addJudged([]*syntax.Stmt{stage}, []stagePlan{plan}, at, addContents)
 }
@@ -188,7 +256,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 // findSoleProgram returns PROGRAM if stage is NAME=$(PROGRAM ARGUMENT...) or NAME=$(<FILE), and otherwise nil.
 func (b *scriptBuilder) findSoleProgram(stage *syntax.Stmt) *syntax.Stmt {
 	substitutions := findNodes[*syntax.CmdSubst](stage)
-	if !isAssignment(stage) || len(substitutions) != 1 || len(substitutions[0].Stmts) != 1 || len(findNodes[*syntax.ProcSubst](stage)) > 0 {
+	if !isAssignment(stage) || slices.ContainsFunc(stage.Redirs, mayRedirectionFail) || len(substitutions) != 1 || len(substitutions[0].Stmts) != 1 || len(findNodes[*syntax.ProcSubst](stage)) > 0 {
 		return nil
 	}
 	inner := substitutions[0].Stmts[0]
@@ -199,7 +267,8 @@ func (b *scriptBuilder) findSoleProgram(stage *syntax.Stmt) *syntax.Stmt {
 }
 
 // addBuiltin adds a call of a builtin that changes the judging or does not return. It reports whether it was one.
-func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, words []*syntax.Word, plan stagePlan, at position) bool {
+func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, plan stagePlan, at position) bool {
+	words, literals := call.Args, b.listBuiltinWords(call)
 	start, end, name := getStartOffset(stage), getEndOffset(stage), words[0].Lit()
 	addSubstitutions := func() { b.addSubstitutions(stage, at) }
 	// rename calls the prelude's function of that name instead, which returns.
@@ -210,22 +279,61 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, words []*syntax.Word, pla
 	addJudged := func(at position, addContents func()) {
 		b.addJudged([]*syntax.Stmt{stage}, []stagePlan{plan}, at, addContents)
 	}
-	switch {
+	// In a trap, a return or an exit without an argument has the status from before the trap.
+	repetition := name
+	if len(words) > 1 {
+		repetition += ` "$?"`
+	}
+	prefix, suffix := "{ ", keepStatus+"; "
+	if b.traces && len(findNodes[*syntax.CmdSubst](stage)) == 0 {
+		prefix, suffix = "{ { ", suffix+"} 2>/dev/null; "
+	}
+	switch errexitSign := findOptionSign(literals, "e", "errexit"); {
 	case name == "return" && at.isInFunction:
-		b.wrap(start, end, "{ ", keepStatus+"; return; }", func() { addJudged(at.withTested(testedByCaller), rename) })
-	case name == "exit" && b.setsTraps:
-		// The command may have replaced the trap of _mb_enter.
-		b.wrap(start, end, "{ ", keepStatus+"; _mb_abort $?"+keepStatus+"; exit; }", rename)
+		if !at.handlesFailure {
+			plan.kind = predicateStage
+		}
+		b.wrap(start, end, prefix, suffix+repetition+"; }", func() { addJudged(at.withTested(testedByCaller), rename) })
+	case name == "exit" && (b.setsTraps || b.killsJobs):
+		// Code that the command imports may have replaced the trap of _mb_enter.
+		calls := "_mb_abort $?" + keepStatus
+		if isFailingExit(call) {
+			calls += "; _mb_revoke" + keepStatus
+		}
+		b.wrap(start, end, prefix, suffix+b.formatJobsEnd()+b.formatCall(calls)+"; "+repetition+"; }", rename)
 	case name == "return" || name == "exit" || name == "break" || name == "continue":
 		addSubstitutions()
 	case name == "exec" && len(words) > 1:
-		b.wrap(start, end, "{ ", keepStatus+"; _mb_replaced; }", func() {
-			addJudged(at.withTested(`"${_mb_subshell[_mb_current]-0}"`), func() { b.wrap(start, end, "( ", " )", addSubstitutions) })
+		plan.mayBeImported = false
+		b.wrap(start, end, "{ ", keepStatus+"; "+b.formatJobsEnd()+"_mb_replaced; }", func() {
+			addJudged(at.withTested(`"${_mb_subshell[_mb_current]-0}"`), func() {
+				if plan.requiredBit == 0 {
+					b.wrap(start, end, "( ", " )", addSubstitutions)
+					return
+				}
+				b.insert(words[0].Pos().Offset(), "_mb_run _mb_fork ")
+				addSubstitutions()
+			})
 		})
 	case name == "wait" && b.killsJobs:
-		addJudged(at, rename)
-	case name == "set" && findErrexitChange(words) != "":
-		prefix, suffix := b.formatAssignment("_mb_off=" + findErrexitChange(words))
+		addJudged(at, func() {
+			rename()
+			b.insert(words[0].End().Offset(), " "+at.tested)
+		})
+	case literals[0] == "trap":
+		var lastCommand string
+		if b.killsJobs {
+			lastCommand = "{ _mb_end" + keepStatus + "; } 2>/dev/null"
+		}
+		chain := fmt.Sprintf(`_mb_chain '{ _mb_abort $?%s; } 2>/dev/null; ' '%s' "$_"%[1]s`, keepStatus, lastCommand)
+		b.wrap(start, end, "{ ", "; "+b.formatCall(chain)+"; }", func() {
+			addJudged(at, func() {
+				b.addTrapExits(words[len(words)-len(literals)+1:])
+				addSubstitutions()
+			})
+		})
+	case errexitSign != 0:
+		prefix, suffix := b.formatAssignment(fmt.Sprint("_mb_off=", convertBoolean(errexitSign == '+')))
 		b.wrap(start, end, prefix, suffix, func() { addJudged(at, addSubstitutions) })
 	default:
 		return false
@@ -233,53 +341,141 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, words []*syntax.Word, pla
 	return true
 }
 
-// findErrexitChange returns the value of _mb_off after a set command: 1 for +e, 0 for -e, and "" if it has neither.
-func findErrexitChange(words []*syntax.Word) (value string) {
-	for index := 1; index < len(words); index++ {
-		option := words[index].Lit()
-		if len(option) < 2 || option == "--" || option[0] != '-' && option[0] != '+' {
-			break
-		}
-		hasErrexit := strings.Contains(option, "e")
-		if strings.Contains(option, "o") && index+1 < len(words) {
-			index++
-			hasErrexit = hasErrexit || words[index].Lit() == "errexit"
-		}
-		if hasErrexit {
-			value = map[byte]string{'-': "0", '+': "1"}[option[0]]
-		}
-	}
-	return value
+// isFailingExit reports whether call is exit with a literal status other than 0.
+func isFailingExit(call *syntax.CallExpr) bool {
+	return len(call.Args) == 2 && call.Args[0].Lit() == "exit" && strings.Trim(call.Args[1].Lit(), "0") != ""
 }
 
-// addJudged adds the check that follows a pipeline. The prelude runs only if a status is not 0.
-func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at position, addContents func()) {
-	start, end := getStartOffset(stages[0]), getEndOffset(stages[len(stages)-1])
-	prefix, suffix := b.formatGroup(start, end)
-	if len(stages) == 1 && (at.tested == alwaysTested || plans[0].kind == contentsStage) {
-		if prefix != "" && len(stages[0].Redirs) > 0 {
-			// Bash prints the here-document's body at the next operator.
-			b.wrap(start, end, prefix, keepStatus+suffix, addContents)
-		} else {
-			addContents()
-		}
+// addTrapExits adds _mb_revoke to each failing exit in the quoted action of a trap. arguments start with the action.
+func (b *scriptBuilder) addTrapExits(arguments []*syntax.Word) {
+	if len(arguments) < 2 || len(arguments[0].Parts) != 1 {
 		return
 	}
-	judge, quietJudge := b.formatJudge(stages, plans, at)
-	unlessAllZero := b.formatUnlessZero("${PIPESTATUS[@]}", quietJudge)
+	text := getSource(b.source, arguments[0])
+	if text[0] != '\'' && (text[0] != '"' || strings.ContainsAny(text, "(`\\")) {
+		return
+	}
+	action, err := parseFile(text[1 : len(text)-1])
+	if err != nil {
+		return
+	}
+	for node := range syntax.Preorder(action) {
+		if call, ok := node.(*syntax.CallExpr); ok && isFailingExit(call) {
+			b.insert(arguments[0].Pos().Offset()+1+call.Args[0].Pos().Offset(), "_mb_revoke ")
+		}
+	}
+}
+
+// addJudged adds the check that follows a pipeline, and what must precede it for that.
+func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at position, addContents func()) {
+	start, end, first, last := getStartOffset(stages[0]), getEndOffset(stages[len(stages)-1]), plans[0], plans[len(plans)-1]
+	hasPlan := func(test func(stagePlan) bool) bool { return slices.ContainsFunc(plans, test) }
+	check := pipelineCheck{statuses: "${PIPESTATUS[@]}"}
+	var assignments []string
+	if call, ok := stages[0].Cmd.(*syntax.CallExpr); ok && len(call.Args) > 0 && len(stages) == 1 && (first.runsShellCode || first.mayBeImported) {
+		assignments = append(assignments, "_mb_tested["+callDepth+"+1]="+strings.Trim(at.tested, `"`))
+	}
+	if first.requiredBit != 0 {
+		assignments = append(assignments, "_mb_called["+callDepth+"+1]=0")
+	}
+	// The command tests the damage that a failed stage has found, and all damage after set +e.
+	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })
+	mayTestDamage := mayBeOff || last.mayDecompress && last.kind != searchStage && at.tested != untested && at.tested != testedIfPredicate
+	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || mayTestDamage) {
+		check.judge, check.quietJudge = b.formatJudge(stages, plans, at)
+		if mayTestDamage {
+			assignments = append(assignments, formatStartTime(len(b.sites)-1))
+		}
+	}
+	if mayBeOff {
+		check.statuses += "${_mb_off-}"
+	}
+
 	// As a condition, the pipeline is judged before set -e can end the shell. But bash ignores set -e inside a condition.
-	isCondition := !slices.ContainsFunc(plans, func(plan stagePlan) bool { return plan.runsShellCode }) &&
-		!strings.Contains(b.source[start:end], "set -") && prefix == ""
-	switch {
-	case isCondition && len(stages) == 1:
-		b.wrap(start, end, "{ ", "||"+judge+"; }", addContents)
+	check.isCondition = !hasPlan(func(plan stagePlan) bool { return plan.runsShellCode }) && !slices.ContainsFunc(stages, b.hasErrexitInSubstitution)
+	var prefix, suffix string
+	if check.isCondition && hasPlan(func(plan stagePlan) bool { return plan.mayBeImported }) {
+		if check.isCondition = false; at.isFinal && check.judge != "" {
+			prefix, suffix = "{ "+b.formatCall("_mb_suspend "+b.formatProgramNames(stages)+`"$_"`+keepStatus)+"; ", "; }"
+			check.statuses += "${_mb_suspended-}"
+		}
+	} else if !check.isCondition && at.isFinal && len(stages) > 1 {
+		assignments = append(assignments, "_mb_final=1")
+	}
+	if len(assignments) > 0 {
+		assignmentPrefix, assignmentSuffix := b.formatAssignment(strings.Join(assignments, ","))
+		prefix, suffix = assignmentPrefix+prefix, suffix+assignmentSuffix
+	}
+	b.wrap(start, end, prefix, suffix, func() { b.addCheck(stages, check, addContents) })
+}
+
+// pipelineCheck is the text with which addCheck judges a pipeline.
+type pipelineCheck struct {
+	// judge and quietJudge are from formatJudge, or empty if every status passes.
+	judge, quietJudge string
+	// statuses expands to zeros if the judge can be skipped.
+	statuses    string
+	isCondition bool
+}
+
+func (b *scriptBuilder) addCheck(stages []*syntax.Stmt, check pipelineCheck, addContents func()) {
+	start, end := getStartOffset(stages[0]), getEndOffset(stages[len(stages)-1])
+	prefix, suffix := b.formatGroup(start, end)
+	hasOneStatus := len(stages) == 1 && check.statuses == "${PIPESTATUS[@]}"
+	if len(stages) == 1 {
+		check.statuses = strings.Replace(check.statuses, "${PIPESTATUS[@]}", "$?", 1)
+	}
+	unlessAllZero := b.formatUnlessZero(check.statuses, check.quietJudge)
+	switch isCondition := check.isCondition && prefix == ""; {
+	case check.judge == "" && prefix != "" && len(stages[0].Redirs) > 0:
+		// Bash prints the here-document's body at the next operator.
+		b.wrap(start, end, prefix, keepStatus+suffix, addContents)
+	case check.judge == "":
+		addContents()
+	case isCondition && hasOneStatus:
+		b.wrap(start, end, "{ ", "||"+check.judge+"; }", addContents)
+	case isCondition && b.listedJobDepth > 0:
+		b.wrap(start, end, "{ ", "&&"+check.judge+"||"+check.judge+"; }", addContents)
 	case isCondition:
-		b.wrap(start, end, "if ", "; then "+unlessAllZero+"; else "+judge+"; fi", addContents)
-	case len(stages) == 1:
-		b.wrap(start, end, "{ "+prefix, suffix+"; "+b.formatUnlessZero("$?", quietJudge)+"; }", addContents)
+		b.wrap(start, end, "if ", "; then "+unlessAllZero+"; else "+check.judge+"; fi", addContents)
 	default:
 		b.wrap(start, end, "{ "+prefix, suffix+"; "+unlessAllZero+"; }", addContents)
 	}
+}
+
+// hasErrexitInSubstitution reports whether set -e could skip a command, or an ERR trap could run, in one of the stage's substitutions.
+func (b *scriptBuilder) hasErrexitInSubstitution(stage *syntax.Stmt) bool {
+	canSkip := func(statements []*syntax.Stmt) bool {
+		if len(statements) != 1 {
+			return len(statements) > 1
+		}
+		stages, _ := flattenPipeline(statements[0])
+		return slices.ContainsFunc(stages, func(stage *syntax.Stmt) bool {
+			plan := b.planStage(stage)
+			return plan.runsShellCode || plan.mayBeImported || b.hasErrexitInSubstitution(stage)
+		})
+	}
+	return slices.ContainsFunc(findNodes[*syntax.ProcSubst](stage), func(substitution *syntax.ProcSubst) bool { return canSkip(substitution.Stmts) }) ||
+		slices.ContainsFunc(findNodes[*syntax.CmdSubst](stage), func(substitution *syntax.CmdSubst) bool {
+			return b.inheritsErrexit && canSkip(substitution.Stmts) || b.inheritsErrorTrap && b.setsTraps || b.callsBuiltin(substitution, "set")
+		})
+}
+
+// formatProgramNames returns the first word of each call, if it can be expanded again, followed by a space.
+func (b *scriptBuilder) formatProgramNames(stages []*syntax.Stmt) (names string) {
+	for _, stage := range stages {
+		if inner := b.findSoleProgram(stage); inner != nil {
+			stage = inner
+		}
+		if call, ok := stage.Cmd.(*syntax.CallExpr); ok && len(call.Args) > 0 {
+			if b.isPure(call.Args[0]) {
+				names += getSource(b.source, call.Args[0]) + " "
+			} else {
+				names += "_mb_suspend " // It may be a function, as this is.
+			}
+		}
+	}
+	return names
 }
 
 // formatJudge returns the call of _mb_judge, and a form of it that triggers neither set -e nor an ERR trap.
@@ -287,15 +483,13 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 	var kinds, markers string
 	var entry site
 	for index, plan := range plans {
-		entry = append(entry, siteStage{plan.name, getStartOffset(stages[index]), getEndOffset(stages[index])})
+		entry = append(entry, siteStage{name: plan.name, start: getStartOffset(stages[index]), end: getEndOffset(stages[index]), position: b.pipelinePositions[stages[index]]})
 		kinds += string(plan.kind)
 		if plan.nameWord != "" {
 			markers += fmt.Sprintf(" _mb_name=%d %s", index, plan.nameWord)
 		}
-		for _, redirect := range plan.redirects {
-			if marker := redirectMarkers[redirect.Op]; marker != "" && b.isPure(redirect.Word) {
-				markers += fmt.Sprintf(" %s=%d %s", marker, index, getSource(b.source, redirect.Word))
-			}
+		if plan.requiredBit != 0 {
+			markers += fmt.Sprint(" _mb_requires=", plan.requiredBit)
 		}
 	}
 	if at.isFinal {
@@ -307,9 +501,4 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 		return b.formatCall(judge + "; }"), judge + keepStatus + "; }"
 	}
 	return b.formatCall(judge), judge + keepStatus
-}
-
-var redirectMarkers = map[syntax.RedirOperator]string{
-	syntax.RdrIn: "_mb_read", syntax.RdrOut: "_mb_write", syntax.AppOut: "_mb_write", syntax.RdrClob: "_mb_write",
-	syntax.RdrAll: "_mb_write", syntax.AppAll: "_mb_write",
 }

@@ -1,0 +1,53 @@
+package shell
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// DamagePath is the file in which decompressors record a truncated or corrupt input, at any depth. See FindDamage.
+const DamagePath = "/dev/shm/.mobula-damaged-input"
+
+// Decompressors are the names of the programs whose damaged input fails a task.
+var Decompressors = strings.Fields(`gzip gunzip zcat pigz unpigz bgzip bzip2 bunzip2 bzcat xz unxz xzcat lzma unlzma lzcat
+	zstd unzstd zstdcat zstdmt lz4 unlz4 lz4cat lz4c`)
+
+// IsDecompressor reports whether program, a name or a path, is one of Decompressors.
+func IsDecompressor(program string) bool { return slices.Contains(Decompressors, path.Base(program)) }
+
+// FindDamage returns the first decompressor that found damage which the command did not test, or nil. records is the content of DamagePath:
+//
+//	damaged TIME STATUS PROGRAM PID...   from a decompressor, with its own process ID and those of its ancestors
+//	tested TIME PID                      from the command, for the damage that PID or its descendants have found since TIME
+func FindDamage(records string) *StageFailure {
+	type damage struct {
+		time    int64
+		failure StageFailure
+		pids    []string
+	}
+	var untested []damage
+	for record := range strings.SplitSeq(records, "\x00") {
+		fields := strings.Fields(record)
+		if len(fields) < 3 {
+			continue
+		}
+		time, _ := strconv.ParseInt(fields[1], 10, 64)
+		if fields[0] == "tested" {
+			untested = slices.DeleteFunc(untested, func(found damage) bool { return found.time >= time && slices.Contains(found.pids, fields[2]) })
+		} else if status, err := strconv.Atoi(fields[2]); err == nil && len(fields) > 3 {
+			untested = append(untested, damage{time, StageFailure{Program: fields[3], StageCount: 1, Status: status, HasDamagedInput: true}, fields[4:]})
+		}
+	}
+	if len(untested) == 0 {
+		return nil
+	}
+	return &untested[0].failure
+}
+
+// formatStartTime returns an assignment for the TIME of a record.
+func formatStartTime(siteIndex int) string {
+	return fmt.Sprintf("_mb_start[%d]=10#0${EPOCHREALTIME//[^0-9]}", siteIndex)
+}

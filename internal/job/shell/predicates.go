@@ -1,0 +1,74 @@
+package shell
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+var (
+	// predicates answer no with status 1, whatever their arguments.
+	predicates = strings.Fields("false test [ cmp diff which type hash let expr getopts shift compgen shopt printenv pgrep mountpoint")
+	// predicateOptions are the options with which other commands do.
+	predicateOptions = map[string][]string{
+		"command": {"-v", "-V"}, "declare": {"-p", "-f", "-F"}, "typeset": {"-p", "-f", "-F"}, "kill": {"-0"},
+		"jq": {"-e", "--exit-status"}, "sort": {"-c", "-C", "--check"},
+	}
+	// fileProbes check that a file exists if they print to /dev/null.
+	fileProbes = []string{"ls", "stat"}
+	// programLaunchers run the program among their arguments, and have its status.
+	programLaunchers = strings.Fields("env nice ionice nohup stdbuf taskset time timeout")
+)
+
+// classifyCall returns the kind of a call by its words, of which the first is literal and the others are "" unless they are.
+func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
+	name, arguments := path.Base(words[0]), words[1:]
+	isDecompressor := IsDecompressor(name) || slices.Contains(programLaunchers, name) && slices.ContainsFunc(arguments, IsDecompressor)
+	switch {
+	case StagePassed(name, 1):
+		return searchStage
+	case isDecompressor && slices.ContainsFunc(arguments, isTestOption), name == "read",
+		slices.Contains(fileProbes, name) && slices.ContainsFunc(redirects, isToNullDevice):
+		return checkStage
+	case isDecompressor:
+		return decompressorStage
+	case slices.Contains(predicates, name), slices.ContainsFunc(arguments, func(argument string) bool { return slices.Contains(predicateOptions[name], argument) }):
+		return predicateStage
+	}
+	return programStage
+}
+
+// isTestOption reports whether a decompressor only checks its input with this argument.
+func isTestOption(argument string) bool {
+	return argument == "--test" || strings.HasPrefix(argument, "-") && strings.Contains(argument, "t") && strings.Trim(argument[1:], "tdfqvc") == ""
+}
+
+func isToNullDevice(redirect *syntax.Redirect) bool { return redirect.Word.Lit() == os.DevNull }
+
+// mayRedirectionFail is false for /dev/null and for copies of stdout and stderr.
+func mayRedirectionFail(redirect *syntax.Redirect) bool {
+	return !isToNullDevice(redirect) && (redirect.Op != syntax.DplOut || redirect.Word.Lit() != "1" && redirect.Word.Lit() != "2")
+}
+
+// mayFailToStart reports whether the stage has a redirection that may fail, or an expansion that set -u or its own operands can make an error.
+func mayFailToStart(stage *syntax.Stmt) bool {
+	return len(findNodes[*syntax.ParamExp](stage))+len(findNodes[*syntax.ArithmExp](stage)) > 0 || slices.ContainsFunc(stage.Redirs, mayRedirectionFail)
+}
+
+// isQuestion reports whether a non-zero status of the statement is an answer, and not the failure of a program.
+func (b *scriptBuilder) isQuestion(statement *syntax.Stmt) bool {
+	if binary, ok := statement.Cmd.(*syntax.BinaryCmd); ok {
+		return b.isQuestion(binary.Y) && (binary.Op == syntax.Pipe || binary.Op == syntax.PipeAll || b.isQuestion(binary.X))
+	}
+	if _, ok := statement.Cmd.(*syntax.ArithmCmd); ok {
+		return true
+	}
+	if inner := b.findSoleProgram(statement); inner != nil {
+		statement = inner
+	}
+	plan := b.planStage(statement)
+	return plan.kind == searchStage || plan.kind == predicateStage || plan.kind == checkStage || plan.functionBit != 0
+}

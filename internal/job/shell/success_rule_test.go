@@ -1,0 +1,147 @@
+package shell
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ruleCase is a command and a part of its failure on a truncated input. Without one, it must behave as in bash.
+type ruleCase struct{ command, expectedFailure string }
+
+func runRuleCases(t *testing.T, cases []ruleCase) {
+	runEach(t, cases, func(t *testing.T, test ruleCase) {
+		if test.expectedFailure == "" {
+			requireSameAsBash(t, test.command, truncatedSmallInput)
+			return
+		}
+		result, failure := runJudged(t, test.command, truncatedSmallInput)
+		require.NotNil(t, failure, "%s\n%s", test.command, result.stderr)
+		require.Contains(t, failure.String(), test.expectedFailure, "%s\n%s", test.command, result.stderr)
+	})
+}
+
+func TestAndListTestsOnlyPredicates(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"zcat >f && wc -l <f", "zcat exited with status 1"},
+		{"true && zcat >f && wc -l <f; echo end", "zcat exited"},
+		{"set -euo pipefail; zcat | sort >f && wc -l <f", "zcat (stage 1 of 2)"},
+		{"absent_program && echo a", "status 127"},
+		{"cd absent && echo a", "cd exited"},
+		{"x=$(zcat) && echo $x", "zcat exited"},
+		{"f() { zcat; }; f && echo a", "zcat exited"},
+		{"f() { zcat || return 1; }; f && echo a", "return exited"},
+		{"f() { zcat && echo a; }; f", "zcat exited"},
+		{"(zcat) && echo a", "zcat exited"},
+		{"[ a -gt 1 ] && echo a", "status 2"},
+		{"cmp -s $F absent && echo a", "status 2"},
+		{"read -r x <absent && echo a", "read exited"},
+		{"zcat >f && echo a || echo b; if zcat $F && true; then :; fi; f() { zcat $F && :; }; f || echo c", ""},
+		{"false && :; [[ -f x ]] && :; ((0)) && :; command -v absent && :; read -r x </dev/null && :; gzip -t $F && :; cmp -s $F /dev/null && :", ""},
+		{"f() { [ -f x ]; }; f && echo a; g() { [ -f x ] || return 1; }; g && echo b; ! true && echo c; echo a | grep -q b && echo d", ""},
+	})
+}
+
+func TestPipefailAndTestsExcuseNoReadError(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"set -euo pipefail; zcat | grep -c X || true", "zcat (stage 1 of 2)"},
+		{"set -euo pipefail; n=$(zcat | grep -c X || true)", "zcat (stage 1 of 2)"},
+		{"set -o pipefail; if { zcat; } | grep -q X; then :; fi", "zcat exited"},
+		{"zgrep -c X || true", "zgrep exited with status 2"},
+		{"if grep -q X absent; then :; fi", "grep exited with status 2"},
+		{"G=grep; ! $G X absent", "grep exited with status 2"},
+		{"n=$(zgrep -c X) || n=0", "zgrep exited with status 2"},
+		{"set -o pipefail; { zcat || true; } | wc -l; set +e; grep X absent", ""},
+	})
+}
+
+func TestErrexitHoldsInImportedFunctionsAndSubstitutions(t *testing.T) {
+	const library = "echo 'f() { false; echo after; }' >library; "
+	runRuleCases(t, []ruleCase{
+		{library + "set -e; source ./library; f", "status 1"},
+		{library + "set -e; . ./library; f; echo end", "status 1"},
+		{library + "set -eo pipefail; . ./library; f | cat", "status 1"},
+		{library + "set -e; eval \"$(<library)\"; name=f; $name", "status 1"},
+		{"set -e; cat <(grep X /dev/null; echo after)", "status 1"},
+		{"set -e; shopt -s inherit_errexit; echo $(grep X /dev/null; echo after)", "status 1"},
+		{library + ". ./library; f; set -e; f || :; grep X /dev/null", ""},
+		{library + "set -eo pipefail; . ./library; yes | head -1", ""},
+	})
+}
+
+func TestStageThatNeverRanFails(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"echo a | grep a >absent/$(echo out)", "grep (stage 2 of 2)"},
+		{"grep a <$(echo absent) | wc -l", "grep (stage 1 of 2)"},
+		{"grep a <$(echo absent) || true", "grep exited"},
+		{"n=$(grep -c a <$(echo absent))", "grep exited"},
+		{"set -euo pipefail; echo a | grep \"$MOTIF\"", "exited"},
+		{"echo a | grep $((1 / 0)) | wc -l", "status 1"},
+		{"f() { :; }; f; f >absent/$(echo out)", "f exited"},
+		{"set -C; : >f; grep a /dev/null >f", "grep exited"},
+		{"p=b; echo a | grep $p >$(echo out); echo $?; grep -c $p <$(echo out); f() { grep a out; }; f >$(echo other)", ""},
+	})
+}
+
+func TestExpansionErrorFailsOnAnyLine(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"echo $((1 / 0))\nfind . -name x\necho end", "status 1"},
+		{"echo $((1 / 0))\nshopt -s nullglob\necho end", "status 1"},
+		{"shopt -s extglob\necho $((1 / 0))\n. /dev/null\necho end", "status 1"},
+		{"shopt -s extglob; echo $((1 / 0))\necho end", "status 1"},
+		{"shopt -s expand_aliases # comment\nalias a='echo b'; ! true\na $? $LINENO; . /dev/stdin <<E\necho c\nE\nshopt -s extglob &\nwait", ""},
+	})
+}
+
+func TestJobsOfACommandWithKillAreJudged(t *testing.T) {
+	const cleanup = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT; "
+	runRuleCases(t, []ruleCase{
+		{cleanup + "zcat $F >f & true & wait -n; wait", "zcat exited"},
+		{cleanup + "zcat $F >f & while kill -0 $!; do :; done; exit 0", "zcat exited"},
+		{cleanup + "(zcat $F >f & while kill -0 $!; do :; done)", "zcat exited"},
+		{cleanup + "grep X <absent & wait", "grep exited with status 1"},
+		{cleanup + "grep X absent >f & wait $! || true", "grep exited with status 2"},
+		{cleanup + "grep X $F >f & wait", ""},
+		{cleanup + "(exit 3) & wait", "status 3"},
+		{cleanup + "zcat $F >f & wait $! || echo damaged; (grep X /dev/null) & wait", ""},
+	})
+}
+
+func TestKillEndsABackgroundSubshell(t *testing.T) {
+	// The subshell has the only read end of the FIFO, so the last write fails if it has ended.
+	const job = "trap '' PIPE; mkfifo p; (exec 3<p; read -r x <&3; echo survived) & exec 4>p; "
+	runRuleCases(t, []ruleCase{
+		{job + "kill $!; wait; echo >&4 || echo ended", ""},
+		{job + "jobs -p | xargs kill; wait; echo >&4 || echo ended", ""},
+	})
+}
+
+func TestTrapsKeepStatusesAndChecks(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"f() { trap 'rm -f x' EXIT; echo $((1 / 0)); }; f | sort", "subshell exited"},
+		{"(trap 'exit 0' EXIT; echo $((1 / 0)))", "subshell exited"},
+		{"(trap - EXIT; echo $((1 / 0)))", "subshell exited"},
+		{"f() { [ -s x ] || exit 1; }; trap f EXIT; true", "status 1"},
+		{"f() { [ -s x ] || exit 1; }; trap f EXIT; grep X /dev/null", "status 1"},
+		{"trap 'exit 1' EXIT; grep X /dev/null", "status 1"},
+		{"f() { return 1; }; g() { if f; then echo a; else echo b; fi; }; trap g EXIT; true", ""},
+		{"(trap 'echo $?' EXIT; trap 'echo a $?' EXIT; grep X /dev/null); trap 'exit $?' EXIT; grep X /dev/null", ""},
+	})
+}
+
+func TestInsertedTextIsValidInEveryContext(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"for ((i = 0; i < $(seq 2 | wc -l); i++)); do echo $i; done", ""},
+		{"text=abcdefgh; echo ${text:$(seq 2 | wc -l):$(echo 2)}", ""},
+		{"list=(a b c); echo ${list[$(seq 2 | wc -l)]} $[$(seq 2 | wc -l)]; list[$(seq 1 | wc -l)]=d; (($(seq 2 | wc -l) > 1)) && let n=$(seq 2 | wc -l)", ""},
+		{"if x=$(cmp -s $F /dev/null) 2>/dev/null; then echo a; else echo b; fi", ""},
+		{"mkfifo p q; cat p & cat q & echo $(jobs -r | wc -l); : >p >q; wait", ""},
+		{"set -E; trap 'echo error' ERR; n=$(grep -c X /dev/null); echo $n", ""},
+		{"eval :; true | grep X\necho $? ${PIPESTATUS[@]}", ""},
+		{"exec 2>&1; set -x; f() { return 0; }; f; set +x", ""},
+		{"x=$(seq 100000); { grep -c X /dev/null; A=1 builtin echo \"$x\"; } | head -1", ""},
+		{"cat <<E\"O\"F\n`echo a`\nEOF", ""},
+		{"for ((i = 0; i < $(zcat | wc -l); i++)); do :; done", "zcat (stage 1 of 2)"},
+		{"f() { local -; set +e; }; f; zcat | wc -l", "zcat (stage 1 of 2)"},
+	})
+}

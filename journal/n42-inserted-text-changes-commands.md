@@ -1,0 +1,14 @@
+# N42: the inserted checks changed valid commands
+
+**Found by** a model tester of single tasks, who compared jobs with plain bash.
+
+**Symptom.** A substitution in `for ((...))` or in a substring's offset was a syntax error, a tested assignment with a redirection failed, `jobs | wc -l`
+counted inserted lines, and under `set -E` an ERR trap ran less often.
+
+**Cause.** Only `$((...))` got the form of the checks without `case`, whose parenthesis ends an arithmetic expression, and which `jobs` prints on several lines.
+The other two were checked as conditions.
+
+**Fix.** All arithmetic contexts, and the background jobs of a command that calls `jobs`, use that form. An assignment with redirections is an assignment. Cost:
+in those contexts the check is a function call even after status 0. `jobs` and `declare -f` still show the inserted text.
+
+**Test.** `TestInsertedTextIsValidInEveryContext`; the generated commands now have these contexts, traps, `kill` and `source`.
