@@ -8,8 +8,10 @@ import (
 
 const inputHelp = `An INPUT is an object, a prefix that ends in "/", or a quoted glob such as 's3://runs/**/*.vcf'.
 Inputs are read as they stood at submission. A map task gets one input on stdin and as the file
-$MOBULA_INPUT_FILE, and its stdout is its output. Commands run as in plain bash. A program that
-fails, at any depth, fails the task unless the command tests it; grep without a match and SIGPIPE pass.`
+$MOBULA_INPUT_FILE, and its stdout is its output. Commands run as in plain bash. A program of
+the command that fails, also in a pipeline or substitution, fails the task unless the command tests it;
+grep without a match and SIGPIPE pass. A script, eval or bash -c is judged by its final status, but a
+decompressor that finds its input truncated or corrupt fails the task at any depth.`
 
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{

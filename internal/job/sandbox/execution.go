@@ -97,6 +97,10 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if !e.isInterpreted && !e.needsRerun {
 		failure = e.classifyStages()
 	}
+	if failure == nil && !e.needsRerun {
+		failure = e.classifyDamage()
+		e.needsRerun = failure != nil && e.isInterpreted // Only bash records what the command tests.
+	}
 	var left leftovers
 	// A persistent process can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.hasWrittenFiles || e.workspace.isOverlay && e.hasOpenPipes {

@@ -101,7 +101,7 @@ func (p *persistentPool) prepareStage(s *persistentStage, call program) {
 // repeats them, which no filter can see: Lua, for one, would draw the same numbers in every task of a second.
 var persistentPrograms = strings.Fields(`b2sum base32 base64 basename cat cksum comm cut date dirname echo expand expr fmt fold head join
 	md5sum nl numfmt od paste printenv printf readlink seq sha1sum sha224sum sha256sum sha384sum sha512sum shuf sort stat sum tac tail tee tr
-	unexpand uniq wc cmp column diff rev xxd grep sed gawk mawk perl jq gzip bzip2 bunzip2 bzcat xz zstd bgzip tabix samtools bcftools`)
+	unexpand uniq wc cmp column diff rev xxd grep sed gawk mawk perl jq gzip bzip2 bunzip2 bzcat xz zstd tabix samtools bcftools`)
 
 // getProgramName returns the name of the node's file that path leads to, or "".
 func getProgramName(path string) string {

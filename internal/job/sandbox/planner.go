@@ -71,7 +71,8 @@ type stageHistory struct {
 }
 
 type executable struct {
-	path string
+	// path is what the runner executes for the program that bash finds at visiblePath.
+	path, visiblePath string
 	// If wrapper is set, path is a script that executes target.
 	wrapper *shell.Wrapper
 	target  string
@@ -211,7 +212,7 @@ func (p *planner) planStages(pipeline []shell.Stage, inputFile string) (stages [
 			planned.filter, planned.operand = history.getFilter(filterName, planned.program.arguments[1:], inputFile)
 		}
 		// Bash adds two variables.
-		planned.assignments = slices.Concat([]string{"SHLVL=1"}, expanded.Assignments, []string{"_=" + found.path})
+		planned.assignments = slices.Concat([]string{"SHLVL=1"}, expanded.Assignments, []string{"_=" + found.visiblePath})
 		planned.substitutions = expanded.Substitutions
 		stages = append(stages, planned)
 	}
@@ -246,9 +247,9 @@ func (p *planner) findExecutable(name string) *executable {
 	if !strings.Contains(name, "/") {
 		path = findProgram(p.searchPath, name)
 	}
-	header := readHeader(path, maxWrapperBytes)
+	header := readHeader(bypassMonitor(path), maxWrapperBytes)
 	if strings.HasPrefix(header, elfMagic) {
-		return &executable{path: path, filterName: identifyFilter(path)}
+		return &executable{path: bypassMonitor(path), visiblePath: path, filterName: identifyFilter(path)}
 	}
 	interpreter, isScript := strings.CutPrefix(header, "#!")
 	interpreter, _, _ = strings.Cut(strings.TrimLeft(interpreter, " "), "\n")
@@ -256,10 +257,10 @@ func (p *planner) findExecutable(name string) *executable {
 	if !isScript || !strings.HasPrefix(readHeader(interpreter, maxWrapperBytes), elfMagic) {
 		return nil
 	}
-	found := &executable{path: path}
+	found := &executable{path: path, visiblePath: path}
 	if wrapper := shell.ParseWrapper(header); wrapper != nil && len(header) < maxWrapperBytes && !strings.Contains(wrapper.Prefix[0], "/") {
-		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(target, maxWrapperBytes), elfMagic) {
-			found.wrapper, found.target, found.filterName = wrapper, target, identifyFilter(target)
+		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(bypassMonitor(target), maxWrapperBytes), elfMagic) {
+			found.wrapper, found.target, found.filterName = wrapper, bypassMonitor(target), identifyFilter(target)
 		}
 	}
 	return found

@@ -155,11 +155,12 @@ func enterRoot(root *sandboxpb.Root) error {
 		if err := unix.PivotRoot(".", "."); err != nil {
 			return err
 		}
-		return errors.Join(
-			unix.Unmount(".", unix.MNT_DETACH),
-			unix.Chdir("/"),
-			unix.MountSetattr(unix.AT_FDCWD, "/", 0, &unix.MountAttr{Attr_set: readOnlyAttributes}),
-			unix.Sethostname([]byte(hostname)))
+		return errors.Join(unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/"), unix.Sethostname([]byte(hostname)))
+	})
+	b.prefix = ""
+	b.addMonitors(root)
+	b.apply("/", func(path string) error {
+		return unix.MountSetattr(unix.AT_FDCWD, path, 0, &unix.MountAttr{Attr_set: readOnlyAttributes})
 	})
 	return b.err
 }

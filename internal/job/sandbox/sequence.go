@@ -20,7 +20,7 @@ func identifyFilter(path string) string {
 	resolved, _ := filepath.EvalSymlinks(path)
 	directory, name := filepath.Split(resolved)
 	if marker := filter.GetMarker(name); marker != "" && (directory == "/usr/bin/" || directory == "/bin/") && name == filepath.Base(path) {
-		if content, _ := os.ReadFile(resolved); bytes.Contains(content, []byte(marker)) {
+		if content, _ := os.ReadFile(bypassMonitor(resolved)); bytes.Contains(content, []byte(marker)) {
 			return name
 		}
 	}

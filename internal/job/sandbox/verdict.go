@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -11,8 +13,8 @@ import (
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
-// maxReportBytes bounds what is read of the script's report, whose first records decide.
-const maxReportBytes = 1 << 20
+// maxReportBytes bounds what is read of a file of records.
+const maxReportBytes = 4 << 20
 
 // runsBash reports whether the task's only stage is the command's script.
 func (e *execution) runsBash() bool { return e.stages[0].name == "" }
@@ -20,22 +22,47 @@ func (e *execution) runsBash() bool { return e.stages[0].name == "" }
 // classifyStages returns the failure of the first stage that did not pass, or nil.
 func (e *execution) classifyStages() *sandboxpb.Failure {
 	if e.runsBash() {
-		report := readStageReport()
+		report, isComplete := readRecords(shell.ReportPath)
 		if report != "" {
 			_ = unix.Unlink(shell.ReportPath) // Otherwise the workspace's reset removes it, at a higher cost.
 		}
 		if failed := e.planner.current.command.Judge(report, e.processes[0].status); failed != nil {
 			return e.newStageFailure(*failed, e.processes[0])
 		}
-		return nil
+		return newRecordFailure(isComplete)
+	}
+	calls, statuses := make([][]string, len(e.stages)), make([]int, len(e.stages))
+	for index, child := range e.processes {
+		calls[index], statuses[index] = e.stages[index].program.arguments, child.status
 	}
 	for index, stage := range e.stages {
 		// The status of an interactive shell is no stage's.
-		if child := e.processes[index]; !shell.StagePassed(stage.name, child.status) || e.request.Shell != nil && child.status != 0 {
+		if child := e.processes[index]; !shell.StagePassed(stage.name, child.status) || shell.HasScriptStopped(calls, statuses, index) ||
+			e.request.Shell != nil && child.status != 0 {
 			return e.newStageFailure(shell.StageFailure{Program: stage.name, Index: index, StageCount: len(e.stages), Status: child.status}, child)
 		}
 	}
 	return nil
+}
+
+// classifyDamage returns the failure of a decompressor at any depth whose damaged input the command did not test, or nil.
+func (e *execution) classifyDamage() *sandboxpb.Failure {
+	if !e.hasNewProcesses || e.request.Shell != nil {
+		return nil
+	}
+	records, isComplete := readRecords(shell.DamagePath)
+	if failed := shell.FindDamage(records); failed != nil {
+		return e.newStageFailure(*failed, process{})
+	}
+	return newRecordFailure(isComplete)
+}
+
+// newRecordFailure returns nil if isComplete is set.
+func newRecordFailure(isComplete bool) *sandboxpb.Failure {
+	if isComplete {
+		return nil
+	}
+	return &sandboxpb.Failure{Code: string(api.NonZeroExit), ExitCode: 1, Message: []byte("the record of the command's statuses in /dev/shm is empty, as after ulimit -f 0, or exceeds 4 MiB")}
 }
 
 func (e *execution) newStageFailure(failed shell.StageFailure, child process) *sandboxpb.Failure {
@@ -57,13 +84,27 @@ func reportOrphan(pid, status int) {
 	}
 }
 
-// readStageReport returns what the script has recorded so far. The task controls the file.
+// readStageReport returns what the script has recorded so far.
 func readStageReport() string {
-	file, err := os.OpenFile(shell.ReportPath, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	report, _ := readRecords(shell.ReportPath)
+	return report
+}
+
+// readRecords reads a file that the task controls, and creates with its first record. Unless isComplete is set, a record may be missing.
+func readRecords(path string) (_ string, isComplete bool) {
+	var file *os.File
+	openFile := func() (err error) {
+		file, err = os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+		return err
+	}
+	err := openFile()
+	if errors.Is(err, fs.ErrPermission) {
+		err = runPrivileged(openFile)
+	}
 	if err != nil {
-		return ""
+		return "", errors.Is(err, fs.ErrNotExist)
 	}
 	defer file.Close()
-	report, _ := io.ReadAll(io.NewSectionReader(file, 0, maxReportBytes))
-	return string(report)
+	records, _ := io.ReadAll(io.NewSectionReader(file, 0, maxReportBytes))
+	return string(records), len(records) > 0 && len(records) < maxReportBytes
 }

@@ -1,6 +1,7 @@
 package shell
 
 import (
+	_ "embed"
 	"fmt"
 	"path"
 	"slices"
@@ -17,6 +18,14 @@ var Decompressors = strings.Fields(`gzip gunzip zcat pigz unpigz bgzip bzip2 bun
 
 // IsDecompressor reports whether program, a name or a path, is one of Decompressors.
 func IsDecompressor(program string) bool { return slices.Contains(Decompressors, path.Base(program)) }
+
+//go:embed monitor.bash
+var monitorSource string
+
+// FormatMonitor returns a script that runs the decompressor at programPath, and records damage in DamagePath.
+func FormatMonitor(bashPath, programPath string) string {
+	return strings.NewReplacer("@BASH_PATH@", bashPath, "@PROGRAM@", quoteWord(programPath), "@DAMAGE_PATH@", DamagePath).Replace(monitorSource)
+}
 
 // FindDamage returns the first decompressor that found damage which the command did not test, or nil. records is the content of DamagePath:
 //

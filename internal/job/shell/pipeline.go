@@ -293,7 +293,7 @@ func (r *pipelineRun) runPrograms() {
 		position := len(r.statuses) + index
 		_, isLiteral := compileLiteral(r.script.source, r.statements[position].Cmd.(*syntax.CallExpr).Args[0])
 		isTested := r.isTested && position == len(r.statements)-1
-		r.require(status < cannotExecuteStatus || status == sigpipeStatus)
+		r.require(status < cannotExecuteStatus || status == sigpipeStatus && !callsScript(programs[index].Arguments))
 		if name := programs[index].Arguments[0]; status != 0 && (!isLiteral && r.isJudged || !StagePassed(name, status)) {
 			r.failureCount++
 			r.require((!r.isJudged || isTested && !StagePassed(name, 1)) && !IsDecompressor(name))

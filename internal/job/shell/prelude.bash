@@ -34,9 +34,12 @@ _mb_fail() {
 # _mb_finish STATUS records that this shell has reached its end, so that STATUS has been judged.
 _mb_finish() { _mb_current=0; if ((BASHPID == $$)); then _mb_report 0 0 "$1"; fi; };
 
+# A pipe without a reader polls as readable.
+_mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
+
 # _mb_judge SITE TESTED KINDS [MARKER WORD...]... "$_" judges the pipeline that just ended. KINDS has one stageKind for
 # each stage, then "." if only the end of this shell follows. The markers refine a stage's kind: _mb_name by the
-# program's name, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
+# program's name, _mb_output by its stdout, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
 _mb_judge() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
   ((${#_mb_kinds} > 1)) || _mb_last=("$_mb_result");
@@ -47,6 +50,7 @@ _mb_judge() {
       (_mb_name=*) _mb_index=${4#*=}; _mb_name[_mb_index]=$5;
         case ${5##*/} in (@SEARCH_PROGRAMS@) _mb_kind[_mb_index]=g;; (@PREDICATES@) _mb_kind[_mb_index]=q;; (@DECOMPRESSORS@) _mb_kind[_mb_index]=d;; esac;
         case $5 in (@FUNCTIONS@) if builtin declare -F -- "$5" >/dev/null; then _mb_kind[_mb_index]=c; fi;; esac;;
+      (_mb_output=*) [[ ! -p $5 ]] || _mb_kind[${4#*=}]=p;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;
     esac;
     shift;
@@ -54,6 +58,7 @@ _mb_judge() {
   for ((_mb_index = 0; _mb_index < ${#_mb_kinds}; _mb_index++)); do
     _mb_stage=${_mb_kind[_mb_index]-${_mb_kinds:_mb_index:1}}:${_mb_last[_mb_index]-0};
     case $_mb_stage:$_mb_entered in
+      (h:141:?) if ((${_mb_last[_mb_index+1]-0})) || _mb_has_no_reader; then continue; fi;;
       (?:0:?|?:141:?|g:1:?|c:*|r:*:1|s:?:?|s:??:?|s:1[01]?:?|s:12[0-8]:?|s:2??:?) continue;;
     esac;
     ((_mb_index + 1 < ${#_mb_kinds})) || case $_mb_stage:$_mb_is_tested in
@@ -93,8 +98,7 @@ _mb_suspend() {
   return "$_mb_result";
 };
 
-# SIGPIPE in a builtin runs the trap too, with the status of the previous command. A pipe without a reader polls as readable.
-_mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
+# SIGPIPE in a builtin runs the trap too, with the status of the previous command.
 _mb_abort() {
   local _mb_result=$? _mb_is_trap=1;
   if ((_mb_result && _mb_current)) && ((!(_mb_subshell[_mb_current] & 1))); then

@@ -32,6 +32,8 @@ var listPreludeParts = sync.OnceValue(func() (parts []string) {
 	return parts
 })
 
+func quoteWord(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
 // buildPrelude returns the part of prelude.bash that script needs, since bash takes 0.7 ms to parse all of it.
 // functions are the names of the command's functions.
 func buildPrelude(script string, functions []string) string {
@@ -44,7 +46,7 @@ func buildPrelude(script string, functions []string) string {
 	}
 	patterns := []string{"''"}
 	for _, name := range functions {
-		patterns = append(patterns, "'"+strings.ReplaceAll(name, "'", `'\''`)+"'")
+		patterns = append(patterns, quoteWord(name))
 	}
 	return strings.NewReplacer(
 		"@REPORT_PATH@", ReportPath,

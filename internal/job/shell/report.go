@@ -49,7 +49,7 @@ type StageFailure struct {
 
 func (f StageFailure) String() string {
 	if f.HasDamagedInput {
-		return f.Program + " found its input truncated or corrupt, and " + DescribeStatus(f.Status)
+		return f.Program + " found its input truncated or corrupt"
 	}
 	if f.StageCount == 1 {
 		return f.Program + " " + DescribeStatus(f.Status)

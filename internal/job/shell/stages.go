@@ -20,6 +20,8 @@ const (
 	checkStage     stageKind = 't'
 	// decompressorStage reports damage with its status. Status 1 of any other stage may be that of a grep in a script.
 	decompressorStage stageKind = 'd'
+	// scriptStage passes with the status of SIGPIPE only if its output may have lost its reader.
+	scriptStage stageKind = 'h'
 	// launchedStage is a grep in a killable job, which passes with status 1 only after _mb_launch.
 	launchedStage stageKind = 'l'
 	// contentsStage passes with any status, because its contents are judged.
@@ -36,6 +38,8 @@ type stagePlan struct {
 	kind stageKind
 	// nameWord expands to the program, if only the running command can tell whether that is a grep or a function.
 	nameWord string
+	// outputWord expands to the file to which a scriptStage redirects its stdout.
+	outputWord string
 	// functionBit is set if the name is that of a function of the command. See _mb_called.
 	functionBit int
 	// requiredBit is the bit of _mb_called without which the stage never ran, or 0.
@@ -124,7 +128,10 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 	case name == "wait":
 		plan.kind = subshellStage
 	default:
-		plan.kind = classifyCall(append([]string{name}, b.listLiterals(words[1:])...), stage.Redirs)
+		literals := append([]string{name}, b.listLiterals(words[1:])...)
+		if plan.kind = classifyCall(literals, stage.Redirs); plan.kind == programStage && callsScript(literals) {
+			return b.planScript(plan, stage)
+		}
 	}
 	return plan
 }
@@ -163,7 +170,9 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 		} else if isCall && plan.mayPassWithStatusOne(getTested(index)) && mayFailToStart(stage) {
 			plan.kind, plan.nameWord, plan.mayDecompress, b.pipelinePositions[stage] = subshellStage, "", false, [2]int{index, len(stages)}
 		}
-		plans[index] = plan
+		if plans[index] = plan; index > 0 && plans[index-1].kind == scriptStage && !slices.Contains(exhaustiveReaders, plan.name) {
+			plans[index-1].kind = programStage
+		}
 	}
 	b.addJudged(stages, plans, at, func() {
 		for index, stage := range stages {
@@ -487,6 +496,9 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 		kinds += string(plan.kind)
 		if plan.nameWord != "" {
 			markers += fmt.Sprintf(" _mb_name=%d %s", index, plan.nameWord)
+		}
+		if plan.outputWord != "" {
+			markers += fmt.Sprintf(" _mb_output=%d %s", index, plan.outputWord)
 		}
 		if plan.requiredBit != 0 {
 			markers += fmt.Sprint(" _mb_requires=", plan.requiredBit)

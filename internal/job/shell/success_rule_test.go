@@ -1,9 +1,12 @@
 package shell
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // ruleCase is a command and a part of its failure on a truncated input. Without one, it must behave as in bash.
@@ -144,4 +147,14 @@ func TestInsertedTextIsValidInEveryContext(t *testing.T) {
 		{"for ((i = 0; i < $(zcat | wc -l); i++)); do :; done", "zcat (stage 1 of 2)"},
 		{"f() { local -; set +e; }; f; zcat | wc -l", "zcat (stage 1 of 2)"},
 	})
+}
+
+func TestKnownBugStoppedScriptPassesBeforeAnUnknownReader(t *testing.T) {
+	result, failure := runJudged(t, "bash -eo pipefail -c 'yes | head -1; echo end' | awk 1", smallInput)
+	require.Equal(t, "y\n", result.stdout)
+	var violation error
+	if failure == nil {
+		violation = errors.New("the task succeeded although set -e stopped its script")
+	}
+	testenv.ExpectBug(t, "K11", violation)
 }

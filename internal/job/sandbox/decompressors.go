@@ -1,0 +1,66 @@
+package sandbox
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+const (
+	// Each of the node's decompressors is covered by a script at its own path below monitorRootPath, and stays visible below originalRootPath.
+	monitorRootPath  = "/mobula/monitor"
+	originalRootPath = "/mobula/original"
+)
+
+// addMonitors covers the decompressors in the new root, so that no PATH and no absolute path avoids their monitors.
+func (b *rootBuilder) addMonitors(root *sandboxpb.Root) {
+	trees, searchPath := []string{"/usr", "/bin", "/sbin"}, systemPathValue
+	for _, directory := range root.ToolDirectories {
+		tree, _ := filepath.EvalSymlinks(string(directory))
+		trees, searchPath = append(trees, tree), searchPath+":"+tree+"/bin"
+	}
+	programs, bashPath := findDecompressors(searchPath), findProgram(systemPathValue, "bash")
+	var monitored []string
+	for _, tree := range trees {
+		inTree := slices.DeleteFunc(slices.Clone(programs), func(path string) bool { return !strings.HasPrefix(path, tree+"/") || slices.Contains(monitored, path) })
+		if monitored = append(monitored, inTree...); len(inTree) > 0 {
+			b.addBind(tree, originalRootPath+tree, readOnlyAttributes) // A program may find its libraries by its own path.
+		}
+	}
+	for _, program := range monitored {
+		b.apply(monitorRootPath+program, func(path string) error {
+			return os.WriteFile(path, []byte(shell.FormatMonitor(bashPath, originalRootPath+program)), 0o755)
+		})
+		b.addBind(monitorRootPath+program, program, readOnlyAttributes)
+	}
+}
+
+// findDecompressors returns the resolved paths of the binaries. A script such as zcat calls one of them.
+func findDecompressors(searchPath string) (paths []string) {
+	for directory := range strings.SplitSeq(searchPath, ":") {
+		for _, name := range shell.Decompressors {
+			if !isExecutable(directory + "/" + name) {
+				continue
+			}
+			path, _ := filepath.EvalSymlinks(directory + "/" + name)
+			if shell.IsDecompressor(path) && !slices.Contains(paths, path) && readHeader(path, int64(len(elfMagic))) == elfMagic {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
+}
+
+// bypassMonitor returns the path at which the runner starts a program. It sees a decompressor's
+// status itself, which shows all damage, except that bgzip only warns of a file that ends after a block.
+func bypassMonitor(path string) string {
+	resolved, _ := filepath.EvalSymlinks(path)
+	if filepath.Base(resolved) != "bgzip" && isExecutable(monitorRootPath+resolved) {
+		return originalRootPath + resolved
+	}
+	return path
+}

@@ -1,0 +1,96 @@
+package sandbox
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+)
+
+const damageMessage = "found its input truncated or corrupt"
+
+func TestDamageFailsTheTaskAtAnyDepth(t *testing.T) {
+	t.Parallel()
+	intact := compressBytes(generateReads(1, 100))
+	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "count.sh", Data: []byte("#!/bin/bash\nrm absent 2>/dev/null\nzcat | wc -l\n")}}})
+	for _, command := range []string{
+		"./count.sh", "bash count.sh", "sh count.sh", "source ./count.sh", "eval 'zcat | wc -l'", "./count.sh || true", "trap 'zcat | wc -l' EXIT",
+		"env -i /bin/sh -c '/bin/gzip -dc 2>/dev/null | wc -l'", "bash -c 'zcat | grep X || wc -l <(seq 100) | cut -c-3' || true",
+		`awk 'BEGIN {while (("gunzip" | getline) > 0) n++; print n}'`, `./count.sh; zcat absent || true`, `true; sh count.sh`,
+		"if sh -c 'zcat | grep -q X'; then :; else echo 100; fi",
+	} {
+		for range 2 { // The second run may be interpreted.
+			_, failure := s.runTask(newTask(command, intact[:len(intact)/2]))
+			require.NotNil(t, failure, command)
+			require.Contains(t, failure.Message, "gzip "+damageMessage, command)
+			s.requireTaskOutput(newTask(command, intact), "100\n")
+		}
+	}
+}
+
+func TestTestedDamagePasses(t *testing.T) {
+	t.Parallel()
+	truncated := compressBytes(generateReads(1, 100))[:500]
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for _, command := range []string{
+		"zcat >f || echo damaged", "if ! x=$(gzip -d); then echo damaged; fi", "f() { zcat; }; f >f || echo damaged", "Z=zcat; cat | $Z >f || echo damaged",
+		"{ zcat || true; } | tail -n0; echo damaged", "set +e; sh -c 'zcat | wc -l' >f; echo damaged", "tar xz || echo damaged", "timeout 100 zcat >f || echo damaged",
+		"sh -c 'gzip -t || echo damaged'", "sh -c 'zcat >/dev/null || echo damaged'", "sh -c 'zcat >f || exit 2' || echo damaged", "set +e; zcat | tail -n0; echo damaged",
+		"(exec zcat >f) || echo damaged", "zcat <&0 >f & kill -0 $$; wait $! || echo damaged",
+	} {
+		for range 2 {
+			s.requireTaskOutput(newTask(command, truncated), "damaged\n")
+		}
+	}
+}
+
+func TestMonitorsRecognizeEachDecompressor(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"gzip", "pigz", "bgzip", "bzip2", "xz", "zstd", "lz4"} {
+		if findProgram(systemPathValue, name) == "" {
+			continue
+		}
+		s := newFixture(t, Config{}).newSandbox(Spec{})
+		formatCommand := func(script string) string {
+			return strings.ReplaceAll("seq 50000 >plain; Z -c <plain >packed; sh -c '"+script+"'", "Z", name)
+		}
+		s.requireOutput(formatCommand("Z -dc <packed | wc -l; Z -dc absent; Z -d <plain >f; Z -dc <packed | head -1"), "50000\n1\n")
+		s.requireFailure(formatCommand("head -c 5000 packed | Z -dc | wc -l"), api.NonZeroExit, damageMessage)
+		s.requireFailure(formatCommand("{ head -c 5000 packed; echo 1234567; tail -c +5009 packed; } | Z -dc | wc -l"), api.NonZeroExit, damageMessage)
+		s.requireFailure(formatCommand("head -c -28 packed | Z -dc | wc -l"), api.NonZeroExit, damageMessage)
+	}
+}
+
+func TestMonitorIsTransparent(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requireOutput("echo a | gzip >a.gz; zcat /dev/fd/10 10<a.gz; gunzip a.gz; cat a; zcat a 2>&1 || echo $?", "a\na\n\ngzip: a: not in gzip format\n1\n")
+	s.requireOutput("seq 100000 | gzip >a.gz; zcat a.gz | head -1; echo ${PIPESTATUS[0]}", "1\n141\n")
+	s.requireOutput("mkfifo p; gzip -dc <>p & kill $!; wait; timeout 0.2 gzip -dc <>p || echo $?", "124\n")
+	s.requireFailure("echo text >a.gz; sh -c 'zcat a.gz | wc -l'", api.NonZeroExit, damageMessage)
+}
+
+func TestDecompressorOfAToolDirectoryIsMonitored(t *testing.T) {
+	t.Parallel()
+	directory, err := os.MkdirTemp("", "tools")
+	require.NoError(t, err)
+	defer os.RemoveAll(directory)
+	binary, err := os.ReadFile(findProgram(systemPathValue, "gzip"))
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(directory, 0o755))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "bin"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "bin", "pigz"), binary, 0o755))
+	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
+	s.requireFailure("sh -c 'seq 1000 | gzip | head -c 500 | pigz -d | wc -l'", api.NonZeroExit, "pigz "+damageMessage)
+}
+
+func TestUnwritableRecordFailsTheTask(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requireFailure("umask 777; echo $(false)", api.NonZeroExit, "false")
+	s.requireFailure("ulimit -f 0; echo $(false)", api.NonZeroExit, "record")
+}
