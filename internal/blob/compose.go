@@ -6,6 +6,8 @@ import (
 	"io"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -14,6 +16,8 @@ import (
 const (
 	// MaxComposeSources bounds the sources of one Compose.
 	MaxComposeSources = 100_000
+	// maxConcurrentVerifications bounds the sources that one Compose reads at a time.
+	maxConcurrentVerifications = 4
 	// packedPart is the block file that holds the bytes of all small sources.
 	packedPart = outputPart + 1
 )
@@ -48,6 +52,9 @@ func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blob
 		return err
 	}
 	if p.size > p.packedSize {
+		if err := p.verifySources(ctx); err != nil {
+			return err
+		}
 		if err := p.publishAssembly(ctx, k); !errors.Is(err, errNotAssembled) {
 			return classifyWriteError(err)
 		}
@@ -78,6 +85,19 @@ func (p *composition) addSource(ctx context.Context, id *blobpb.WriteID) error {
 		p.packedSize += o.size
 	}
 	return nil
+}
+
+// verifySources reads the large sources, because linking them reads no byte. It continues
+// after damage, so that the caller's next check finds every damaged source flagged.
+func (p *composition) verifySources(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentVerifications)
+	for _, source := range p.sources {
+		if source.large != nil {
+			group.Go(func() error { return source.large.verifyRange(ctx, 0, source.size) })
+		}
+	}
+	return group.Wait()
 }
 
 func (p *composition) releaseSources() {
