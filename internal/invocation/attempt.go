@@ -23,8 +23,12 @@ const (
 	numberHeader = "Amz-Sdk-Request"
 )
 
-// MaxDelay is the longest time from a request's last byte, or from the end of its prolonged work, to its log entry.
-const MaxDelay = 10 * time.Second
+const (
+	// MaxDelay is the longest time from a request's last byte, or from the last renewal of its deadline, to its log entry.
+	MaxDelay = 10 * time.Second
+	// renewalInterval separates the renewals of a prolonged attempt's deadline.
+	renewalInterval = time.Second
+)
 
 // Attempt is one HTTP request of a write.
 type Attempt struct {
@@ -34,12 +38,23 @@ type Attempt struct {
 	Number uint32
 	// SignedAt is by the client's clock, so it orders the attempts of one invocation.
 	SignedAt time.Time
+	// IsPresigned means that SignedAt is only the time at which the gateway began the request.
+	IsPresigned bool
 	// AdmittedMs is a shard time at which the key's shard had no fence against the attempt, or zero.
 	AdmittedMs atomic.Int64
 
 	// connection is nil if the server has not recorded it.
-	connection  syscall.RawConn
-	isProlonged atomic.Bool
+	connection syscall.RawConn
+	// ctx ends with the request.
+	ctx context.Context
+	// prolongation is nil until Prolong.
+	prolongation atomic.Pointer[prolongation]
+}
+
+// prolongation is apart from its Attempt, which may be reused before the last renewal has run.
+type prolongation struct {
+	ctx      context.Context
+	deadline atomic.Pointer[time.Time]
 }
 
 type attemptKey struct{}
@@ -48,6 +63,7 @@ type attemptKey struct{}
 // belong to one invocation only if their scopes, which include the access key, are equal.
 func (a *Attempt) Begin(request *http.Request, signedAt time.Time, scope ...string) context.Context {
 	ctx := request.Context()
+	a.ctx = ctx
 	a.connection, _ = ctx.Value(connectionKey{}).(syscall.RawConn)
 	if values := request.Header[idHeader]; len(values) > 0 && values[0] != "" {
 		a.ID, a.Number, a.SignedAt = hashID(values[0], scope), parseNumber(request.Header.Get(numberHeader)), signedAt
@@ -91,11 +107,17 @@ func (a *Attempt) CheckClient() (deadline time.Time, err error) {
 	// The clock is read first, so a pause between the two steps makes the deadline earlier.
 	now := time.Now()
 	isOpen, silence := inspectConnection(a.connection)
+	var prolonged *time.Time
+	if p := a.prolongation.Load(); p != nil {
+		prolonged = p.deadline.Load()
+	}
 	switch {
 	case !isOpen:
 		return now, rpc.Errorf(rpc.Unreachable, "the client has closed the connection")
-	case a.isProlonged.Load():
-		return now.Add(MaxDelay), nil
+	case prolonged != nil && now.Before(*prolonged):
+		return *prolonged, nil
+	case prolonged != nil:
+		return now, rpc.Errorf(rpc.NotReady, "the gateway has stalled for over %v during the request, and its client may have sent it again", MaxDelay)
 	case silence >= MaxDelay:
 		return now, rpc.Errorf(rpc.NotReady, "the request arrived %v ago, and a write must reach the log within %v", silence, MaxDelay)
 	}
@@ -103,14 +125,24 @@ func (a *Attempt) CheckClient() (deadline time.Time, err error) {
 }
 
 // Prolong is CheckClient before work whose duration has no bound, such as syncing or copying a large object.
-// Later deadlines count from the proposal. It does nothing to a nil attempt.
+// It renews the deadline until the request ends, or until a pause of the process has let it pass. It does nothing to a nil attempt.
 func (a *Attempt) Prolong() error {
 	if a == nil {
 		return nil
 	}
+	// The clock is read first, so a pause after the check counts.
+	p := &prolongation{ctx: a.ctx}
+	p.deadline.Store(new(time.Now().Add(MaxDelay)))
 	_, err := a.CheckClient()
-	if err == nil {
-		a.isProlonged.Store(true)
+	if err == nil && a.prolongation.CompareAndSwap(nil, p) {
+		time.AfterFunc(renewalInterval, p.renewDeadline)
 	}
 	return err
+}
+
+func (p *prolongation) renewDeadline() {
+	if now := time.Now(); p.ctx.Err() == nil && now.Before(*p.deadline.Load()) {
+		p.deadline.Store(new(now.Add(MaxDelay)))
+		time.AfterFunc(renewalInterval, p.renewDeadline)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,24 @@ func TestCheckClientSeesSilenceAndClose(t *testing.T) {
 	_, err = server.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	require.ErrorContains(t, attempt.Prolong(), "closed the connection")
+}
+
+func TestProlongedAttemptIsVoidAfterAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		attempt := new(Attempt)
+		attempt.Begin(httptest.NewRequestWithContext(t.Context(), "PUT", "/", nil), time.Now())
+		require.NoError(t, attempt.Prolong())
+		time.Sleep(time.Hour)
+		synctest.Wait()
+		deadline, err := attempt.CheckClient()
+		require.NoError(t, err)
+		require.Equal(t, MaxDelay, time.Until(deadline))
+
+		// In a paused process, the clock advances and no timer runs.
+		attempt.prolongation.Load().deadline.Store(new(deadline.Add(-MaxDelay)))
+		time.Sleep(2 * renewalInterval)
+		_, err = attempt.CheckClient()
+		require.ErrorContains(t, err, "has stalled")
+		require.ErrorContains(t, attempt.Prolong(), "has stalled")
+	})
 }

@@ -200,6 +200,7 @@ func TestSlowWorkSendsWhitespaceBeforeItsError(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		e := &exchange{monitored: new(monitor.Request), Handler: &Handler{keepAliveDelay: time.Millisecond}, ctx: request.Context(), request: request, response: response}
 		e.ticket = admission.NewController().NewTicket(response)
+		e.attempt.Begin(request, time.Now())
 		e.writeError(e.runWithKeepAlive(func() error {
 			<-release
 			return metadata.ErrPreconditionFailed
