@@ -8,14 +8,19 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/invocation"
 )
 
-// attemptIDPrefix is not in the alphabet of the random command IDs.
-const attemptIDPrefix = "#"
+const (
+	// attemptIDPrefix is not in the alphabet of the random command IDs.
+	attemptIDPrefix = "#"
+	// signingTimePrefix starts the database keys of carrySigningTime.
+	signingTimePrefix = "t"
+)
 
 func encodeAttemptID(invocationID uint64, number uint32) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(attemptIDPrefix), invocationID), number)
@@ -55,4 +60,27 @@ func hasLaterAttempt(reader pebble.Reader, command *clusterpb.Command) (bool, er
 	}
 	found := iterator.First()
 	return found, errors.Join(iterator.Error(), iterator.Close())
+}
+
+// carrySigningTime passes the last signing time of a deleted bucket's writes on to the next bucket of that name.
+// rows are those of command. Names share 65,536 database rows, which bounds their space and can only make the time later.
+func carrySigningTime(batch *pebble.Batch, command *clusterpb.Command, rows []*clusterpb.Row) error {
+	signedUnixS := command.GetFinishBucketDeletion().GetLastSignedUnixS()
+	if len(rows) == 0 || signedUnixS == 0 && command.GetCreateBucket() == nil {
+		return nil
+	}
+	bucket := rows[len(rows)-1].GetBucket()
+	key := encodeNumericKey(signingTimePrefix, xxhash.Sum64String(bucket.Name)>>48)
+	value, exists, err := getValue(batch, key)
+	if err != nil {
+		return err
+	}
+	if exists {
+		signedUnixS = max(signedUnixS, int64(binary.BigEndian.Uint64(value)))
+	}
+	if command.GetCreateBucket() != nil {
+		bucket.PredecessorSignedUnixS = signedUnixS
+		return nil
+	}
+	return batch.Set(key, encodeNumericKey("", uint64(signedUnixS)), nil)
 }

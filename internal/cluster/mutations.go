@@ -64,8 +64,9 @@ func (m *Member) BeginBucketDeletion(ctx context.Context, id uint64) (*clusterpb
 }
 
 // FinishBucketDeletion removes the bucket, if it exists. It fails with Conflict if generation has been superseded.
-func (m *Member) FinishBucketDeletion(ctx context.Context, id, generation uint64) error {
-	bucket := &clusterpb.BucketGeneration{Id: id, Generation: generation}
+// A later bucket of the same name gets lastSignedUnixS as its PredecessorSignedUnixS.
+func (m *Member) FinishBucketDeletion(ctx context.Context, id, generation uint64, lastSignedUnixS int64) error {
+	bucket := &clusterpb.BucketGeneration{Id: id, Generation: generation, LastSignedUnixS: lastSignedUnixS}
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_FinishBucketDeletion{FinishBucketDeletion: bucket}})
 }
 

@@ -172,6 +172,9 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	if rejection == nil && command.GetChangeTopology().GetForced() {
 		version, s.skippedVersions = version+forcedVersionGap, true
 	}
+	if err := carrySigningTime(batch, command, rows); err != nil {
+		return nil, err
+	}
 	rows = advancePlacementEpoch(s.working, version, command, rows)
 	if err := s.writeRows(batch, version, rows); err != nil {
 		return nil, err

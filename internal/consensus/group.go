@@ -63,6 +63,8 @@ type GroupConfig struct {
 	// EncodeClockCommand, if set, returns a command that the leader appends ahead of proposals, so that the
 	// state machine knows the time of each to within clockInterval. It must not block.
 	EncodeClockCommand func() []byte
+	// PrepareBackup, if set, changes a backup's rows before a restore installs them. batch is indexed.
+	PrepareBackup func(batch *pebble.Batch) error
 }
 
 // Durability is the condition under which a proposal is confirmed.

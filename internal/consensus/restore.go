@@ -144,8 +144,13 @@ func (g *Group) sealRestoredDatabase(request *consensuspb.InstallRequest) (term 
 	term = chooseEpochTerm(max(request.HighestTerm, status.Term, status.MarkTerm, state.term))
 	state.entryID, state.history = entryID{term: term, index: state.index + 1}, history{epoch: state.epoch}
 	state.membership = &consensuspb.Membership{Index: state.index, Voters: []uint64{uint64(g.host.self.ID)}}
-	batch := t.database.NewBatch()
+	batch := t.database.NewIndexedBatch()
 	defer batch.Close()
+	if prepare := g.config.PrepareBackup; prepare != nil {
+		if err := prepare(batch); err != nil {
+			return 0, fmt.Errorf("prepare the backup of group %d: %w", request.Group, err)
+		}
+	}
 	if err := errors.Join(writeAppliedState(batch, state), batch.Commit(pebble.NoSync)); err != nil {
 		return 0, err
 	}

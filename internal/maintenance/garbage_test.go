@@ -253,7 +253,7 @@ func TestUploadsOfADeletedBucketAreRemoved(t *testing.T) {
 	require.NoError(t, err)
 	f.collectGarbage()
 	require.EqualValues(t, 2, f.countStoredCopies(), "the deletion can still be cancelled")
-	require.NoError(t, f.objects.Member.FinishBucketDeletion(f.ctx, deleting.Id, deleting.Generation))
+	require.NoError(t, f.objects.Member.FinishBucketDeletion(f.ctx, deleting.Id, deleting.Generation, 0))
 	require.EqualValues(t, 2, f.collectGarbage().GarbageCount)
 	require.Zero(t, f.countStoredCopies())
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/invocation"
@@ -48,12 +49,16 @@ func (c *Client) attachAttempt(ctx context.Context, shardID uint32, mutation *me
 	if err != nil {
 		return err
 	}
-	mutation.Attempt = &metadatapb.Attempt{DeadlineMs: deadlineMs}
-	if attempt.ID != 0 {
-		mutation.Attempt.InvocationId, mutation.Attempt.Number = attempt.ID, attempt.Number
-		mutation.Attempt.SignedUnixS, mutation.Attempt.AdmittedMs = attempt.SignedAt.Unix(), attempt.AdmittedMs.Load()
-	}
+	mutation.Attempt = encodeAttempt(attempt)
+	mutation.Attempt.DeadlineMs = deadlineMs
 	return nil
+}
+
+func encodeAttempt(attempt *invocation.Attempt) *metadatapb.Attempt {
+	if attempt.ID == 0 {
+		return &metadatapb.Attempt{}
+	}
+	return &metadatapb.Attempt{InvocationId: attempt.ID, Number: attempt.Number, SignedUnixS: attempt.SignedAt.Unix(), AdmittedMs: attempt.AdmittedMs.Load()}
 }
 
 // sendAttempt is sendMutation under the attempt of ctx, if there is one.
@@ -73,16 +78,31 @@ func (c *Client) sendAttempt(ctx context.Context, ticket *Ticket, mutation *meta
 	}
 }
 
-// RefuseAttempts fences the attempt of ctx and the earlier ones of its invocation, in key's shard or, if key is empty,
-// in all shards. If one of them has written a version of key, the error is an *AlreadyAppliedError.
-func (c *Client) RefuseAttempts(ctx context.Context, bucketID uint64, key string) error {
-	mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_RefuseAttempts{RefuseAttempts: &metadatapb.RefuseAttempts{Key: key}}}
-	if key == "" {
-		_, err := c.applyToAllShards(ctx, mutation, batched)
-		return err
+// RefuseAttempts fences the attempt of ctx and the earlier ones of its invocation. Unless key's shard still serves bucket,
+// it does so in all shards. bucket may be nil. If one of them has written a version of key, the error is an *AlreadyAppliedError.
+func (c *Client) RefuseAttempts(ctx context.Context, bucket *metadatapb.BucketRef, key string) error {
+	refusal := &metadatapb.Mutation_RefuseAttempts{RefuseAttempts: &metadatapb.RefuseAttempts{Key: key}}
+	if bucket != nil && key != "" {
+		if err := c.applyWithoutBlob(ctx, key, &metadatapb.Mutation{Bucket: bucket, Operation: refusal}); !errors.Is(err, ErrStaleBucket) {
+			return err
+		}
+		bucket = NewUnfencedBucketRef(bucket.Id)
+	} else {
+		bucket = nil
 	}
-	mutation.Bucket = NewUnfencedBucketRef(bucketID)
-	return c.applyWithoutBlob(ctx, key, mutation)
+	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Bucket: bucket, Operation: refusal}, batched)
+		return err
+	})
+}
+
+// CheckForeignFences fails if the attempt of ctx is refused in any shard, or if its invocation was decided in another bucket than bucketID.
+func (c *Client) CheckForeignFences(ctx context.Context, bucketID uint64) error {
+	request := &metadatapb.FindForeignFence{Attempt: encodeAttempt(invocation.GetAttempt(ctx)), BucketId: bucketID}
+	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		_, err := c.runQuery(ctx, lookupMethod, &metadatapb.Query{Shard: shardID, Operation: &metadatapb.Query_FindForeignFence{FindForeignFence: request}})
+		return err
+	})
 }
 
 // AdmitAttempt lets the attempt of ctx, a write of key, run for another shard.FenceLifetime, unless its invocation has a fence.

@@ -29,10 +29,11 @@ func putRecord(ctx context.Context, client *Client, key string, staged bool) err
 	if err == nil {
 		err = put.Wait(ctx)
 	}
-	if err == nil {
-		put.Finalize()
+	if err != nil {
+		return client.PutObject(ctx, ticket, testBucket, object, nil) // An overwrite is not staged.
 	}
-	return err
+	put.Finalize()
+	return nil
 }
 
 // BenchmarkReads runs without delay between sites, so that it shows the work and not the quorum.

@@ -12,7 +12,6 @@ import (
 // The finalization is observed and never proposed, and the record's nodes do not exist, so no resolver can decide it.
 func TestLookupReturnsStagedRecordOnlyAfterItsWritersFinalization(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.putObject("key", 1)
 	ticket, object := openObject(f.east, "key", 2)
 	put, err := f.east.StagePut(f.ctx, ticket, testBucket, object, []uint64{1, 1})
 	require.NoError(t, err)

@@ -107,9 +107,19 @@ func readTruncatedPage[Row any](ctx context.Context, m *merger[Row], limit int) 
 
 // FenceBucket makes every shard reject bucket.Generation and older ones, and reports whether all shards hold no version of it.
 func (c *Client) FenceBucket(ctx context.Context, bucket *metadatapb.BucketRef) (empty bool, err error) {
-	fence := &metadatapb.Mutation{Operation: &metadatapb.Mutation_FenceBucket{FenceBucket: &metadatapb.FenceBucket{Bucket: bucket}}}
+	empty, _, err = c.FenceForDeletion(ctx, bucket, 0)
+	return empty, err
+}
+
+// FenceForDeletion is FenceBucket that also records the bucket's owner, and returns
+// the latest signing time of the bucket's writes that had an invocation ID, or zero.
+func (c *Client) FenceForDeletion(ctx context.Context, bucket *metadatapb.BucketRef, ownerID uint64) (empty bool, lastSignedUnixS int64, err error) {
+	fence := &metadatapb.Mutation{Operation: &metadatapb.Mutation_FenceBucket{FenceBucket: &metadatapb.FenceBucket{Bucket: bucket, OwnerId: ownerID}}}
 	outcomes, err := c.applyToAllShards(ctx, fence, batched)
-	return err == nil && !slices.ContainsFunc(outcomes, (*metadatapb.Outcome).GetMore), err
+	for _, outcome := range outcomes {
+		lastSignedUnixS = max(lastSignedUnixS, outcome.GetLastSignedUnixS())
+	}
+	return err == nil && !slices.ContainsFunc(outcomes, (*metadatapb.Outcome).GetMore), lastSignedUnixS, err
 }
 
 // EnsureFence is FenceBucket for a fence that is probably in place, which it then confirms with reads alone.

@@ -7,9 +7,14 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// CreateUpload opens a multipart upload. Its ID must be new.
+// CreateUpload opens a multipart upload. Its ID must be new, and is replaced if another attempt of the invocation has opened one.
 func (c *Client) CreateUpload(ctx context.Context, bucket *metadatapb.BucketRef, upload *metadatapb.Upload) error {
-	return c.applyWithoutBlob(ctx, upload.Key, &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_CreateUpload{CreateUpload: upload}})
+	mutation := &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_CreateUpload{CreateUpload: upload}}
+	outcome, err := c.applyToShard(ctx, c.ComputeShard(bucket.GetId(), upload.Key), mutation, batched)
+	if id := outcome.GetUploadId(); id != "" {
+		upload.Id = id
+	}
+	return err
 }
 
 // UploadState is an upload with its parts in order, or the outcome of its completion.

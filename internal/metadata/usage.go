@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -15,6 +16,8 @@ type Usage struct {
 	PartCount, PartBytes int64
 	// Noncurrent versions of versioned buckets.
 	NoncurrentCount, NoncurrentBytes int64
+	// DeletedOwnerID is set for a bucket whose deletion has begun: its owner at that time.
+	DeletedOwnerID uint64
 }
 
 func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
@@ -23,6 +26,7 @@ func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
 		u.RetainedCount + bucket.RetainedCount, u.RetainedBytes + bucket.RetainedBytes,
 		u.PartCount + bucket.PartCount, u.PartBytes + bucket.PartBytes,
 		u.NoncurrentCount + bucket.NoncurrentCount, u.NoncurrentBytes + bucket.NoncurrentBytes,
+		0,
 	}
 }
 
@@ -49,7 +53,9 @@ func (c *Client) GetUsage(ctx context.Context) (byBucket map[uint64]Usage, bySha
 	byBucket, byShard = map[uint64]Usage{}, make([]Usage, len(c.shards))
 	for shardID, buckets := range bucketsByShard {
 		for _, bucket := range buckets {
-			byBucket[bucket.Id], byShard[shardID] = byBucket[bucket.Id].addBucket(bucket), byShard[shardID].addBucket(bucket)
+			usage := byBucket[bucket.Id].addBucket(bucket)
+			usage.DeletedOwnerID = cmp.Or(byBucket[bucket.Id].DeletedOwnerID, bucket.OwnerId)
+			byBucket[bucket.Id], byShard[shardID] = usage, byShard[shardID].addBucket(bucket)
 		}
 	}
 	return byBucket, byShard, nil

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -14,9 +17,28 @@ func (s *Service) RefuseAttempts(ctx context.Context, bucket *clusterpb.Bucket, 
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	if bucket == nil {
-		key = ""
+		return s.Metadata.RefuseAttempts(ctx, nil, key)
 	}
-	return s.Metadata.RefuseAttempts(ctx, bucket.GetId(), key)
+	return s.Metadata.RefuseAttempts(ctx, metadatapb.NewBucketRef(bucket), key)
+}
+
+// CheckDeletedBuckets fails if another attempt of ctx's invocation was decided in a deleted bucket of the same name. Its fence is in
+// another shard, because keys are hashed with the bucket's ID. Only an attempt that was signed early enough has to ask the shards.
+func (s *Service) CheckDeletedBuckets(ctx context.Context, bucket *clusterpb.Bucket) error {
+	attempt := invocation.GetAttempt(ctx)
+	if attempt == nil || attempt.ID == 0 {
+		return nil
+	}
+	horizon := time.Unix(bucket.PredecessorSignedUnixS, 0)
+	if attempt.IsRetry() || attempt.IsPresigned {
+		horizon = horizon.Add(shard.FenceLifetime)
+	}
+	if attempt.SignedAt.After(horizon) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	return s.Metadata.CheckForeignFences(ctx, bucket.Id)
 }
 
 // FenceControlAttempts is cluster.Member.FenceEarlierAttempts with the service's timeout.

@@ -54,7 +54,7 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket *clusterpb.Bucket) er
 			return err
 		}
 		if len(listing.Objects) > 0 {
-			return ErrBucketNotEmpty
+			return s.refuseDeletion(ctx, bucket.Id)
 		}
 		deleting, err := s.Member.BeginBucketDeletion(ctx, bucket.Id)
 		if rpc.GetCode(err) == rpc.Absent {
@@ -69,17 +69,34 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket *clusterpb.Bucket) er
 	}
 }
 
+// refuseDeletion returns ErrBucketNotEmpty once no deletion that has begun, such as that of an earlier attempt, can finish.
+func (s *Service) refuseDeletion(ctx context.Context, id uint64) error {
+	clusterMap, err := s.Member.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	if current := clusterMap.GetBucketByID(id); current.GetDeleting() {
+		if err := s.Member.CancelBucketDeletion(ctx, id, current.Generation); err != nil {
+			return err
+		}
+	}
+	if s.Member.GetMap().GetBucketByID(id) == nil {
+		return nil // That deletion has finished since the listing.
+	}
+	return ErrBucketNotEmpty
+}
+
 // resolveDeletion ends a deletion that has begun. Anyone may run it: a fenced
 // generation cannot gain an object, so all who finish it reach the same outcome.
 func (s *Service) resolveDeletion(ctx context.Context, bucket *clusterpb.Bucket) (deleted bool, err error) {
-	empty, err := s.Metadata.FenceBucket(ctx, metadatapb.NewBucketRef(bucket))
+	empty, lastSignedUnixS, err := s.Metadata.FenceForDeletion(ctx, metadatapb.NewBucketRef(bucket), bucket.OwnerId)
 	if err != nil {
 		return false, err
 	}
 	if !empty {
 		return false, s.Member.CancelBucketDeletion(ctx, bucket.Id, bucket.Generation)
 	}
-	err = s.Member.FinishBucketDeletion(ctx, bucket.Id, bucket.Generation)
+	err = s.Member.FinishBucketDeletion(ctx, bucket.Id, bucket.Generation, lastSignedUnixS)
 	if rpc.GetCode(err) == rpc.Conflict {
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ type OwnerUsage struct {
 	IntermediateBytes int64
 }
 
-// GetUsageByOwner reads the shards' counters, and sums them over the buckets of each user.
+// GetUsageByOwner reads the shards' counters, and sums them over the buckets of each user, including deleted ones.
 func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]OwnerUsage, error) {
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
@@ -66,7 +67,7 @@ func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]OwnerUsage, e
 	for id, usage := range byBucket {
 		if userID := cluster.GetIntermediateUser(id); userID != 0 {
 			byOwner[userID] = OwnerUsage{byOwner[userID].Usage, usage.GetTotalBytes()}
-		} else if ownerID := clusterMap.GetBucketByID(id).GetOwnerId(); ownerID != 0 {
+		} else if ownerID := cmp.Or(clusterMap.GetBucketByID(id).GetOwnerId(), usage.DeletedOwnerID); ownerID != 0 {
 			byOwner[ownerID] = OwnerUsage{byOwner[ownerID].Add(usage), byOwner[ownerID].IntermediateBytes}
 		}
 	}

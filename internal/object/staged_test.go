@@ -130,6 +130,15 @@ func (f *stagingFixture) requireContent(service *object.Service, key, expected s
 	return version
 }
 
+func (f *stagingFixture) requireAbsent(service *object.Service, key string) {
+	var err error
+	require.Eventually(f.t, func() bool {
+		_, err = service.GetObject(f.t.Context(), f.bucket, key)
+		return !rpc.IsTransient(err)
+	}, clustertest.Timeout, time.Millisecond)
+	require.ErrorIs(f.t, err, metadata.ErrNoSuchKey, "key %q", key)
+}
+
 func (f *stagingFixture) listCopySites(version *metadatapb.Object) (sites []string) {
 	for _, node := range f.east.ListConfirmedCopies(f.t.Context(), f.bucket, version) {
 		sites = append(sites, node.Site)
@@ -156,7 +165,6 @@ func TestEveryOperationSeesAConfirmedWriteWhoseGatewayDied(t *testing.T) {
 	abandon("only")
 	require.ErrorIs(t, f.west.DeleteBucket(ctx, f.bucket), object.ErrBucketNotEmpty)
 
-	require.NoError(t, f.putObject(ctx, "get", "old", nil))
 	abandon("get")
 	f.requireContent(f.west, "get", "new")
 
@@ -199,9 +207,6 @@ func TestEveryOperationSeesAConfirmedWriteWhoseGatewayDied(t *testing.T) {
 func TestSnapshotHasConfirmedWritesAndNoHeldOne(t *testing.T) {
 	f := newStagingFixture(t)
 	ctx := t.Context()
-	for _, key := range []string{"aborted", "confirmed"} {
-		require.NoError(t, f.putObject(ctx, key, "1", nil))
-	}
 	f.abandonWrite("aborted", "22", eastStore)
 	f.abandonWrite("confirmed", "22", eastStore, westStore)
 	snapshot, err := f.west.Metadata.PinSnapshot(ctx, metadata.SnapshotRequest{ID: "snapshot", Selectors: []*metadatapb.Selector{{Bucket: f.ref}}})
@@ -217,14 +222,13 @@ func TestSnapshotHasConfirmedWritesAndNoHeldOne(t *testing.T) {
 		}
 		return nil
 	}))
-	require.Equal(t, map[string]int64{"aborted": 1, "confirmed": 2}, sizes)
+	require.Equal(t, map[string]int64{"confirmed": 2}, sizes)
 }
 
 func TestPausedGatewayCannotConfirmAnAbortedWrite(t *testing.T) {
 	f := newStagingFixture(t)
-	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
 	write := f.abandonWrite("key", "new", eastStore)
-	f.requireContent(f.west, "key", "old")
+	f.requireAbsent(f.west, "key")
 	require.Zero(t, f.storeCopy(westStore, write.ticket.ID, "new"), "the acknowledgement of a refused copy")
 
 	write.put.Abort()
@@ -290,24 +294,21 @@ func (f *stagingFixture) waitForBothSites(key string) {
 
 func TestCutBetweenDataSitesExposesNoSingleCopy(t *testing.T) {
 	f := newStagingFixture(t)
-	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
 	f.abandonWrite("key", "new", eastStore)
 	f.cutLinks(clustertest.East, clustertest.West)
-	f.requireContent(f.east, "key", "old")
-	f.requireContent(f.west, "key", "old")
+	f.requireAbsent(f.east, "key")
+	f.requireAbsent(f.west, "key")
 }
 
 func TestSurvivingSiteResolvesAlone(t *testing.T) {
 	f := newStagingFixture(t)
-	require.NoError(t, f.putObject(t.Context(), "lost", "old", nil))
-	f.requireContent(f.east, "lost", "old")
 	f.abandonWrite("confirmed", "new", eastStore, westStore)
 	f.abandonWrite("lost", "new", westStore)
 	// East cannot tell this write from the confirmed one.
 	f.abandonWrite("single", "new", eastStore)
 	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
 	f.requireContent(f.east, "confirmed", "new")
-	f.requireContent(f.east, "lost", "old")
+	f.requireAbsent(f.east, "lost")
 	f.requireContent(f.east, "single", "new")
 
 	f.Links.SetCuts()
@@ -393,7 +394,6 @@ func TestGatewayStagesNoIncarnationThatIsKnownToHaveEnded(t *testing.T) {
 // West never receives the new version, and east cannot know that.
 func TestUnverifiedWriteSurvivesTheLossOfItsNode(t *testing.T) {
 	f := newStagingFixture(t)
-	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
 	f.abandonWrite("key", "new", eastStore)
 	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
 	f.requireContent(f.east, "key", "new")
@@ -402,15 +402,23 @@ func TestUnverifiedWriteSurvivesTheLossOfItsNode(t *testing.T) {
 	f.requireContent(f.west, "key", "new")
 }
 
-func TestWriteWithOneCopyDoesNotReplaceItsPredecessor(t *testing.T) {
+func TestWriteWithOneCopyIsNotFinalized(t *testing.T) {
 	f := newStagingFixture(t)
 	f.KillNode("east-storage-2")
-	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
 	f.abandonWrite("key", "new", eastStore)
 	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
 	_, err := f.east.GetObject(t.Context(), f.bucket, "key")
 	require.True(t, rpc.IsTransient(err), "error: %v", err)
 	f.KillNode(eastStore)
 	f.Links.SetCuts()
-	f.requireContent(f.west, "key", "old")
+	f.requireAbsent(f.west, "key")
+}
+
+func TestUnconfirmedWriteDoesNotReplaceAConfirmedVersion(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	stagingErr := f.startWrite("key", "new", eastStore).put.Wait(t.Context())
+	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
+	f.requireContent(f.east, "key", "old")
+	require.Error(t, stagingErr)
 }

@@ -5,10 +5,16 @@ import (
 	"net/http"
 
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 // authorizationCodes are the refusals that fence nothing, because the caller may not write.
 var authorizationCodes = map[string]bool{"AccessDenied": true, "SignatureDoesNotMatch": true}
+
+// changesMap reports whether selected, a write, is a command of the control group.
+func (e *exchange) changesMap(selected *operation) bool {
+	return e.key == "" && selected.subresource != "delete"
+}
 
 // runAttempt runs selected. Once it has answered a retry of a write with success or a 4xx, no earlier attempt takes effect.
 func (e *exchange) runAttempt(selected *operation) error {
@@ -18,8 +24,8 @@ func (e *exchange) runAttempt(selected *operation) error {
 	signer := &e.body.payload.Signer
 	e.ctx = e.attempt.Begin(e.request, signer.SignedAt,
 		signer.AccessKeyID, e.bucketName, selected.name, e.query.Get("uploadId"), e.query.Get("partNumber"))
-	if e.key == "" && selected.subresource != "delete" {
-		// The operation changes the cluster map.
+	e.attempt.IsPresigned = e.query.Get("X-Amz-Signature") != ""
+	if e.changesMap(selected) {
 		if err := e.objects.FenceControlAttempts(e.ctx); err != nil {
 			return err
 		}
@@ -29,7 +35,8 @@ func (e *exchange) runAttempt(selected *operation) error {
 	if e.admissionTimer != nil {
 		e.admissionTimer.Stop()
 	}
-	if err != nil && e.attempt.IsRetry() {
+	// A proxy repeats a request with its number. A copy is the write whose source may be gone by then.
+	if err != nil && (e.attempt.IsRetry() || e.attempt.ID != 0 && selected.copies) {
 		if failure := classifyError(err); failure.Status/100 == 4 && !authorizationCodes[failure.Code] {
 			if fenceErr := e.objects.RefuseAttempts(e.ctx, e.bucket, e.key); fenceErr != nil {
 				err = fenceErr
@@ -37,10 +44,13 @@ func (e *exchange) runAttempt(selected *operation) error {
 		}
 	}
 	if applied, isApplied := errors.AsType[*metadata.AlreadyAppliedError](err); isApplied {
-		if selected.copies {
-			e.answerCopy(applied.Version)
-		} else {
-			e.answerPut(applied.Version)
+		switch version := applied.Version; {
+		case !selected.copies:
+			e.answerPut(version)
+		case e.query.Get("uploadId") == "":
+			e.answerCopy(version)
+		default:
+			e.answerPartCopy(&metadatapb.Part{Md5: version.Md5, ModifiedUnixMs: version.ModifiedUnixMs, Checksum: version.Attributes.GetChecksum()})
 		}
 		return nil
 	}

@@ -23,12 +23,14 @@ func (f *fixture) newCall(method, path, body string, headers ...string) *call {
 	return &call{f, fmt.Sprint("invocation-", fixtureCount.Add(1)), method, path, body, headers}
 }
 
-// sendAttempt adds the headers after signing, as botocore does.
-func (c *call) sendAttempt(number int) reply {
+func (c *call) sendAttempt(number int) reply { return c.sendRequest(c.signAttempt(number)) }
+
+// signAttempt adds the headers after signing, as botocore does.
+func (c *call) signAttempt(number int) *http.Request {
 	request := c.newSignedRequest(c.method, c.path, c.body, c.headers...)
 	request.Header.Set("amz-sdk-invocation-id", c.id)
 	request.Header.Set("amz-sdk-request", fmt.Sprintf("ttl=20270108T135837Z; attempt=%d; max=5", number))
-	return c.sendRequest(request)
+	return request
 }
 
 func (c *call) requireAttempt(number, expectedStatus int) reply {
@@ -79,7 +81,7 @@ func testAbandonedAttemptsChangeNothing(t *testing.T, f *fixture) {
 func testAbandonedMultipartAttempts(t *testing.T, f *fixture) {
 	creation := f.newCall("POST", "/key?uploads", "")
 	path := "/key?uploadId=" + regexp.MustCompile(`<UploadId>(\w+)`).FindStringSubmatch(creation.requireAttempt(2, 200).body)[1]
-	creation.requireAttempt(1, 503)
+	require.Contains(t, creation.requireAttempt(1, 200).body, strings.TrimPrefix(path, "/key?uploadId="))
 	require.Equal(t, 1, strings.Count(f.requireStatus(200, "GET", "?uploads", "").body, "<UploadId>"))
 
 	completion := f.newCall("POST", path, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+computeETag([]byte("second"))+"</ETag></Part></CompleteMultipartUpload>")
@@ -158,4 +160,59 @@ func testConditionalRetryAfterAnotherWrite(t *testing.T, f *fixture) {
 	deletion.requireAttempt(2, 204)
 	creation.requireAttempt(2, 200)
 	f.requireAbsent("lock")
+}
+
+// A load balancer repeats attempt 1, and an SDK sends attempt 2.
+func testResendAfterAnotherWrite(t *testing.T, f *fixture) {
+	for _, isVersioned := range []bool{false, true} {
+		if isVersioned {
+			f.requireStatus(200, "PUT", "?versioning", enableVersioning)
+		}
+		f.putObject("source", []byte("copied"))
+		calls := []*call{
+			f.newCall("PUT", "/key", "first"), f.newCall("PUT", "/key", "", "X-Amz-Copy-Source", *f.bucket+"/source"),
+			f.newCall("PUT", "/key?tagging", "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"),
+			f.newCall("DELETE", "/key", ""), f.newCall("POST", "?delete", "<Delete><Object><Key>key</Key></Object></Delete>"),
+			f.newCall("POST", "/key?uploads", ""),
+		}
+		var replies []reply
+		for _, write := range calls {
+			replies = append(replies, write.sendAttempt(1))
+		}
+		f.requireStatus(204, "DELETE", "/source", "")
+		for range 20 {
+			f.putObject("key", []byte("later"))
+		}
+		for index, expected := range replies {
+			require.Equal(t, 2, expected.status/100, expected.body)
+			for number := 1; number <= 2; number++ {
+				actual := calls[index].requireAttempt(number, expected.status)
+				require.Equal(t, expected.body, actual.body)
+				require.Equal(t, expected.header.Get("x-amz-version-id"), actual.header.Get("x-amz-version-id"))
+				require.Nil(t, f.requireObject("key", []byte("later")).TagCount)
+			}
+		}
+	}
+	current := f.newCall("PUT", "/current", "data")
+	require.Equal(t, current.requireAttempt(1, 200).header.Get("x-amz-version-id"), current.requireAttempt(1, 200).header.Get("x-amz-version-id"))
+}
+
+func testLateAttemptsInARecreatedBucket(_ *testing.T, f *fixture) {
+	var deletions []*call
+	var lateRequests []*http.Request
+	for index := range 16 {
+		deletion := f.newCall("DELETE", fmt.Sprint("/", index), "")
+		deletions, lateRequests = append(deletions, deletion), append(lateRequests, deletion.signAttempt(1))
+		deletion.requireAttempt(2, 204)
+	}
+	for range 2 {
+		f.requireStatus(204, "DELETE", "", "")
+		f.requireStatus(200, "PUT", "", "")
+	}
+	for index, deletion := range deletions {
+		f.putObject(fmt.Sprint(index), []byte("new"))
+		f.sendRequest(lateRequests[index])
+		deletion.sendAttempt(3)
+		f.requireObject(fmt.Sprint(index), []byte("new"))
+	}
 }

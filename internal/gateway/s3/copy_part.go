@@ -61,10 +61,14 @@ func (e *exchange) uploadPartCopy() error {
 		return source.convertError(err)
 	}
 	e.setVersionHeader(sourceVersionIDHeader, source.bucket, source.version)
+	e.answerPartCopy(part)
+	return nil
+}
+
+func (e *exchange) answerPartCopy(part *metadatapb.Part) {
 	result := newDocument("CopyPartResult")
 	result.addTime("LastModified", part.ModifiedUnixMs)
 	result.addETag(part.Md5, 0)
 	result.addChecksum(part.Checksum, 0)
 	e.writeDocument(http.StatusOK, result)
-	return nil
 }

@@ -238,6 +238,8 @@ func TestAPI(t *testing.T) {
 		"abandoned parts":        testAbandonedMultipartAttempts,
 		"abandoned bucket calls": testAbandonedBucketAttempts,
 		"applied attempts":       testRetryFindsEarlierAttempt,
+		"resent writes":          testResendAfterAnotherWrite,
+		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"damaged retries":        testRetryAfterDamagedBody,
 		"conditional retries":    testConditionalRetryAfterAnotherWrite,
 		"one create-only winner": testOneCreateOnlyWinner,

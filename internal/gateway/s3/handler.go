@@ -157,6 +157,11 @@ func (e *exchange) runOperation(selected *operation) (err error) {
 		if err := checkExpectedOwner(e.bucket, e.getHeader("X-Amz-Expected-Bucket-Owner")); err != nil {
 			return err
 		}
+		if !e.changesMap(selected) {
+			if err := e.objects.CheckDeletedBuckets(e.ctx, e.bucket); err != nil {
+				return err
+			}
+		}
 	}
 	return selected.run(e)
 }

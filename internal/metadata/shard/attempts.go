@@ -1,15 +1,15 @@
 package shard
 
-// A client's write may be sent several times, through any gateways, and an abandoned attempt may arrive last. A retry
-// therefore stores a fence with its outcome, and the shard answers every other attempt from that fence. A first attempt
-// stores only its invocation ID, in the version that it writes, where a retry finds it. A conditional one that succeeds
-// stores a fence too: once its version has been replaced, its retry would fail the condition and report that nothing was applied.
+// A client's write may be sent several times, through any gateways, and an abandoned attempt may arrive last. The entry
+// that decides an attempt therefore stores a fence with its outcome, and the shard answers every other attempt from that fence.
+// The exception is the most common write: a first attempt that writes a version stores only its invocation ID, in that
+// version, where the other attempts find it. Its fence is stored by the entry in which the version stops being current.
 //
 // A staged write is checked when it is staged, since its writer may confirm it from then on. A retry is never staged,
 // so it executes after the staged attempts of its key, and none is staged behind it. Every other mutation meets the fences when it executes.
 //
 // A fence is deleted after FenceLifetime of shard time. Header.expired_signed_unix_s then stands in for it: the attempts
-// that it fenced were signed no later than its retry, by the same clock.
+// that it fenced were signed no later than the last one that met it, by the same clock.
 
 import (
 	"crypto/sha256"
@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -27,7 +28,7 @@ const (
 	FenceLifetime = 45 * time.Minute
 	// maxSignatureSkew is the skew that a gateway accepts, and a margin for the way to the log.
 	maxSignatureSkew = 16 * time.Minute
-	// maxExpiredFencesPerCommand exceeds the fences that one batch of mutations can add.
+	// maxExpiredFencesPerCommand is the two fences that each of a batch's user mutations can add.
 	maxExpiredFencesPerCommand = 512
 	// maxSearchedVersionCount bounds the noncurrent versions among which a retry looks for an earlier attempt's.
 	maxSearchedVersionCount = 16
@@ -42,12 +43,13 @@ func (m *Machine) advanceClock(reading *metadatapb.ClockReading) {
 // makeFenceKey names the fence of one target of an invocation. DeleteObjects has a target for each key and version ID.
 func makeFenceKey(mutation *metadatapb.Mutation) []byte {
 	key, _ := getChangedKey(mutation)
-	if request := mutation.GetRefuseAttempts(); request != nil {
-		key.key = request.Key
-	}
-	// The invocation ID covers the operation, and the upload and part.
-	target := sha256.Sum256([]byte(mutation.GetDeleteObject().GetVersionId() + stringTerminator + key.key))
-	return makeKey(tableFence, mutation.Attempt.InvocationId, string(target[:16]))
+	return makeTargetKey(mutation.Attempt.InvocationId, key.key, mutation.GetDeleteObject().GetVersionId())
+}
+
+// makeTargetKey takes an empty key for a part. The invocation ID covers the operation, and the upload and part.
+func makeTargetKey(invocationID uint64, key, versionID string) []byte {
+	target := sha256.Sum256([]byte(versionID + stringTerminator + key))
+	return makeKey(tableFence, invocationID, string(target[:16]))
 }
 
 // makeRefusalKey names the fence that covers all targets of an invocation.
@@ -62,15 +64,15 @@ func (m *Machine) isLate(mutation *metadatapb.Mutation) bool {
 	return mutation.Attempt != nil && m.header.TimeMs > mutation.Attempt.DeadlineMs
 }
 
-// checkFences returns the answer to an attempt that must not execute. It reads no row unless the invocation has a fence.
+// checkFences returns the answer to an attempt that must not execute.
 func (m *Machine) checkFences(mutation *metadatapb.Mutation) (outcome *metadatapb.Outcome, isFenced bool) {
 	attempt := mutation.Attempt
 	if attempt.GetInvocationId() == 0 {
 		return nil, false
 	}
-	if m.fenceCounts[attempt.InvocationId] > 0 {
+	if m.oldestFenceMs != math.MaxInt64 {
 		if fence := getRow[metadatapb.Fence](&m.rowReader, makeFenceKey(mutation)); fence != nil {
-			return fence.Outcome, true
+			return m.getFencedOutcome(attempt, fence), true
 		}
 		refusal := getRow[metadatapb.Fence](&m.rowReader, makeRefusalKey(attempt.InvocationId))
 		if refusal != nil && isRefused(attempt, refusal) {
@@ -81,6 +83,24 @@ func (m *Machine) checkFences(mutation *metadatapb.Mutation) (outcome *metadatap
 		return newVoidOutcome("the request was signed too long ago to rule out that a later attempt has been answered"), true
 	}
 	return nil, false
+}
+
+// getFencedOutcome withholds the success of a write whose bytes a site may still lack.
+func (m *Machine) getFencedOutcome(attempt *metadatapb.Attempt, fence *metadatapb.Fence) *metadatapb.Outcome {
+	if m.HasVersion(format.Version3) && slices.ContainsFunc(m.pending.writes, func(write *pendingWrite) bool {
+		return write.Unverified && write.Mutation.Attempt.GetInvocationId() == attempt.InvocationId
+	}) {
+		return newOutcome(metadatapb.Code_CODE_UNVERIFIED)
+	}
+	return fence.Outcome
+}
+
+// recordSigningTime precedes every fence of mutation's bucket.
+func (m *Machine) recordSigningTime(mutation *metadatapb.Mutation) {
+	if signedUnixS := mutation.Attempt.GetSignedUnixS(); signedUnixS != 0 && mutation.Bucket != nil && m.HasVersion(format.Version3) {
+		bucket := m.getBucket(mutation.Bucket.Id, true)
+		bucket.LastSignedUnixS = max(bucket.LastSignedUnixS, signedUnixS)
+	}
 }
 
 // mayStageAttempt reports whether no other attempt of mutation's invocation has a fence, or will execute before mutation.
@@ -111,35 +131,55 @@ func (m *Machine) executeAttempt(mutation *metadatapb.Mutation) (outcome *metada
 	}
 	outcome, isDecided := m.checkFences(mutation)
 	isRetry := mutation.Attempt.Number > 1
-	if !isDecided && isRetry {
+	if !isDecided && (isRetry || m.HasVersion(format.Version3)) {
 		outcome, isDecided = m.findEarlierVersion(mutation)
 	}
 	if !isDecided {
 		outcome = m.executeMutation(mutation)
 	}
-	isConditional := mutation.GetPutObject().GetCondition() != nil || mutation.GetDeleteObject().GetCondition() != nil
-	if isRetry || isConditional && !isDecided && outcome.GetCode() == metadatapb.Code_CODE_OK {
+	if isRetry || !isDecided && m.needsFence(mutation, outcome) {
 		m.fenceOutcome(mutation, outcome)
 	}
 	return outcome, !isDecided
 }
 
-// fenceOutcome makes an attempt's outcome the answer to the other attempts.
-func (m *Machine) fenceOutcome(mutation *metadatapb.Mutation, outcome *metadatapb.Outcome) {
-	switch code := outcome.GetCode(); {
-	case code == metadatapb.Code_CODE_ATTEMPT_VOID, code == metadatapb.Code_CODE_UNVERIFIED, code == metadatapb.Code_CODE_PART_CHANGED:
-		// The client gets a 503, or the gateway starts the completion again.
-	case mutation.GetCreateUpload() != nil:
-		// Each attempt has its own upload ID, so a later one needs its own upload.
-		m.putFence(makeRefusalKey(mutation.Attempt.InvocationId), mutation.Attempt, nil)
-	case mutation.GetPutObject() != nil && outcome == nil:
-		m.putFence(makeFenceKey(mutation), mutation.Attempt, newAppliedOutcome(mutation.GetPutObject().Object))
-	default:
-		m.putFence(makeFenceKey(mutation), mutation.Attempt, outcome)
+// needsFence reports whether a first attempt that has executed with outcome stores a fence.
+func (m *Machine) needsFence(mutation *metadatapb.Mutation, outcome *metadatapb.Outcome) bool {
+	isSuccess := outcome.GetCode() == metadatapb.Code_CODE_OK
+	if m.HasVersion(format.Version3) {
+		return !isSuccess || mutation.GetPutObject() == nil
+	}
+	return isSuccess && (mutation.GetPutObject().GetCondition() != nil || mutation.GetDeleteObject().GetCondition() != nil)
+}
+
+// fenceVersion keeps the outcome of the attempt that wrote version, which stops being current.
+func (m *Machine) fenceVersion(bucketID uint64, version *metadatapb.Object) {
+	if id := version.InvocationId; id != 0 && !version.DeleteMarker && m.HasVersion(format.Version3) {
+		m.putFence(makeTargetKey(id, version.Key, ""), bucketID, nil, newAppliedOutcome(version))
 	}
 }
 
-// newAppliedOutcome keeps what the replies to PutObject and CopyObject need of version.
+// fenceOutcome makes an attempt's outcome the answer to the other attempts.
+func (m *Machine) fenceOutcome(mutation *metadatapb.Mutation, outcome *metadatapb.Outcome) {
+	key := makeFenceKey(mutation)
+	switch code, part := outcome.GetCode(), mutation.GetPutPart().GetPart(); {
+	case code == metadatapb.Code_CODE_ATTEMPT_VOID, code == metadatapb.Code_CODE_UNVERIFIED, code == metadatapb.Code_CODE_PART_CHANGED:
+		// The client gets a 503, or the gateway starts the completion again.
+		return
+	case mutation.GetCreateUpload() != nil && !m.HasVersion(format.Version3):
+		key, outcome = makeRefusalKey(mutation.Attempt.InvocationId), nil
+	case outcome != nil:
+	case mutation.GetCreateUpload() != nil:
+		outcome = &metadatapb.Outcome{UploadId: mutation.GetCreateUpload().Id}
+	case mutation.GetPutObject() != nil:
+		outcome = newAppliedOutcome(mutation.GetPutObject().Object)
+	case part != nil && m.HasVersion(format.Version3):
+		outcome = newAppliedOutcome(&metadatapb.Object{Md5: part.Md5, ModifiedUnixMs: part.ModifiedUnixMs, Attributes: &metadatapb.Attributes{Checksum: part.Checksum}})
+	}
+	m.putFence(key, mutation.Bucket.GetId(), mutation.Attempt, outcome)
+}
+
+// newAppliedOutcome keeps what the replies to PutObject, CopyObject and the uploads of parts need of version.
 func newAppliedOutcome(version *metadatapb.Object) *metadatapb.Outcome {
 	return &metadatapb.Outcome{Code: metadatapb.Code_CODE_ALREADY_APPLIED, Object: &metadatapb.Object{
 		Md5: version.Md5, PartCount: version.PartCount, ModifiedUnixMs: version.ModifiedUnixMs, VersionId: version.VersionId,
@@ -164,7 +204,8 @@ func (m *Machine) findEarlierVersion(mutation *metadatapb.Mutation) (outcome *me
 	}
 	bucketID := mutation.Bucket.GetId()
 	versions := []*metadatapb.Object{getRow[metadatapb.Object](&m.rowReader, makeKey(tableObject, bucketID, key))}
-	if m.getBucket(bucketID, false).LastOrdinal > 0 {
+	// Only the noncurrent versions of format version 2 have no fence.
+	if m.getBucket(bucketID, false).LastOrdinal > 0 && mutation.Attempt.Number > 1 {
 		versions = append(versions, m.listHistory(bucketID, key, math.MaxUint64, maxSearchedVersionCount)...)
 	}
 	position := slices.IndexFunc(versions, func(version *metadatapb.Object) bool {
@@ -193,9 +234,12 @@ func (m *Machine) refuseAttempts(mutation *metadatapb.Mutation) *metadatapb.Outc
 	}) {
 		return newVoidOutcome("an earlier attempt of the request is still being decided")
 	}
-	m.putFence(makeRefusalKey(attempt.InvocationId), attempt, nil)
-	if fence := getRow[metadatapb.Fence](&m.rowReader, makeFenceKey(mutation)); fence.GetOutcome().GetCode() == metadatapb.Code_CODE_ALREADY_APPLIED {
-		return fence.Outcome
+	m.putFence(makeRefusalKey(attempt.InvocationId), 0, attempt, nil)
+	for _, key := range []string{mutation.GetRefuseAttempts().Key, ""} {
+		fence := getRow[metadatapb.Fence](&m.rowReader, makeTargetKey(attempt.InvocationId, key, ""))
+		if fence.GetOutcome().GetCode() == metadatapb.Code_CODE_ALREADY_APPLIED {
+			return m.getFencedOutcome(attempt, fence)
+		}
 	}
 	outcome, _ := m.findEarlierVersion(mutation)
 	return outcome
@@ -206,13 +250,34 @@ func (m *Machine) admitAttempt(attempt *metadatapb.Attempt) *metadatapb.Outcome 
 	if m.mayHaveLostFence(attempt) {
 		return nil
 	}
-	if count := m.fenceCounts[attempt.InvocationId]; count > 0 {
-		refusal := getRow[metadatapb.Fence](&m.rowReader, makeRefusalKey(attempt.InvocationId))
-		if count > 1 || refusal == nil || isRefused(attempt, refusal) {
-			return nil
+	admission := &metadatapb.Outcome{AdmittedMs: m.header.TimeMs}
+	for key, fence := range m.readFences(attempt) {
+		// The fence must outlast a later attempt, which its expiry would not void.
+		if admission = nil; len(key) > numberKeySize && attempt.Number >= fence.Number && m.HasVersion(format.Version3) {
+			m.putFence([]byte(key), fence.BucketId, attempt, fence.Outcome)
 		}
 	}
-	return &metadatapb.Outcome{AdmittedMs: m.header.TimeMs}
+	return admission
+}
+
+// readFences returns the fences of attempt's invocation by key, except for a refusal of earlier attempts only.
+func (r *rowReader) readFences(attempt *metadatapb.Attempt) map[string]*metadatapb.Fence {
+	fences := map[string]*metadatapb.Fence{}
+	r.scanPrefix(makeRefusalKey(attempt.GetInvocationId()), func(key, value []byte) {
+		if fence := decodeRow[metadatapb.Fence](r, key, value); len(key) > numberKeySize || isRefused(attempt, fence) {
+			fences[string(key)] = fence
+		}
+	})
+	return fences
+}
+
+func (q *queryRun) findForeignFence(request *metadatapb.FindForeignFence) {
+	for _, fence := range q.readFences(request.Attempt) {
+		if fence.BucketId != request.BucketId {
+			q.answer.Code = metadatapb.Code_CODE_ATTEMPT_VOID
+			q.answer.Message = "another attempt of the request was decided before the bucket was deleted and created again"
+		}
+	}
 }
 
 // isRefused orders attempts by number, and by time for a client that does not number them.
@@ -224,14 +289,15 @@ func makeFenceExpiryKey(key []byte, fence *metadatapb.Fence) []byte {
 	return makeKey(tableFenceExpiry, uint64(fence.TimeMs), string(key))
 }
 
-// putFence stores a fence, or extends it to cover attempt.
-func (m *Machine) putFence(key []byte, attempt *metadatapb.Attempt, outcome *metadatapb.Outcome) {
-	fence := &metadatapb.Fence{Outcome: outcome, Number: attempt.Number, SignedUnixS: attempt.SignedUnixS, TimeMs: m.header.TimeMs}
+// putFence stores a fence, or extends it to cover attempt, which may be nil.
+func (m *Machine) putFence(key []byte, bucketID uint64, attempt *metadatapb.Attempt, outcome *metadatapb.Outcome) {
+	fence := &metadatapb.Fence{Outcome: outcome, Number: attempt.GetNumber(), SignedUnixS: attempt.GetSignedUnixS(), TimeMs: m.header.TimeMs}
+	if m.HasVersion(format.Version3) {
+		fence.BucketId = bucketID
+	}
 	if previous := getRow[metadatapb.Fence](&m.rowReader, key); previous != nil {
 		fence.Number, fence.SignedUnixS = max(fence.Number, previous.Number), max(fence.SignedUnixS, previous.SignedUnixS)
 		m.deleteRow(makeFenceExpiryKey(key, previous))
-	} else {
-		m.fenceCounts[attempt.InvocationId]++
 	}
 	m.putRow(key, fence)
 	m.putValue(makeFenceExpiryKey(key, fence), binary.BigEndian.AppendUint64(nil, uint64(fence.SignedUnixS)))
@@ -239,10 +305,10 @@ func (m *Machine) putFence(key []byte, attempt *metadatapb.Attempt, outcome *met
 }
 
 func (m *Machine) loadFences() {
-	m.fenceCounts, m.oldestFenceMs = map[uint64]uint32{}, math.MaxInt64
-	m.scanPrefix([]byte{tableFenceExpiry}, func(key, _ []byte) {
-		m.fenceCounts[parseNumber(key[numberKeySize:])]++
-		m.oldestFenceMs = min(m.oldestFenceMs, int64(parseNumber(key)))
+	m.oldestFenceMs = math.MaxInt64
+	m.scanRange([]byte{tableFenceExpiry}, []byte{tableFenceExpiry + 1}, func(key, _ []byte) bool {
+		m.oldestFenceMs = int64(parseNumber(key))
+		return false
 	})
 }
 
@@ -258,10 +324,6 @@ func (m *Machine) expireFences() {
 		}
 		expiredCount++
 		m.header.ExpiredSignedUnixS = max(m.header.ExpiredSignedUnixS, int64(binary.BigEndian.Uint64(signedUnixS)))
-		invocationID := parseNumber(key[numberKeySize:])
-		if m.fenceCounts[invocationID]--; m.fenceCounts[invocationID] == 0 {
-			delete(m.fenceCounts, invocationID)
-		}
 		m.deleteRow(key[numberKeySize:])
 		m.deleteRow(key)
 		return true

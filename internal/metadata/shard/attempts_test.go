@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -19,17 +20,20 @@ const (
 type attemptFixture struct {
 	*testReplica
 	index, sequence uint64
+	version         uint32
 }
 
-func newAttemptFixture(t *testing.T) *attemptFixture {
-	f := &attemptFixture{testReplica: newTestReplica(t)}
+func newAttemptFixture(t *testing.T) *attemptFixture { return newFixtureOfVersion(t, FormatVersion) }
+
+func newFixtureOfVersion(t *testing.T, version uint32) *attemptFixture {
+	f := &attemptFixture{testReplica: newTestReplica(t), version: version}
 	f.setClock(time.Second, startUnixS)
 	return f
 }
 
 func (f *attemptFixture) sendCommand(command *metadatapb.Command) []*metadatapb.Outcome {
 	f.index++
-	command.Version = FormatVersion
+	command.Version = f.version
 	defer f.restartMachine()
 	return f.applyCommand(f.index, command)
 }
@@ -180,4 +184,33 @@ func TestRetryOfAConditionalWriteFindsItsOutcomeAfterAnotherWrite(t *testing.T) 
 	require.Equal(t, metadatapb.Code_CODE_OK, sendCreation(newAttempt(1)))
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
 	require.Equal(t, metadatapb.Code_CODE_ALREADY_APPLIED, sendCreation(newAttempt(2)))
+}
+
+func TestFenceOfAReplacedVersionOutlastsASlowRetry(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1)))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+	f.setClock(FenceLifetime, startUnixS)
+	f.sendMutation(newAttempt(2), newAdmission())
+	f.setClock(FenceLifetime+time.Minute, startUnixS)
+	require.Equal(t, metadatapb.Code_CODE_ALREADY_APPLIED, f.sendPut(newAttempt(2)))
+}
+
+func TestVersion2StagesAnOverwriteAndFencesNoVersion(t *testing.T) {
+	f := newFixtureOfVersion(t, format.Version2)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1)))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1), 1, 1))
+	f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+	require.EqualValues(t, 2, f.getCurrentSequence())
+	require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry))
+}
+
+func TestRestoreFinalizesAStagedWrite(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
+	require.NoError(t, ResolveRestoredWrites(testShard, f.batch))
+	f.restartMachine()
+	// A node that has been drained since the backup refuses the copy.
+	f.resolveStaged(1, metadatapb.Verdict_VERDICT_ABORT)
+	require.EqualValues(t, 1, f.getCurrentSequence())
 }

@@ -10,7 +10,7 @@
 //   - Each linked copy is in the copy index or, from the entry that unlinks it, in the garbage queue.
 //   - No write takes effect under a granted hold until the hold ends.
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
-//   - No attempt executes after a retry of its invocation has been decided. See attempts.go.
+//   - No attempt executes after another of its invocation has been decided. See attempts.go.
 //   - A superseded version stays linked while a pin that matches its key can read it.
 //   - The work of one command is bounded, whatever the shard stores.
 //
@@ -103,8 +103,7 @@ type Machine struct {
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
 	oldestCompletionMs int64
 	cleanupRevision    uint64
-	// fenceCounts has the rows in tableFence of each invocation. oldestFenceMs is at most the time of the oldest, or math.MaxInt64.
-	fenceCounts   map[uint64]uint32
+	// oldestFenceMs is at most the time of the oldest fence, or math.MaxInt64 if there is none.
 	oldestFenceMs int64
 
 	mutex     sync.Mutex

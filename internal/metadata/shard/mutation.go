@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -57,12 +58,13 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 	if m.isLate(mutation) {
 		return newOutcome(metadatapb.Code_CODE_LATE)
 	}
-	if isStaged(mutation) && !m.mayStageAttempt(mutation) {
-		// The writer fetches the fence's answer unstaged, once its copies are no longer in flight.
+	m.recordSigningTime(mutation)
+	isHeld := m.findYoungestBlocker(mutation) != nil
+	if isStaged(mutation) && (!m.mayStageAttempt(mutation) || m.HasVersion(format.Version3) && m.mayReplaceVersion(mutation, isHeld)) {
+		// The writer sends it again unstaged, once its copies are no longer in flight.
 		m.setSequenceState(mutation, sequenceAborted)
 		return newOutcome(metadatapb.Code_CODE_STAGING_ABORTED)
 	}
-	isHeld := m.findYoungestBlocker(mutation) != nil
 	switch {
 	case isHeld && !isStaged(mutation):
 		return m.deferMutation(mutation)
@@ -103,7 +105,7 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	case *metadatapb.Mutation_SetTags:
 		return m.setTags(bucketID, operation.SetTags)
 	case *metadatapb.Mutation_FenceBucket:
-		return m.fenceBucket(operation.FenceBucket.Bucket)
+		return m.fenceBucket(operation.FenceBucket)
 	case *metadatapb.Mutation_DeletePrefix:
 		return m.deletePrefix(bucketID, operation.DeletePrefix)
 	case *metadatapb.Mutation_CreateUpload:

@@ -17,10 +17,16 @@ func (m *Machine) isFenced(bucket *metadatapb.BucketRef) bool {
 	return bucket != nil && bucket.Generation <= m.getBucket(bucket.Id, false).FencedGeneration
 }
 
-func (m *Machine) fenceBucket(reference *metadatapb.BucketRef) *metadatapb.Outcome {
-	bucket := m.getBucket(reference.GetId(), true)
-	bucket.FencedGeneration = max(bucket.FencedGeneration, reference.GetGeneration())
-	return &metadatapb.Outcome{More: bucket.ObjectCount+bucket.NoncurrentCount+bucket.DeleteMarkerCount > 0 || m.findFirstPendingKey(bucket.Id, "", nil) != nil}
+func (m *Machine) fenceBucket(request *metadatapb.FenceBucket) *metadatapb.Outcome {
+	bucket := m.getBucket(request.Bucket.GetId(), true)
+	bucket.FencedGeneration = max(bucket.FencedGeneration, request.Bucket.GetGeneration())
+	if request.OwnerId != 0 {
+		bucket.OwnerId = request.OwnerId
+	}
+	return &metadatapb.Outcome{
+		More:            bucket.ObjectCount+bucket.NoncurrentCount+bucket.DeleteMarkerCount > 0 || m.findFirstPendingKey(bucket.Id, "", nil) != nil,
+		LastSignedUnixS: bucket.LastSignedUnixS,
+	}
 }
 
 // checkCondition evaluates condition against current, which is nil for an absent key.
@@ -97,6 +103,7 @@ func (m *Machine) deleteObject(mutation *metadatapb.Mutation, request *metadatap
 
 // supersedeVersion unlinks a version that stops being current, or transfers it to the pins that can read it.
 func (m *Machine) supersedeVersion(bucket *metadatapb.BucketState, object *metadatapb.Object) {
+	m.fenceVersion(bucket.Id, object)
 	bucket.ObjectCount--
 	bucket.ObjectBytes -= object.Blob.GetSize()
 	if pinCount := m.addToPins(bucket.Id, object); pinCount > 0 {

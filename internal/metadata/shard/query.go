@@ -73,6 +73,8 @@ func (q *queryRun) dispatchQuery() {
 		q.classifyCopies(operation.ClassifyCopies.GetCopies())
 	case *metadatapb.Query_ScanTable:
 		q.scanTable(operation.ScanTable)
+	case *metadatapb.Query_FindForeignFence:
+		q.findForeignFence(operation.FindForeignFence)
 	case *metadatapb.Query_WaitForHold:
 		pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, operation.WaitForHold))
 		q.answer.Waiting, q.answer.PinIndex = pin.GetState() == metadatapb.PinState_PIN_STATE_QUEUED, pin.GetIndex()

@@ -5,6 +5,8 @@ package shard
 // the readers and pins from that index on wait for it (FindBlockers). Its writer may have confirmed it, so no
 // closed ticket, expired writer or fence drops it; only an abort does.
 //
+// A resolver may have to finalize a staged write whose bytes only one site has. So no write that would replace a version is staged.
+//
 // A staged write's own copies are never queued as garbage before it executes, because its ticket
 // can still link them unstaged. Those that it leaves behind are collected as orphans.
 
@@ -17,6 +19,19 @@ import (
 
 func isStaged(mutation *metadatapb.Mutation) bool {
 	return len(mutation.GetPutObject().GetIncarnations()) > 0
+}
+
+// mayReplaceVersion reports whether the key of a staged mutation may have a version to replace when that executes.
+func (m *Machine) mayReplaceVersion(mutation *metadatapb.Mutation, isHeld bool) bool {
+	key, _ := getChangedKey(mutation)
+	return m.hasReplaceableVersion(key) || m.hasQueue(mutation) ||
+		isHeld && slices.ContainsFunc(m.pending.writes, func(write *pendingWrite) bool { return write.key == key && !write.Executed })
+}
+
+// hasReplaceableVersion includes a noncurrent null version, which a write replaces while versioning is suspended.
+func (m *Machine) hasReplaceableVersion(key objectKey) bool {
+	return m.hasRow(makeKey(tableObject, key.bucketID, key.key)) ||
+		m.getBucket(key.bucketID, false).LastOrdinal > 0 && m.hasRow(makeVersionIndexKey(key.bucketID, key.key, metadatapb.NullVersionID))
 }
 
 // addPending stages mutation, or queues it behind a staged write. Only a staged one can be held.

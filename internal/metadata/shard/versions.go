@@ -221,7 +221,7 @@ func (m *Machine) detachVersion(bucket *metadatapb.BucketState, version *metadat
 	if !version.IsCurrent() {
 		return
 	}
-	if version.DeleteMarker {
+	if m.fenceVersion(bucket.Id, version); version.DeleteMarker {
 		m.deleteRow(makeVersionIndexKey(bucket.Id, version.Key, currentMarkerID))
 	} else if pinCount := m.addToPins(bucket.Id, version); pinCount > 0 {
 		key := makeRetainedKey(version.Blob.Id)

@@ -126,7 +126,7 @@ var historyMutants = []Mutant{
 	{
 		// A retry stores no fence, so an abandoned attempt is a write of its own.
 		Name:   "no-retry-fence",
-		Edits:  []Edit{{"internal/metadata/shard/attempts.go", "if m.fenceCounts[attempt.InvocationId] > 0 {", "if false {"}},
+		Edits:  []Edit{{"internal/metadata/shard/attempts.go", "if m.oldestFenceMs != math.MaxInt64 {", "if false {"}},
 		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
 	},
 	{
@@ -206,7 +206,7 @@ var historyMutants = []Mutant{
 	{
 		// An abandoned attempt is staged although its retry has been answered.
 		Name:   "no-fence-at-staging",
-		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "if isStaged(mutation) && !m.mayStageAttempt(mutation) {", "if false {"}},
+		Edits:  []Edit{{"internal/metadata/shard/mutation.go", "!m.mayStageAttempt(mutation) ||", ""}},
 		Checks: lostWriteChecks, Faults: []string{"gateway-burst"}, EventFaults: []string{"at-retry", "at-staged-put"},
 	},
 }

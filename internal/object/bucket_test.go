@@ -1,0 +1,33 @@
+package object_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+func TestRefusedDeletionCancelsAnUnfinishedOne(t *testing.T) {
+	f := newStagingFixture(t)
+	deleting, err := f.west.Member.BeginBucketDeletion(t.Context(), f.bucket.Id)
+	require.NoError(t, err)
+	require.NoError(t, f.putObject(t.Context(), "key", "data", nil))
+	require.ErrorIs(t, f.east.DeleteBucket(t.Context(), f.bucket), object.ErrBucketNotEmpty)
+	require.Equal(t, rpc.Conflict, rpc.GetCode(f.west.Member.FinishBucketDeletion(t.Context(), deleting.Id, deleting.Generation, 0)))
+}
+
+func TestPinnedVersionsOfADeletedBucketStayCharged(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "data", nil))
+	_, err := f.east.Metadata.PinSnapshot(t.Context(), metadata.SnapshotRequest{ID: "snapshot", Selectors: []*metadatapb.Selector{{Bucket: f.ref}}})
+	require.NoError(t, err)
+	require.NoError(t, f.east.DeleteObject(t.Context(), f.bucket, "key", nil))
+	require.NoError(t, f.east.DeleteBucket(t.Context(), f.bucket))
+	byOwner, err := f.east.GetUsageByOwner(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, len("data"), byOwner[f.bucket.OwnerId].GetTotalBytes())
+}
