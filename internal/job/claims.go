@@ -1,7 +1,7 @@
 package job
 
-// Jobs that publish without overwriting exclude each other with claims. A claim is a hidden object that holds its job's ID, and
-// that exists from before a result's commit until its files are published. One that a crash has left is void once its job has ended.
+// Jobs that publish exclude each other with claims. A claim is a hidden object that holds its job's ID until a result's files are published.
+// Without overwriting, it precedes the result's commit. One that a crash has left is void once its job has ended.
 
 import (
 	"context"
@@ -10,12 +10,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/retry"
 )
 
 const (
@@ -28,7 +30,37 @@ func getClaimKey(target fileLocation) string {
 	return fmt.Sprintf("%s%.16x", claimPrefix, sha256.Sum256(fmt.Appendf(nil, "%d/%s", target.bucket.Id, target.key)))
 }
 
-func (p *Publication) needsClaims() bool { return p.plan.PublishBucket != nil && !p.plan.Overwrites }
+func (p *Publication) needsClaims() bool {
+	return p.plan.PublishBucket != nil && (!p.plan.Overwrites || len(p.files) > 1)
+}
+
+// waitForClaims lets jobs that overwrite take turns, so that their files never interleave. It holds no claim while it waits.
+func (p *Publication) waitForClaims(ctx context.Context) error {
+	if !p.plan.Overwrites || !p.needsClaims() {
+		return nil
+	}
+	if !p.isReserved {
+		// A successor repeats this for every earlier result, and nearly all have been published.
+		var isStaged atomic.Bool
+		err := p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, _ fileLocation) error {
+			staged, err := findObject(ctx, p.objects, getStagedLocation(p.plan, p.stage, file))
+			isStaged.CompareAndSwap(false, staged != nil)
+			return err
+		})
+		if err != nil || !isStaged.Load() {
+			return err
+		}
+	}
+	for backoff := (retry.Backoff{}); ; {
+		err := p.claimKeys(ctx)
+		if _, isConflict := errors.AsType[conflictError](err); !isConflict {
+			return err
+		}
+		if err := errors.Join(p.releaseClaims(ctx), backoff.Wait(ctx)); err != nil {
+			return err
+		}
+	}
+}
 
 func (p *Publication) claimKeys(ctx context.Context) error {
 	if !p.needsClaims() {
@@ -37,6 +69,12 @@ func (p *Publication) claimKeys(ctx context.Context) error {
 	limit := 1
 	if len(p.files) > maxOrderedClaimCount {
 		limit = maxConcurrentFileCount
+		// The first key decides between two equal tasks.
+		if first := p.files[0]; first.StagedId != "" {
+			if err := p.retry(func() error { return p.claimKey(ctx, p.getTarget(first)) }); err != nil {
+				return err
+			}
+		}
 	}
 	return p.visitFiles(ctx, limit, func(file *jobpb.OutputFile, target fileLocation) error {
 		if file.StagedId == "" {

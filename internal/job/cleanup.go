@@ -100,7 +100,7 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 	return PutRecord(ctx, records, &jobpb.Record{
 		OwnerName: record.OwnerName, SubmittedUnixMs: record.SubmittedUnixMs, Progress: usage,
 		Revision: record.Revision, Plan: getProvenancePlan(record.Plan), State: record.State, RequestDigest: record.RequestDigest,
-		Removed: record.Removed, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
+		Removed: record.Removed, PinOwnerId: record.PinOwnerId, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
 	})
 }
 
@@ -149,8 +149,8 @@ func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, no
 			continue
 		}
 		record, err := GetRecord(ctx, records, jobID)
-		if errors.Is(err, metadata.ErrNoSuchJob) {
-			record = &jobpb.Record{Plan: &jobpb.Plan{Id: jobID}, State: jobpb.State_STATE_REJECTED, CleanedUp: true}
+		if errors.Is(err, metadata.ErrNoSuchJob) || len(record.GetRejectedAttempts()) > 0 {
+			record = &jobpb.Record{Revision: record.GetRevision(), Plan: &jobpb.Plan{Id: jobID}, State: jobpb.State_STATE_REJECTED, CleanedUp: true}
 			err = PutRecord(ctx, records, record)
 		}
 		if err == nil && record.Plan.SnapshotId != snapshot.ID {

@@ -37,7 +37,7 @@ func GetPinnedObjects(ctx context.Context, records *metadata.Client, plan *jobpb
 func listSidecarKeys(rules []*jobpb.SidecarRule, key string) (keys []string, unmatched *jobpb.SidecarRule) {
 	for _, rule := range rules {
 		stem, isMatch := strings.CutSuffix(key, rule.OldSuffix)
-		if !isMatch {
+		if !isMatch || GetFileName(stem+rule.NewSuffix) == "" {
 			return nil, rule
 		}
 		if sidecarKey := stem + rule.NewSuffix; !slices.Contains(keys, sidecarKey) {
@@ -124,6 +124,8 @@ func buildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 		switch {
 		case input.Object == nil:
 			task.Failure = missingInputFailure
+		case unmatched != nil && strings.HasSuffix(input.Key, unmatched.OldSuffix):
+			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its file name would be empty", unmatched.OldSuffix, unmatched.NewSuffix)
 		case unmatched != nil:
 			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its key does not end in %[1]s", unmatched.OldSuffix, unmatched.NewSuffix)
 		case IsFinalStage(plan, 0) && getFinalKeySize(plan, task) > metadata.MaxKeyBytes:

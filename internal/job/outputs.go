@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -59,12 +60,15 @@ func (s outputSource) newChangedError() error {
 	return fmt.Errorf("%w: %s was overwritten or deleted after its task committed it", ErrUnavailable, s)
 }
 
-func (s outputSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
-	bucket := s.plan.OutputBucket
-	if s.row.OutputBucketId == getIntermediateBucket(s.plan).Id {
-		bucket = getIntermediateBucket(s.plan)
+func (s outputSource) getBucket() *clusterpb.Bucket {
+	if bucket := getIntermediateBucket(s.plan); s.row.OutputBucketId == bucket.Id {
+		return bucket
 	}
-	current, err := objects.GetObject(ctx, bucket, s.row.OutputKey)
+	return s.plan.OutputBucket
+}
+
+func (s outputSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
+	current, err := objects.GetObject(ctx, s.getBucket(), s.row.OutputKey)
 	if errors.Is(err, metadata.ErrNoSuchKey) || IsBucketDeleted(err) || err == nil && !blobpb.IsSameWrite(current.Blob.GetId(), s.row.OutputBlobId) {
 		return nil, s.newChangedError()
 	}

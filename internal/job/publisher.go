@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ type Publisher struct {
 	objects *object.Service
 	plan    *jobpb.Plan
 	epoch   uint64
+	// pinOwnerID is set in a retry. predecessors has the IDs of the jobs over that snapshot that are known to have failed.
+	pinOwnerID   string
+	predecessors sync.Map
 	// retry repeats a request while its error is transient.
 	retry    func(request func() error) error
 	requests *semaphore.Weighted
@@ -41,7 +45,7 @@ type Publisher struct {
 // NewPublisher returns the Publisher of the scheduler that has claimed record. It is safe for concurrent use.
 func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(request func() error) error) *Publisher {
 	return &Publisher{
-		objects: objects, plan: record.Plan, epoch: record.Epoch, retry: retry,
+		objects: objects, plan: record.Plan, epoch: record.Epoch, pinOwnerID: record.PinOwnerId, retry: retry,
 		requests: semaphore.NewWeighted(maxConcurrentFileCount), holders: map[string]*Publication{},
 	}
 }
@@ -117,10 +121,16 @@ func (p *Publication) Reserve(ctx context.Context) (*jobpb.Failure, error) {
 	checkTargets := func() error {
 		return p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error { return p.checkTarget(ctx, file, target) })
 	}
+	claimKeys := func() error {
+		if p.plan.Overwrites {
+			return nil // Publish waits for them. Two batches that waited here could deadlock.
+		}
+		return p.claimKeys(ctx)
+	}
 	// A key is free once its holder has written it, so the check that counts follows the reservation.
 	// The first one keeps a task that fails anyway from making another one fail.
 	var err error
-	for _, step := range []func() error{checkTargets, p.holdKeys, func() error { return p.claimKeys(ctx) }, checkTargets, func() error { return p.reserveQuota(ctx) }} {
+	for _, step := range []func() error{checkTargets, p.holdKeys, claimKeys, checkTargets, func() error { return p.reserveQuota(ctx) }} {
 		if err = step(); err != nil {
 			break
 		}
@@ -141,8 +151,32 @@ func (p *Publication) isOwn(stored *metadatapb.Object) bool {
 	return stored.GetAttributes().GetProvenance().GetJobId() == p.plan.Id
 }
 
+// findTarget returns the object at target, or nil, and whether the publication may replace it. Without --overwrite,
+// a retry may replace what the same task published in a failed or cancelled job over the same snapshot.
+func (p *Publication) findTarget(ctx context.Context, target fileLocation) (stored *metadatapb.Object, isReplaceable bool, err error) {
+	if stored, err = findObject(ctx, p.objects, target); stored == nil || p.plan.Overwrites {
+		return stored, stored != nil, err
+	}
+	origin, own := stored.GetAttributes().GetProvenance(), p.attributes.Provenance
+	if p.pinOwnerID == "" || origin == nil || origin.Phase != own.Phase || origin.InputUrl != own.InputUrl {
+		return stored, false, nil
+	}
+	if _, isKnown := p.predecessors.Load(origin.JobId); isKnown {
+		return stored, true, nil
+	}
+	writer, err := GetRecord(ctx, p.objects.Metadata, origin.JobId)
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		return stored, false, nil
+	}
+	if err != nil || cmp.Or(writer.PinOwnerId, origin.JobId) != p.pinOwnerID || writer.State != jobpb.State_STATE_FAILED && writer.State != jobpb.State_STATE_CANCELLED {
+		return stored, false, err
+	}
+	p.predecessors.Store(origin.JobId, true)
+	return stored, true, nil
+}
+
 func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
-	stored, err := findObject(ctx, p.objects, target)
+	stored, isReplaceable, err := p.findTarget(ctx, target)
 	switch {
 	case err != nil:
 		return err
@@ -150,7 +184,7 @@ func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, t
 		return newConflictError("%s is an output of another task of this job", target)
 	case file.StagedId == "" && !holdsFile(stored, file):
 		return newConflictError("%s was overwritten or deleted while it was being reused", target)
-	case file.StagedId != "" && stored != nil && !p.plan.Overwrites:
+	case file.StagedId != "" && stored != nil && !isReplaceable:
 		return newConflictError("%s exists; --overwrite allows replacing it", target)
 	case p.plan.PublishBucket != nil || p.stage > 0:
 		return nil
@@ -201,6 +235,9 @@ func (p *Publication) reserveQuota(ctx context.Context) error {
 
 // Publish follows the commit, and may be repeated by a successor. Its error is ctx's, or ErrJobRevision if there is a successor.
 func (p *Publication) Publish(ctx context.Context) error {
+	if err := p.waitForClaims(ctx); err != nil {
+		return err
+	}
 	err := p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
 		err := p.publishFile(ctx, file, target)
 		if err == nil || rpc.IsTransient(err) || ctx.Err() != nil || errors.Is(err, metadata.ErrJobRevision) {
@@ -233,11 +270,12 @@ func (p *Publication) Publish(ctx context.Context) error {
 func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
 	staged := fileSource{getStagedLocation(p.plan, p.stage, file), file}
 	// Reserve has just found the key absent, and the copy's condition checks that again.
-	for isAbsent := p.isReserved && !p.plan.Overwrites; file.StagedId != ""; isAbsent = false {
+	for isAbsent := p.isReserved && !p.plan.Overwrites && p.pinOwnerID == ""; file.StagedId != ""; isAbsent = false {
 		var current *metadatapb.Object
+		var isReplaceable bool
 		var err error
 		if !isAbsent {
-			if current, err = findObject(ctx, p.objects, target); err != nil {
+			if current, isReplaceable, err = p.findTarget(ctx, target); err != nil {
 				return err
 			}
 			if source, err := findObject(ctx, p.objects, staged.fileLocation); source == nil {
@@ -249,7 +287,7 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 		case p.isOwn(current) && holdsFile(current, file):
 			// Format version 2 recorded no publications.
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
-		case current != nil && p.plan.Overwrites:
+		case isReplaceable:
 			condition = p.newCondition(current.FormatETag())
 		}
 		condition.PublicationId = file.StagedId

@@ -137,6 +137,7 @@ func (s *Service) checkLimits(limits *jobpb.Limits) error {
 // resolveSelectors returns the selectors of the inputs, followed by those that pin their sidecars.
 func (r *resolver) resolveSelectors(ctx context.Context, selectors []selector) ([]*metadatapb.Selector, error) {
 	var inputs, sidecars []*metadatapb.Selector
+	isPinned := map[location]bool{}
 	for _, selector := range selectors {
 		bucket, err := r.resolveReadable(ctx, selector.location)
 		if err != nil {
@@ -146,6 +147,10 @@ func (r *resolver) resolveSelectors(ctx context.Context, selectors []selector) (
 		if len(r.plan.Sidecars) > 0 && selector.glob != "" {
 			// A sidecar is in its input's directory, since suffixes contain no slash.
 			directory, _ := path.Split(selector.key)
+			if isPinned[location{selector.bucket, directory}] {
+				continue
+			}
+			isPinned[location{selector.bucket, directory}] = true
 			if _, err := r.resolveReadable(ctx, location{selector.bucket, directory}); err != nil {
 				return nil, err
 			}

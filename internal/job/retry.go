@@ -37,10 +37,7 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	// The record exists before the pin owner lists it, so that the owner's cleanup sees every retry that may start.
 	record := newRecord(plan, digest, previous.OwnerName)
 	record.RetryOfId, record.PinOwnerId = id, cmp.Or(previous.PinOwnerId, id)
-	if err = PutRecord(ctx, s.objects.Metadata, record); errors.Is(err, metadata.ErrJobRevision) {
-		record, err = GetRecord(ctx, s.objects.Metadata, plan.Id)
-	}
-	if err != nil {
+	if record, err = s.createRecord(ctx, record); err != nil {
 		return "", err
 	}
 	if newID, err = getSubmissionResult(record, digest); err != nil || record.State != jobpb.State_STATE_SUBMITTING {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/checksum"
@@ -16,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -117,6 +119,9 @@ func (r ReusableOutputs) addRows(plan *jobpb.Plan, rows []*metadatapb.TaskResult
 			continue // Its pieces' records may have been merged, or its input truncated.
 		}
 		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result}
+		if !reused.Blob.IsInline() {
+			reused.OutputBucket, reused.OutputKey = outputSource{plan, row}.getBucket(), row.OutputKey
+		}
 		for _, file := range result.Files {
 			source := getFileLocation(plan, 0, row.Task, file)
 			reused.FileBucket, reused.FileKeys = source.bucket, append(reused.FileKeys, source.key)
@@ -143,4 +148,16 @@ func (r ReusableOutputs) Attach(rowKey []byte, task *jobpb.Task) error {
 		task.Reused = reused
 	}
 	return nil
+}
+
+// CopyReusedOutput writes the stdout of a reused result, wherever its copies lie by now.
+func CopyReusedOutput(ctx context.Context, objects *object.Service, reused *jobpb.ReusedOutput, output io.Writer) error {
+	source := outputSource{
+		&jobpb.Plan{OutputBucket: reused.OutputBucket},
+		&metadatapb.TaskResult{},
+	}
+	if reused.OutputBucket != nil {
+		source.row = &metadatapb.TaskResult{OutputBucketId: reused.OutputBucket.Id, OutputKey: reused.OutputKey, OutputBlobId: reused.Blob.Id}
+	}
+	return CopyExtent(ctx, objects, Extent{Blob: reused.Blob, Length: reused.Blob.GetSize(), Source: source}, output)
 }

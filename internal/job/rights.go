@@ -48,13 +48,13 @@ func (r *resolver) authorizeRead(ctx context.Context, bucket *clusterpb.Bucket, 
 	return nil
 }
 
-// checkOwnerRights fails with Denied unless the plan's owner exists, may read its inputs and may write its outputs.
-func checkOwnerRights(clusterMap *cluster.Map, plan *jobpb.Plan) error {
+// checkOwnerRights fails with Denied unless the plan's owner exists, may read scopes and may write the outputs.
+func checkOwnerRights(clusterMap *cluster.Map, plan *jobpb.Plan, scopes []*jobpb.ReadScope) error {
 	owner := clusterMap.GetUser(plan.OwnerId)
 	if owner == nil {
 		return rpc.Errorf(rpc.Denied, "the user who submitted the job has been deleted")
 	}
-	for _, scope := range plan.ReadScopes {
+	for _, scope := range scopes {
 		// A common prefix may end inside a character.
 		prefix := string(bytes.ToValidUTF8(scope.Prefix, nil))
 		if bucket := getBucket(plan, scope.BucketId); !clusterMap.IsAllowedNow(owner, bucket, prefix, cluster.PermissionRead) {
@@ -73,14 +73,49 @@ func checkOwnerRights(clusterMap *cluster.Map, plan *jobpb.Plan) error {
 
 // CheckOwnerRights fails with Denied if the job's submitter has lost a right that the job needs. It denies only on a fresh map.
 func CheckOwnerRights(ctx context.Context, objects *object.Service, plan *jobpb.Plan) error {
-	if checkOwnerRights(objects.Member.GetMap(), plan) == nil {
+	if checkOwnerRights(objects.Member.GetMap(), plan, plan.ReadScopes) == nil {
 		return nil
 	}
 	current, err := objects.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
-	return checkOwnerRights(current, plan)
+	denial := checkOwnerRights(current, plan, plan.ReadScopes)
+	if denial == nil || plan.OutputBucket == nil || checkOwnerRights(current, plan, nil) != nil {
+		return denial
+	}
+	// Narrower grants may have replaced the one that covered a scope.
+	if err := checkPinnedKeys(ctx, objects, current, plan); err == nil || rpc.IsTransient(err) {
+		return err
+	}
+	return denial
+}
+
+// checkPinnedKeys fails at the first input, sidecar or asset that the plan's owner may not read.
+func checkPinnedKeys(ctx context.Context, objects *object.Service, clusterMap *cluster.Map, plan *jobpb.Plan) error {
+	owner := clusterMap.GetUser(plan.OwnerId)
+	checkKey := func(bucketID uint64, key string) error {
+		if bucket := getBucket(plan, bucketID); !clusterMap.IsAllowedNow(owner, bucket, key, cluster.PermissionRead) {
+			return object.NewDenial(clusterMap, owner, bucket, key, cluster.PermissionRead)
+		}
+		return nil
+	}
+	for _, asset := range plan.Assets {
+		if err := checkKey(asset.Bucket.Id, asset.Key); err != nil {
+			return err
+		}
+	}
+	return ScanInputs(ctx, objects.Metadata, plan, func(tasks []*jobpb.Task) error {
+		for _, task := range tasks {
+			sidecarKeys, _ := listSidecarKeys(plan.Sidecars, task.Input.Key)
+			for _, key := range append(sidecarKeys, task.Input.Key) {
+				if err := checkKey(task.Input.BucketId, key); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // ChooseJobScheduler is ChooseScheduler, except that all jobs of a user with a task quota meet on one scheduler.

@@ -103,12 +103,12 @@ func (s *Service) rejectUnlessResent(ctx context.Context, user *clusterpb.User, 
 	if id, err = computeJobID(user, token); err != nil || token == "" || rpc.IsTransient(rejection) {
 		return "", rejection
 	}
-	existing, err := GetRecord(ctx, s.objects.Metadata, id)
+	existing, err := s.voidEarlierAttempts(ctx, id, requestDigest)
 	switch {
-	case errors.Is(err, metadata.ErrNoSuchJob), err == nil && existing.State == jobpb.State_STATE_SUBMITTING:
-		return "", rejection
 	case err != nil:
 		return "", err
+	case existing.State < jobpb.State_STATE_RUNNING:
+		return "", rejection
 	}
 	return getSubmissionResult(existing, requestDigest)
 }
@@ -167,6 +167,9 @@ func (s *Service) releaseSnapshot(ctx context.Context, id string) {
 // startJob commits a submitting record as running, unless a concurrent request decides first, and returns the
 // decided record. The scheduler's claim is the write that starts the job, so that it overlaps the first scan.
 func (s *Service) startJob(ctx context.Context, record *jobpb.Record) (*jobpb.Record, error) {
+	if _, err := getAttempt(ctx).CheckClient(); err != nil {
+		return nil, err
+	}
 	digest := record.RequestDigest
 	markRunning := func(record *jobpb.Record) error {
 		if record.State == jobpb.State_STATE_SUBMITTING && bytes.Equal(record.RequestDigest, digest) {
@@ -179,7 +182,12 @@ func (s *Service) startJob(ctx context.Context, record *jobpb.Record) (*jobpb.Re
 	if s.notifyScheduler(ctx, running) == nil {
 		return running, nil
 	}
-	record, err := UpdateRecord(ctx, s.objects.Metadata, record, markRunning)
+	var err error
+	if record.Revision == 0 {
+		record, err = s.createRecord(ctx, running)
+	} else {
+		record, err = UpdateRecord(ctx, s.objects.Metadata, record, markRunning)
+	}
 	if err == nil && record.State == jobpb.State_STATE_RUNNING {
 		_ = s.notifyScheduler(ctx, record) // The schedulers' periodic scan finds the job otherwise.
 	}

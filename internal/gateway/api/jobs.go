@@ -2,12 +2,15 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -24,11 +27,22 @@ func (c *call) reserveExpansion(spec *api.JobSpec) error {
 	return c.ticket.ReserveMemory(c.Context(), admission.Documents, size)
 }
 
+// beginSubmission returns the context of a call that starts a job. It fails if the client has given the call up.
+func (c *call) beginSubmission() (context.Context, error) {
+	attempt := new(invocation.Attempt)
+	attempt.Begin(c.Request, time.Now(), c.user.Name, c.URL.Path)
+	return job.WithAttempt(c.Context(), attempt), attempt.Prolong()
+}
+
 func (h *handler) submitJob(c *call, request *api.SubmitRequest) (*api.JobReference, error) {
+	ctx, err := c.beginSubmission()
+	if err != nil {
+		return nil, err
+	}
 	if err := c.reserveExpansion(&request.Spec); err != nil {
 		return nil, err
 	}
-	id, err := h.jobs.SubmitJob(c.Context(), c.user, request)
+	id, err := h.jobs.SubmitJob(ctx, c.user, request)
 	c.auditBody(api.JobReference{ID: id})
 	return &api.JobReference{ID: id}, err
 }
@@ -45,7 +59,11 @@ func (h *handler) dryRunJob(c *call, spec *api.JobSpec) (*api.DryRun, error) {
 }
 
 func (h *handler) retryJob(c *call, request *api.RetryRequest) (*api.JobReference, error) {
-	id, err := h.jobs.RetryJob(c.Context(), c.user, c.PathValue("id"), request)
+	ctx, err := c.beginSubmission()
+	if err != nil {
+		return nil, err
+	}
+	id, err := h.jobs.RetryJob(ctx, c.user, c.PathValue("id"), request)
 	return &api.JobReference{ID: id}, err
 }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/job"
@@ -12,6 +13,9 @@ const (
 	shortTaskDuration = 50 * time.Millisecond
 	// minHeadroomMillicores is the least CPU beyond the node's capacity that jobs without a running task may use.
 	minHeadroomMillicores = 2000
+	// Once long tasks fill the headroom too, such a job starts after stallTimeout, up to maxLoadFactor times the node's CPU.
+	stallTimeout  = time.Second
+	maxLoadFactor = 4
 	// shellMillicores is the charge of a shell with the default CPU limit, which mostly waits for its user.
 	shellMillicores = 10
 )
@@ -41,6 +45,30 @@ type allocator struct {
 	launchLimit int
 	// startCount orders starts, so that equal shares alternate.
 	startCount uint64
+	// lastStartAt is the time of the last start within the headroom, and memoryLimitSum the memory that the running tasks may use.
+	lastStartAt    time.Time
+	memoryLimitSum uint64
+}
+
+func (j *jobState) getMemoryLimit() uint64 {
+	return cmp.Or(j.plan.Limits.GetMemoryBytes(), job.DefaultMemoryBytes)
+}
+
+func (a *allocator) getHeadroomLimit() (millicores uint64) {
+	return a.capacity.Millicores + max(minHeadroomMillicores, a.capacity.Millicores/4)
+}
+
+// fitsHeadroom reports whether j's next task may start although the node's cores are taken.
+func (a *allocator) fitsHeadroom(j *jobState) bool {
+	if j.runningCount > 0 || j.plan.Limits.GetMillicores() > 0 {
+		return false
+	}
+	limit := a.capacity
+	limit.Millicores = a.getHeadroomLimit()
+	if a.memoryLimitSum+j.getMemoryLimit() <= a.capacity.MemoryBytes && time.Since(a.lastStartAt) >= stallTimeout {
+		limit.Millicores = max(limit.Millicores, maxLoadFactor*a.capacity.Millicores)
+	}
+	return a.used.add(j.getCharge(a.capacity)).fitsIn(limit)
 }
 
 func (a *allocator) acquire(j *jobState) Resources {
@@ -48,6 +76,9 @@ func (a *allocator) acquire(j *jobState) Resources {
 	a.used = a.used.add(charge)
 	a.usedByUser[j.plan.OwnerId] = a.usedByUser[j.plan.OwnerId].add(charge)
 	a.startCount++
+	if a.memoryLimitSum += j.getMemoryLimit(); a.used.Millicores <= a.getHeadroomLimit() {
+		a.lastStartAt = time.Now()
+	}
 	j.runningCount, j.lastStart = j.runningCount+1, a.startCount
 	return charge
 }
@@ -58,6 +89,7 @@ func (a *allocator) release(j *jobState, charge Resources) {
 		delete(a.usedByUser, j.plan.OwnerId)
 	}
 	j.runningCount--
+	a.memoryLimitSum -= j.getMemoryLimit()
 }
 
 // precedes orders jobs by their users' dominant shares, then by their own running tasks,
@@ -84,8 +116,6 @@ func (a *allocator) precedes(first, second *jobState) bool {
 // not overtake it, so that a large reservation cannot starve. The exception is the headroom: a job with the default
 // CPU limit and no running task may exceed the node's CPU capacity, and so starts behind long tasks.
 func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
-	withHeadroom := a.capacity
-	withHeadroom.Millicores += max(minHeadroomMillicores, a.capacity.Millicores/4)
 	var first, firstInHeadroom *jobState
 	for _, j := range jobs {
 		if len(j.queue) == 0 || a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
@@ -94,7 +124,7 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 		if a.precedes(j, first) {
 			first = j
 		}
-		if j.runningCount == 0 && j.plan.Limits.GetMillicores() == 0 && a.used.add(j.getCharge(a.capacity)).fitsIn(withHeadroom) && a.precedes(j, firstInHeadroom) {
+		if a.fitsHeadroom(j) && a.precedes(j, firstInHeadroom) {
 			firstInHeadroom = j
 		}
 	}

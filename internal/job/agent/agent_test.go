@@ -189,3 +189,17 @@ func TestOverflowIsDeclinedIfOtherJobsOccupyTheNode(t *testing.T) {
 	other.queue = []*attempt{{}}
 	require.False(t, l.hasSpareCapacity(j, jobs))
 }
+
+func TestShortJobStartsWhenLongTasksFillTheHeadroom(t *testing.T) {
+	for memoryGiB, expectedCount := range map[uint64]uint64{100: 16, 9: 9} {
+		f := newAllocatorFixture(4)
+		f.capacity.MemoryBytes = memoryGiB << 30
+		for range 20 {
+			f.addJob(1, nil)
+			f.admitAll()
+		}
+		f.lastStartAt = time.Now().Add(-stallTimeout)
+		f.admitAll()
+		require.Equal(t, expectedCount, f.startCount)
+	}
+}

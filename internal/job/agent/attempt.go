@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -108,18 +107,4 @@ func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, erro
 	isMap := len(t.job.plan.Stages[0].Commands) > 0
 	result.RemoteInput = isMap && source.GetSize() > 0 && !source.IsInline() && a.findLocalCopy(source) == nil
 	return result, err
-}
-
-func (a *Agent) copyReusedOutput(ctx context.Context, reused *jobpb.ReusedOutput, output io.Writer) error {
-	size := reused.Blob.GetSize()
-	if size == 0 {
-		return nil
-	}
-	reader, err := a.config.Objects.Blobs.OpenReader(ctx, reused.Blob, 0, size)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	_, err = io.CopyN(output, reader, size)
-	return err
 }

@@ -113,7 +113,7 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 		return err
 	})
 	if err == nil {
-		err = a.copyReusedOutput(t.ctx, reused, output)
+		err = job.CopyReusedOutput(t.ctx, a.config.Objects, reused, output)
 	}
 	switch {
 	case rpc.IsTransient(err) && len(names) > 0 && t.job.plan.PublishBucket != nil:

@@ -1107,8 +1107,10 @@ type Record struct {
 	PinOwnerId string `protobuf:"bytes,21,opt,name=pin_owner_id,json=pinOwnerId,proto3" json:"pin_owner_id,omitempty"`
 	// What remains of the plan's commands in the record of a removed job, for the provenance of its outputs.
 	ProvenanceCommands []string `protobuf:"bytes,40,rep,name=provenance_commands,json=provenanceCommands,proto3" json:"provenance_commands,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In STATE_REJECTED: the number of the last rejected attempt, by invocation ID. Any other submission may replace such a record.
+	RejectedAttempts map[uint64]uint32 `protobuf:"bytes,70,rep,name=rejected_attempts,json=rejectedAttempts,proto3" json:"rejected_attempts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1288,6 +1290,13 @@ func (x *Record) GetProvenanceCommands() []string {
 	return nil
 }
 
+func (x *Record) GetRejectedAttempts() map[uint64]uint32 {
+	if x != nil {
+		return x.RejectedAttempts
+	}
+	return nil
+}
+
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -1386,9 +1395,11 @@ type Result struct {
 	// The bytes of stderr before the part that the result has.
 	StderrOffset int64 `protobuf:"varint,14,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
 	// Set only with files, for their provenance.
-	InputVersion  string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InputVersion string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	// Of a successful map: the checksum of the installed programs that it names. Zero before format version 3.
+	ProgramChecksum uint64 `protobuf:"fixed64,18,opt,name=program_checksum,json=programChecksum,proto3" json:"program_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1540,6 +1551,13 @@ func (x *Result) GetInputVersion() string {
 	return ""
 }
 
+func (x *Result) GetProgramChecksum() uint64 {
+	if x != nil {
+		return x.ProgramChecksum
+	}
+	return 0
+}
+
 // OutputFile is a file that a task left in its output directory.
 type OutputFile struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1616,8 +1634,11 @@ type ReusedOutput struct {
 	Blob   *blobpb.Blob           `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
 	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// Where each of the result's files lies.
-	FileBucket    *clusterpb.Bucket `protobuf:"bytes,3,opt,name=file_bucket,json=fileBucket,proto3" json:"file_bucket,omitempty"`
-	FileKeys      []string          `protobuf:"bytes,4,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	FileBucket *clusterpb.Bucket `protobuf:"bytes,3,opt,name=file_bucket,json=fileBucket,proto3" json:"file_bucket,omitempty"`
+	FileKeys   []string          `protobuf:"bytes,4,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	// The object that references blob, unless that is inline.
+	OutputBucket  *clusterpb.Bucket `protobuf:"bytes,5,opt,name=output_bucket,json=outputBucket,proto3" json:"output_bucket,omitempty"`
+	OutputKey     string            `protobuf:"bytes,6,opt,name=output_key,json=outputKey,proto3" json:"output_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1699,20 @@ func (x *ReusedOutput) GetFileKeys() []string {
 		return x.FileKeys
 	}
 	return nil
+}
+
+func (x *ReusedOutput) GetOutputBucket() *clusterpb.Bucket {
+	if x != nil {
+		return x.OutputBucket
+	}
+	return nil
+}
+
+func (x *ReusedOutput) GetOutputKey() string {
+	if x != nil {
+		return x.OutputKey
+	}
+	return ""
 }
 
 type Task struct {
@@ -3172,7 +3207,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x83\x06\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x9f\a\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -3199,12 +3234,16 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vretry_of_id\x18\x14 \x01(\tR\tretryOfId\x12 \n" +
 	"\fpin_owner_id\x18\x15 \x01(\tR\n" +
 	"pinOwnerId\x12/\n" +
-	"\x13provenance_commands\x18( \x03(\tR\x12provenanceCommandsJ\x04\b\x0f\x10\x10\"l\n" +
+	"\x13provenance_commands\x18( \x03(\tR\x12provenanceCommands\x12U\n" +
+	"\x11rejected_attempts\x18F \x03(\v2(.mobula.job.Record.RejectedAttemptsEntryR\x10rejectedAttempts\x1aC\n" +
+	"\x15RejectedAttemptsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\x81\x05\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xac\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3225,19 +3264,23 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tis_reused\x18\f \x01(\bR\bisReused\x12,\n" +
 	"\x05files\x18\r \x03(\v2\x16.mobula.job.OutputFileR\x05files\x12#\n" +
 	"\rstderr_offset\x18\x0e \x01(\x03R\fstderrOffset\x12#\n" +
-	"\rinput_version\x18\x0f \x01(\tR\finputVersion\"m\n" +
+	"\rinput_version\x18\x0f \x01(\tR\finputVersion\x12)\n" +
+	"\x10program_checksum\x18\x12 \x01(\x06R\x0fprogramChecksum\"m\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1b\n" +
-	"\tstaged_id\x18\x04 \x01(\tR\bstagedId\"\xb7\x01\n" +
+	"\tstaged_id\x18\x04 \x01(\tR\bstagedId\"\x93\x02\n" +
 	"\fReusedOutput\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x127\n" +
 	"\vfile_bucket\x18\x03 \x01(\v2\x16.mobula.cluster.BucketR\n" +
 	"fileBucket\x12\x1b\n" +
-	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\"\xde\x02\n" +
+	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\x12;\n" +
+	"\routput_bucket\x18\x05 \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12\x1d\n" +
+	"\n" +
+	"output_key\x18\x06 \x01(\tR\toutputKey\"\xde\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -3384,7 +3427,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -3420,55 +3463,58 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*TaskLog)(nil),                 // 31: mobula.job.TaskLog
 	(*PieceRequest)(nil),            // 32: mobula.job.PieceRequest
 	(*PieceResponse)(nil),           // 33: mobula.job.PieceResponse
-	(*metadatapb.NamedKey)(nil),     // 34: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 35: mobula.cluster.Bucket
-	(*blobpb.Blob)(nil),             // 36: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 37: mobula.metadata.PinnedObject
+	nil,                             // 34: mobula.job.Record.RejectedAttemptsEntry
+	(*metadatapb.NamedKey)(nil),     // 35: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 36: mobula.cluster.Bucket
+	(*blobpb.Blob)(nil),             // 37: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 38: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	34, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	35, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	35, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	35, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	36, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	36, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
 	8,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
-	35, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	35, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	36, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	36, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
 	10, // 10: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
 	11, // 11: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
 	7,  // 12: mobula.job.Record.plan:type_name -> mobula.job.Plan
 	0,  // 13: mobula.job.Record.state:type_name -> mobula.job.State
 	9,  // 14: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	13, // 15: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	15, // 16: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	36, // 17: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	14, // 18: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	35, // 19: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	37, // 20: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	37, // 21: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	16, // 22: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	13, // 23: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 24: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	18, // 25: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 26: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	1,  // 27: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	17, // 28: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	20, // 29: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 30: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	17, // 31: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	13, // 32: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 33: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	31, // 34: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	37, // 35: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	14, // 36: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	15, // 37: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	34, // 15: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	13, // 16: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	15, // 17: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	37, // 18: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	14, // 19: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	36, // 20: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	36, // 21: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	38, // 22: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	38, // 23: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	16, // 24: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	13, // 25: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 26: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	18, // 27: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 28: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	1,  // 29: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	17, // 30: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	20, // 31: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 32: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	17, // 33: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	13, // 34: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 35: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	31, // 36: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	38, // 37: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	14, // 38: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	15, // 39: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -3482,7 +3528,7 @@ func file_internal_job_jobpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

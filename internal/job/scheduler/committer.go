@@ -50,6 +50,12 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 			}
 		}
 	}
+	// A reducer fails if a restore has undone the results that it reads. The next claim runs those tasks again.
+	if stage > 0 && slices.ContainsFunc(batch.commits, func(c commit) bool { return !c.hasSucceeded() }) {
+		if _, err := r.countResults(*r.upstreamCounts.Load()); err != nil {
+			return err
+		}
+	}
 	for index := range batch.commits {
 		batch.commits[index].rowKey = metadatapb.PeekResultTask(batch.commits[index].outcome.Result)
 	}

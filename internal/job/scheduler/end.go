@@ -17,6 +17,8 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 )
 
+var errResultsLost = errors.New("the results must be scanned again")
+
 // countResults returns the shards' counts of the job's results. It fails if a stage has fewer than acknowledged, and the next
 // claim then runs the missing tasks. If acknowledged is nil, tasks are unfinished, so it closes the job to make the counts final.
 func (r *runner) countResults(acknowledged []stageCounts) (map[uint32]metadata.PhaseCounts, error) {
@@ -30,7 +32,7 @@ func (r *runner) countResults(acknowledged []stageCounts) (map[uint32]metadata.P
 	for stage, expected := range acknowledged {
 		stored := counts[uint32(stage)]
 		if storedCount, expectedCount := stored.Succeeded+stored.Failed, expected.succeeded+expected.failed; storedCount < expectedCount {
-			return nil, fmt.Errorf("the shards hold %d of the %d acknowledged results of stage %d, so they must be scanned again", storedCount, expectedCount, stage)
+			return nil, fmt.Errorf("the shards hold %d of the %d acknowledged results of stage %d: %w", storedCount, expectedCount, stage, errResultsLost)
 		}
 	}
 	return counts, nil

@@ -92,3 +92,10 @@ func TestEndUsesANewRevisionIfItsTermHasEnded(t *testing.T) {
 	require.Equal(t, jobpb.State_STATE_SUCCEEDED, r.final.State)
 	require.GreaterOrEqual(t, r.final.Revision, uint64(3), "the claim, the new revision and the final record")
 }
+
+func TestReducerFailureIsNotCommittedOverLostResults(t *testing.T) {
+	r, _ := startClaimedRunner(t, 3)
+	r.upstreamCounts.Store(&[]stageCounts{{succeeded: 3}})
+	batch := &commitBatch{commits: []commit{{outcome: &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_FAILED}}}}
+	require.ErrorIs(t, r.commitResults(1, batch), errResultsLost)
+}

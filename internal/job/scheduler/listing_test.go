@@ -104,3 +104,14 @@ func TestQueuedJobsShareTheSchedulersMemory(t *testing.T) {
 	require.Eventually(t, func() bool { return f.GetJobCount() == 0 }, time.Minute, 10*time.Millisecond)
 	require.Zero(t, f.memory.listedSize.Load())
 }
+
+func TestPermanentErrorEndsTheJob(t *testing.T) {
+	f := newQueueFixture(t, 1)
+	record, err := job.GetRecord(t.Context(), f.objects.Metadata, f.submitJob(""))
+	require.NoError(t, err)
+	record.Plan.Id, record.Revision, record.Plan.SnapshotIndexes = "malformed", 0, append(record.Plan.SnapshotIndexes, 1)
+	require.NoError(t, job.PutRecord(t.Context(), f.objects.Metadata, record))
+	status := f.waitForStatus(record.Plan.Id, hasEnded)
+	require.Equal(t, api.JobFailed, status.State)
+	require.Contains(t, status.Error, "indexes for")
+}

@@ -377,6 +377,10 @@ func (m *machine) describeWaiting() string {
 		return m.waiting
 	case m.cancellation == nil && !slices.ContainsFunc(m.nodes, (*node).isUsable):
 		return fmt.Sprintf("none of the %d storage nodes is both live and able to run a task with these limits", len(m.nodes))
+	case m.countRunning() == 0 && slices.ContainsFunc(m.nodes, func(n *node) bool {
+		return len(n.attempts) > 0 && !n.attempts[0].isStarted && m.now-n.attempts[0].since > waitingLifetime
+	}):
+		return "other jobs' tasks occupy the nodes that hold the inputs"
 	}
 	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -194,9 +195,14 @@ func (r *runner) refreshOutputQuota() error {
 
 // watchRights fails the unfinished tasks once the submitter has lost a right that the job needs.
 func (r *runner) watchRights() {
+	var checked *cluster.Map
 	for r.ctx.Err() == nil {
 		changes := r.objects.Member.WatchChanges()
-		err := r.retryTransient(func() error { return job.CheckOwnerRights(r.ctx, r.objects, r.initial.Plan) })
+		var err error
+		// The check may scan the inputs, so a change of liveness does not repeat it.
+		if current := r.objects.Member.GetMap(); current != checked {
+			checked, err = current, r.retryTransient(func() error { return job.CheckOwnerRights(r.ctx, r.objects, r.initial.Plan) })
+		}
 		if rpc.GetCode(err) == rpc.Denied {
 			r.post(func() { r.failTasks(job.NewFailure(api.AccessDenied, "access was revoked while the job ran: %v", err)) })
 			return

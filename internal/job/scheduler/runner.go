@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -40,8 +41,12 @@ type runner struct {
 	publisher *job.Publisher
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
-	ctx     context.Context
-	stop    context.CancelCauseFunc
+	// abortReason, unless empty, makes the runner fail the job without running a task.
+	abortReason string
+	// upstreamCounts has the counts of the stages before the current one.
+	upstreamCounts atomic.Pointer[[]stageCounts]
+	ctx            context.Context
+	stop           context.CancelCauseFunc
 
 	// claimed and listed are closed when the claim has committed, and when the input count is known.
 	claimed, listed chan struct{}

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -39,7 +40,16 @@ const (
 	maxCleanupCount = 16
 	// listingTimeout bounds the wait of a status request for the input count.
 	listingTimeout = 3500 * time.Millisecond
+	// A job fails once permanent errors have interrupted it maxInterruptionCount times in a row, each within maxInterruptedRunDuration.
+	maxInterruptionCount      = 3
+	maxInterruptedRunDuration = 10 * time.Minute
 )
+
+// interruption counts a job's last runs that a permanent error ended, and has the last error.
+type interruption struct {
+	message string
+	count   int
+}
 
 // Scheduler runs the jobs that it has claimed.
 type Scheduler struct {
@@ -55,14 +65,15 @@ type Scheduler struct {
 	quotas           *taskQuotas
 	memory           *memoryBudget
 
-	mutex   sync.Mutex
-	runners map[string]*runner
+	mutex         sync.Mutex
+	runners       map[string]*runner
+	interruptions map[string]interruption
 }
 
 // New registers the scheduler's methods and starts to claim jobs.
 func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	transport := objects.Member.GetTransport()
-	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}, memory: newMemoryBudget()}
+	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}, interruptions: map[string]interruption{}, memory: newMemoryBudget()}
 	s.quotas = &taskQuotas{self: s.self, claims: map[uint64]map[string]taskClaim{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	job.NotifyMethod.Handle(transport, s.handleNotify)
@@ -104,10 +115,15 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
 	r.quotas, r.memory = s.quotas, s.memory
+	if last := s.interruptions[id]; last.count >= maxInterruptionCount {
+		r.abortReason = fmt.Sprintf("the job was interrupted %d times, the last by: %s", maxInterruptionCount, last.message)
+	}
 	s.runners[id] = r
 	s.group.Go(func() {
+		start := time.Now()
 		err := r.run()
 		s.quotas.removeJob(claim.Plan)
+		s.recordInterruption(id, context.Cause(r.ctx), time.Since(start))
 		if err == nil {
 			err = job.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
 		}
@@ -119,6 +135,17 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 		s.mutex.Unlock()
 	})
 	return r, true
+}
+
+// recordInterruption counts the cause with which a run of job id stopped. That of a complete run is context.Canceled.
+func (s *Scheduler) recordInterruption(id string, cause error, runDuration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if runDuration > maxInterruptedRunDuration || rpc.IsTransient(cause) || errors.Is(cause, errSuperseded) || errors.Is(cause, errResultsLost) {
+		delete(s.interruptions, id)
+	} else {
+		s.interruptions[id] = interruption{cause.Error(), s.interruptions[id].count + 1}
+	}
 }
 
 func (s *Scheduler) handleNotify(ctx context.Context, _ rpc.NodeID, record *jobpb.Record) (*rpc.Empty, error) {

@@ -124,6 +124,9 @@ func (r *runner) runStages() error {
 	if err := r.fencePredecessors(); err != nil {
 		return err
 	}
+	if r.abortReason != "" {
+		return r.endJob(nil, r.abortReason)
+	}
 	plan := r.initial.Plan
 	counts := make([]stageCounts, len(plan.Stages))
 	var upstreamFailure *jobpb.Failure
@@ -135,6 +138,7 @@ func (r *runner) runStages() error {
 		if stage == 0 {
 			err = r.addInputTasks(finished)
 		} else {
+			r.upstreamCounts.Store(new(counts[:stage]))
 			r.addReduceTasks(stage, finished, counts[stage-1], upstreamFailure)
 		}
 		if errors.Is(err, metadata.ErrNoSuchSnapshot) {

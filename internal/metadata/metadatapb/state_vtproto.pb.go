@@ -9,7 +9,6 @@ import (
 	fmt "fmt"
 	blobpb "github.com/mobula-store/mobula/internal/blob/blobpb"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	unsafe "unsafe"
@@ -777,24 +776,12 @@ func (m *SupersededVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.BlobId != nil {
-		if vtmsg, ok := interface{}(m.BlobId).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.BlobId)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.BlobId.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -838,24 +825,12 @@ func (m *RetainedList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.BlobIds) > 0 {
 		for iNdEx := len(m.BlobIds) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.BlobIds[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.BlobIds[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.BlobIds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -1299,13 +1274,7 @@ func (m *SupersededVersion) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.BlobId != nil {
-		if size, ok := interface{}(m.BlobId).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.BlobId)
-		}
+		l = m.BlobId.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Index != 0 {
@@ -1323,13 +1292,7 @@ func (m *RetainedList) SizeVT() (n int) {
 	_ = l
 	if len(m.BlobIds) > 0 {
 		for _, e := range m.BlobIds {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3336,16 +3299,8 @@ func (m *SupersededVersion) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.BlobId == nil {
 				m.BlobId = &blobpb.WriteID{}
 			}
-			if unmarshal, ok := interface{}(m.BlobId).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.BlobId); err != nil {
-					return err
-				}
+			if err := m.BlobId.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -3456,16 +3411,8 @@ func (m *RetainedList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BlobIds = append(m.BlobIds, &blobpb.WriteID{})
-			if unmarshal, ok := interface{}(m.BlobIds[len(m.BlobIds)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.BlobIds[len(m.BlobIds)-1]); err != nil {
-					return err
-				}
+			if err := m.BlobIds[len(m.BlobIds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -5770,16 +5717,8 @@ func (m *SupersededVersion) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error
 			if m.BlobId == nil {
 				m.BlobId = &blobpb.WriteID{}
 			}
-			if unmarshal, ok := interface{}(m.BlobId).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.BlobId); err != nil {
-					return err
-				}
+			if err := m.BlobId.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -5890,16 +5829,8 @@ func (m *RetainedList) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BlobIds = append(m.BlobIds, &blobpb.WriteID{})
-			if unmarshal, ok := interface{}(m.BlobIds[len(m.BlobIds)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.BlobIds[len(m.BlobIds)-1]); err != nil {
-					return err
-				}
+			if err := m.BlobIds[len(m.BlobIds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:

@@ -24,7 +24,7 @@ const (
 // ValidateNewSelectors checks the syntax and the bounds of a new snapshot's selectors.
 func ValidateNewSelectors(selectors []*metadatapb.Selector) error {
 	size, expansionCount := 0, 0
-	for _, selector := range selectors {
+	for _, selector := range listInputSelectors(selectors) {
 		size += len(selector.Prefix) + len(selector.Glob)
 		expansionCount += countExpansions(selector.Glob)
 	}
@@ -35,6 +35,11 @@ func ValidateNewSelectors(selectors []*metadatapb.Selector) error {
 		return fmt.Errorf("the globs have %d combinations of alternatives in all, the limit is %d", expansionCount, maxTotalExpansionCount)
 	}
 	return ValidateSelectors(selectors)
+}
+
+// listInputSelectors omits the directories of sidecars. Each is the prefix of a glob, so they add at most half to the bytes.
+func listInputSelectors(selectors []*metadatapb.Selector) []*metadatapb.Selector {
+	return slices.DeleteFunc(slices.Clone(selectors), (*metadatapb.Selector).GetLookupOnly)
 }
 
 // countExpansions returns an upper bound for the combinations of glob's alternatives, or a number above MaxGlobExpansionCount.
@@ -48,8 +53,9 @@ func countExpansions(glob string) int {
 
 // ValidateSelectors checks what every format requires of a snapshot's selectors.
 func ValidateSelectors(selectors []*metadatapb.Selector) error {
-	if len(selectors) > MaxSelectorCount {
-		return fmt.Errorf("snapshot has %d prefixes and globs, the limit is %d", len(selectors), MaxSelectorCount)
+	inputCount := len(listInputSelectors(selectors))
+	if count := max(inputCount, len(selectors)-inputCount); count > MaxSelectorCount {
+		return fmt.Errorf("snapshot has %d prefixes and globs, the limit is %d", count, MaxSelectorCount)
 	}
 	for _, selector := range selectors {
 		if selector.Bucket == nil {

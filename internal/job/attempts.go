@@ -1,0 +1,66 @@
+package job
+
+// A submission's rejection voids its earlier attempts, but not its token. See journal/n16-job-started-after-rejection.md.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/mobula-store/mobula/internal/invocation"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+)
+
+type attemptKey struct{}
+
+// WithAttempt returns the context of a submission's attempt. The writes that the submission makes do not inherit it.
+func WithAttempt(ctx context.Context, attempt *invocation.Attempt) context.Context {
+	return context.WithValue(ctx, attemptKey{}, attempt)
+}
+
+func getAttempt(ctx context.Context) *invocation.Attempt {
+	if attempt, ok := ctx.Value(attemptKey{}).(*invocation.Attempt); ok {
+		return attempt
+	}
+	return new(invocation.Attempt)
+}
+
+// voidEarlierAttempts keeps the earlier attempts of ctx's submission from starting job id, unless one has. It returns the job's record.
+func (s *Service) voidEarlierAttempts(ctx context.Context, id string, requestDigest []byte) (*jobpb.Record, error) {
+	record, err := GetRecord(ctx, s.objects.Metadata, id)
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		record, err = &jobpb.Record{Plan: &jobpb.Plan{Id: id}, CleanedUp: true}, nil
+	}
+	attempt := getAttempt(ctx)
+	if err != nil || !attempt.IsRetry() {
+		return record, err
+	}
+	return UpdateRecord(ctx, s.objects.Metadata, record, func(record *jobpb.Record) error {
+		switch {
+		case record.Revision == 0:
+			record.State, record.RejectedAttempts = jobpb.State_STATE_REJECTED, map[uint64]uint32{attempt.ID: attempt.Number}
+		case len(record.RejectedAttempts) > 0:
+			record.RejectedAttempts[attempt.ID] = max(record.RejectedAttempts[attempt.ID], attempt.Number)
+		case record.State == jobpb.State_STATE_SUBMITTING && bytes.Equal(record.RequestDigest, requestDigest):
+			record.State = jobpb.State_STATE_REJECTED
+		}
+		return nil
+	})
+}
+
+// createRecord stores record if its job has none, or one that only voids other attempts than ctx's. It returns the job's record.
+func (s *Service) createRecord(ctx context.Context, record *jobpb.Record) (*jobpb.Record, error) {
+	attempt := getAttempt(ctx)
+	for {
+		if err := PutRecord(ctx, s.objects.Metadata, record); !errors.Is(err, metadata.ErrJobRevision) {
+			return record, err
+		}
+		existing, err := GetRecord(ctx, s.objects.Metadata, record.Plan.Id)
+		number, isRejected := existing.GetRejectedAttempts()[attempt.ID]
+		if len(existing.GetRejectedAttempts()) == 0 || isRejected && attempt.Number <= number {
+			return existing, err
+		}
+		record.Revision = existing.Revision
+	}
+}

@@ -1,0 +1,36 @@
+package job_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/invocation"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+func TestRejectionVoidsEarlierAttemptsOfASubmission(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	submitAttempt := func(invocationID uint64, number uint32) (string, error) {
+		ctx := job.WithAttempt(t.Context(), &invocation.Attempt{ID: invocationID, Number: number})
+		return f.jobs.SubmitJob(ctx, f.user, &api.SubmitRequest{Token: "token", Spec: f.newSpec(mapPhase("cat"))})
+	}
+	for _, invocationID := range []uint64{1, 2} {
+		_, err := submitAttempt(invocationID, 2)
+		require.ErrorContains(t, err, "matches no object")
+	}
+	f.putNumbers(1)
+	for _, invocationID := range []uint64{1, 2} {
+		_, err := submitAttempt(invocationID, 1)
+		require.Equal(t, rpc.Conflict, rpc.GetCode(err))
+	}
+	jobs, err := f.jobs.ListJobs(t.Context(), f.user)
+	require.NoError(t, err)
+	require.Empty(t, jobs)
+	id, err := submitAttempt(3, 1)
+	require.NoError(t, err, "a new call may use the token")
+	f.waitForEnd(id, api.JobSucceeded)
+}
