@@ -27,6 +27,9 @@ const (
 	smallStoreBytes = 8 << 30
 	promptScrubRate = 512 << 20
 	minScrubRate    = 1 << 20
+	// A pass of the scrub saves its position once in cursorSaveInterval, and at least minCursorSaveCount times.
+	cursorSaveInterval = time.Minute
+	minCursorSaveCount = 16
 )
 
 func (w *storageWorker) requestReconciliation() {
@@ -110,30 +113,35 @@ func (w *storageWorker) isUnreferenced(ctx context.Context, missing *blobpb.Copy
 
 var scrubPassCount = counter.Get("scrub_passes")
 
-// scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs.
-// It starts at a random shard, so that a node that restarts often still covers all of them.
-func (w *storageWorker) scrubIfDue(ctx context.Context) error {
+// scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs. A pass starts twice in
+// ScrubInterval and lasts until the next, so a copy is verified within the interval wherever it lies in either pass.
+func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error {
 	if time.Now().Before(w.nextScrubTime) {
 		return nil
 	}
-	usedBytes := w.store.GetStoredBytes() + w.store.GetUsage().CopyCount*minCopyCost
-	rate := max(float64(usedBytes)/w.config.ScrubInterval.Seconds(), minScrubRate)
-	if w.nextScrubTime.IsZero() && usedBytes <= smallStoreBytes {
+	passDuration := w.config.ScrubInterval / 2
+	countBytes := func() uint64 { return w.store.GetStoredBytes() + w.store.GetUsage().CopyCount*minCopyCost }
+	rate := float64(minScrubRate)
+	if w.nextScrubTime.IsZero() && countBytes() <= smallStoreBytes {
 		rate = promptScrubRate
 	}
-	w.nextScrubTime = time.Now().Add(w.config.ScrubInterval)
+	w.nextScrubTime = time.Now().Add(passDuration)
 	defer scrubPassCount.Add(1)
 	var reads pacer
 	var readErr error
-	shardCount := w.objects.Metadata.GetShardCount()
+	start, saveTime := w.loadScrubCursor(shardCount), time.Now()
 	// Copies that arrive during the pass would keep it from ending, and were verified on arrival.
 	var copies []blob.CopyInfo
-	for offset, first := uint32(0), rand.Uint32N(shardCount); offset < shardCount; offset++ {
+	// The cursor divides its shard into the beginning and the end of the pass.
+	for offset := range shardCount + 1 {
 		copies = copies[:0]
-		_ = visitCopies(w.store, (first+offset)%shardCount, func(stored blob.CopyInfo) error {
-			copies = append(copies, stored)
+		_ = visitCopies(w.store, (start.Shard+offset)%shardCount, func(stored blob.CopyInfo) error {
+			if stored.ID.Shard != start.Shard || followsCursor(stored.ID, start) == (offset == 0) {
+				copies = append(copies, stored)
+			}
 			return nil
 		})
+		rate = max(rate, float64(countBytes())/passDuration.Seconds())
 		for _, stored := range copies {
 			if err := reads.waitForTurn(ctx, max(stored.Size, minCopyCost), rate); err != nil {
 				return err
@@ -141,7 +149,12 @@ func (w *storageWorker) scrubIfDue(ctx context.Context) error {
 			if err := w.store.CheckCopy(ctx, stored.ID, true); !blob.IsDamage(err) {
 				readErr = cmp.Or(readErr, err)
 			}
+			if ctx.Err() == nil && time.Since(saveTime) > min(cursorSaveInterval, passDuration/minCursorSaveCount) {
+				w.saveScrubCursor(stored.ID)
+				saveTime = time.Now()
+			}
 		}
 	}
+	w.saveScrubCursor(start)
 	return readErr
 }

@@ -68,7 +68,9 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	}
 	s.runOnDemand("reconciliation", w.wakeReconciliation, func() time.Duration { return computeDelay(w.reconciliation.dueTime) }, w.reconcileIfDue)
 	s.runOnDemand("repair", w.repairs.wake, w.repairs.getPollInterval, w.repairQueuedCopies)
-	s.runPeriodically("scrub", func() time.Duration { return max(time.Until(w.nextScrubTime)/2, time.Second) }, w.scrubIfDue)
+	s.runPeriodically("scrub", func() time.Duration { return max(time.Until(w.nextScrubTime)/2, time.Second) }, func(ctx context.Context) error {
+		return w.scrubIfDue(ctx, s.objects.Metadata.GetShardCount())
+	})
 	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)
 	s.runPeriodically("rebalancing", s.scaleInterval(rebalanceInterval), w.rebalanceCopies)
 }
