@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -148,10 +149,29 @@ func placeFile(directory string, file File, mode os.FileMode) error {
 		}
 		return os.Chmod(path, mode)
 	}
-	if err := unix.Linkat(unix.AT_FDCWD, file.Path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err != nil {
+	err := unix.Linkat(unix.AT_FDCWD, file.Path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
+	if errors.Is(err, unix.EMLINK) {
+		return copyToSandbox(file.Path, path, mode)
+	}
+	if err != nil {
 		return fmt.Errorf("link %s into the sandbox: %w", file.Path, err)
 	}
 	return grantAccess(path, mode)
+}
+
+// copyToSandbox stands in for a link to a file that has the file system's maximum of links, as an often copied object does.
+func copyToSandbox(sourcePath, path string, mode os.FileMode) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	destination, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(destination, source)
+	return errors.Join(err, destination.Chmod(mode), destination.Close())
 }
 
 // grantAccess extends a linked file's permissions to tasks, and to no other user of the machine.
