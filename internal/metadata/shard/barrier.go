@@ -164,12 +164,18 @@ type waiter struct {
 }
 
 func (m *Machine) listWaiters() (waiters []waiter) {
+	addWaiter := func(mutation *metadatapb.Mutation) {
+		// A waiter has no blocker only after a read error, which fails the entry.
+		if blocker := m.findYoungestBlocker(mutation); blocker != nil {
+			waiters = append(waiters, waiter{mutation, blocker.Priority})
+		}
+	}
 	for _, deferred := range m.deferred {
-		waiters = append(waiters, waiter{deferred.mutation, m.findYoungestBlocker(deferred.mutation).Priority})
+		addWaiter(deferred.mutation)
 	}
 	for _, write := range m.pending.writes {
 		if write.Index == 0 {
-			waiters = append(waiters, waiter{write.Mutation, m.findYoungestBlocker(write.Mutation).Priority})
+			addWaiter(write.Mutation)
 		}
 	}
 	return waiters
