@@ -15,6 +15,10 @@ const (
 	// A segment is compacted when this fraction of it is garbage.
 	normalGarbageRatio   = 0.5
 	lowSpaceGarbageRatio = 0.1
+	minGarbageRatio      = 0.01
+	// Space also counts as low while all garbage exceeds this share of the free space, and
+	// minGarbageRatio applies while it exceeds all of it: a large write may need that space.
+	maxGarbageShare = 0.125
 	// compactionDelayPasses lets a run of deletions finish before the remaining records are relocated.
 	compactionDelayPasses = 2
 	// retryDelayPasses separates the attempts of a failed compaction or consolidation.
@@ -48,21 +52,35 @@ func (s *Store) listSegments() []segmentState {
 	return states
 }
 
+// computeGarbageThreshold returns the garbage ratio from which a segment is compacted.
+func (s *Store) computeGarbageThreshold(states []segmentState) float64 {
+	var garbageBytes int64
+	for _, state := range states {
+		garbageBytes += state.size - state.liveBytes
+	}
+	switch freeBytes := s.space.getFreeBytes(); {
+	case garbageBytes > freeBytes:
+		return minGarbageRatio
+	case s.space.isLow() || float64(garbageBytes) > maxGarbageShare*float64(freeBytes):
+		return lowSpaceGarbageRatio
+	default:
+		return normalGarbageRatio
+	}
+}
+
 // maintainSegments is one background pass. It reports whether work remains.
 func (s *Store) maintainSegments() bool {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
+	s.retryRemovals()
 	s.space.refresh()
 	if err := s.flushSegments(); err != nil {
 		s.logger.Warn("segment maintenance failed", "error", err)
 	}
-	threshold, isSpaceLow := normalGarbageRatio, s.space.isLow()
-	if isSpaceLow {
-		threshold = lowSpaceGarbageRatio
-	}
 	startTime := time.Now()
 	var due []segmentState
 	states := s.listSegments()
+	threshold, isSpaceLow := s.computeGarbageThreshold(states), s.space.isLow()
 	if len(states) > 0 {
 		if err := s.ensureBallast(); err != nil {
 			s.logger.Warn("creation of the ballast failed", "error", err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,13 +57,27 @@ func replaceFile(fileSystem vfs.FS, temporaryPath, path string, content []byte) 
 	return err
 }
 
-// removePaths removes files or directories. A failure only leaks space until the next OpenStore.
+// removePaths removes files or directories. A failure only leaks space, until retryRemovals or the next OpenStore.
 func (s *Store) removePaths(paths ...string) {
 	for _, path := range paths {
-		if err := s.fs.RemoveAll(path); err != nil {
+		err := s.fs.RemoveAll(path)
+		// Only a directory's removal needs a descriptor. These names are never used again.
+		if isResourceError(err) && (s.fs.PathDir(path) == s.incomingDirectory || strings.HasSuffix(path, partsSuffix)) {
+			s.mutex.Lock()
+			s.failedRemovals = append(s.failedRemovals, path)
+			s.mutex.Unlock()
+		} else if err != nil {
 			s.logger.Warn("removal failed", "path", path, "error", err)
 		}
 	}
+}
+
+func (s *Store) retryRemovals() {
+	s.mutex.Lock()
+	paths := s.failedRemovals
+	s.failedRemovals = nil
+	s.mutex.Unlock()
+	s.removePaths(paths...)
 }
 
 // isResourceError reports whether err is about the process or the call, and so says nothing about the disk.

@@ -117,6 +117,18 @@ func (l *heldLease) renew() {
 	}
 }
 
+// acquireCopy makes the node hold a reader's copy before any read of it. The next renewal replaces a failed call.
+func (l *heldLease) acquireCopy() {
+	renewMethod.Start(l.client.transport, l.node, l.request, func(_ *rpc.Empty, err error) {
+		l.mutex.Lock()
+		hasEnded := l.stopWatching == nil
+		l.mutex.Unlock()
+		if hasEnded && err == nil {
+			l.sendRelease() // The call may have arrived after the first release.
+		}
+	})
+}
+
 // stopRenewal reports whether the lease was still held.
 func (l *heldLease) stopRenewal() bool {
 	l.mutex.Lock()

@@ -37,7 +37,7 @@ type reader struct {
 
 // OpenReader reads a verified range of blob from the nearest copy, hedges a slow first chunk, and switches
 // copies mid-stream on an error. It returns once the first chunk has arrived. The reader survives a deletion of
-// the copy, and implements io.WriterTo. The error is Absent or Corrupt only if every copy's node said so.
+// the copies, and implements io.WriterTo. The error is Absent or Corrupt only if every copy's node said so.
 func (c *Client) OpenReader(ctx context.Context, blob *blobpb.Blob, offset, length int64) (io.ReadCloser, error) {
 	return c.openReader(ctx, blob, offset, length, nil)
 }
@@ -65,7 +65,18 @@ func (c *Client) openReader(ctx context.Context, blob *blobpb.Blob, offset, leng
 	if r.receiveChunk(); r.err != nil {
 		return nil, r.err
 	}
+	r.leaseOtherCopies()
 	return r, nil
+}
+
+// leaseOtherCopies lets a long read continue from another copy if the blob is deleted and the first node then stops.
+func (r *reader) leaseOtherCopies() {
+	for i := range r.sources {
+		if s := &r.sources[i]; r.needsLease && s.lease == nil {
+			s.lease = r.client.holdLease(r.ctx, rpc.NodeID(s.copy.Node), s.copy.Id)
+			s.lease.acquireCopy()
+		}
+	}
 }
 
 // requestChunks fills the window.

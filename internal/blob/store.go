@@ -96,6 +96,8 @@ type Store struct {
 	openCopies map[largeCopyID]*largeCopy
 	// consolidationTimes holds the earliest time of the background consolidation of each composed copy.
 	consolidationTimes map[key]time.Time
+	// failedRemovals holds the paths that remain for lack of descriptors or memory.
+	failedRemovals []string
 }
 
 // OpenStore opens a store, whatever the state of its directory.
