@@ -41,7 +41,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTPCertificateFile, "http-cert", "", "PEM certificate chain for HTTPS (default on a non-loopback address: gateway.crt in --config)")
 	flags.StringVar(&config.HTTPKeyFile, "http-key", "", "PEM key of --http-cert")
 	flags.BoolVar(&config.HTTPPlaintext, "http-plaintext", false, "serve plain HTTP even on a non-loopback address")
-	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, under which BUCKET.NAME addresses a bucket (may repeat)")
+	flags.StringSliceVar(&config.HTTPDomains, "http-domain", nil, "DNS name of the S3 endpoint, for NAME/BUCKET and BUCKET.NAME (repeat for each dotted name that clients use)")
 	flags.StringVar(&config.ProxyAddress, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other sites")
 	capacity := flags.String("storage-capacity", "0", "limit of the space for copies, such as 8TB (0: the whole file system)")
 	flags.IntVar(&config.MinJobCPUPercent, "min-job-cpu-percent", credit.DefaultMinCPUPercent, "share of a busy metadata node's cores that jobs and maintenance keep")

@@ -103,7 +103,7 @@ func testVirtualHosts(t *testing.T, f *fixture) {
 	_, err := newFixture(t, f.Cluster).east.CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: aws.String("store")})
 	require.NoError(t, err)
 	for index, domain := range []string{"localhost", "store.example.test"} {
-		virtual, pathStyle := newClient(f.WestURL, domain, false), newClient(f.WestURL, domain, true)
+		virtual, pathStyle := newClient(f.WestURL, domain, false), newClient(f.startTLSGateway(domain), domain, true)
 		for key, client := range map[string]*awss3.Client{"virtual/" + domain: virtual, "path/" + domain: pathStyle} {
 			require.NoError(t, putObject(client, f.bucket, key))
 			f.requireObject(key, []byte(key))
@@ -124,7 +124,7 @@ func testVirtualHosts(t *testing.T, f *fixture) {
 	require.NoError(t, putObject(newClient(f.startTLSGateway("store.example.test"), "store.example.test", false), f.bucket, ambiguousKey))
 	f.requireObject(ambiguousKey, []byte(ambiguousKey))
 	_, err = newClient(f.EastURL, "gateway.example.test", true).CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: aws.String("gateway")})
-	requireCode(t, "InvalidBucketName", err)
+	requireCode(t, "InvalidRequest", err)
 }
 
 func testUnimplementedFeatures(_ *testing.T, f *fixture) {

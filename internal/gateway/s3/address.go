@@ -66,7 +66,7 @@ func isEndpointName(host string, domains []string) bool {
 }
 
 // matchDomain returns the bucket that host names, or "" for path style. It is not certain of
-// a dotted name in an unknown domain, unless domains is configured.
+// a dotted name in an unknown domain.
 func matchDomain(host string, domains []string) (bucket string, certain bool) {
 	if isEndpointName(host, domains) {
 		return "", true
@@ -81,17 +81,20 @@ func matchDomain(host string, domains []string) (bucket string, certain bool) {
 			return host[:index], true
 		}
 	}
-	return "", len(domains) > 0
+	return "", false
 }
 
 // inferHostBucket decides the addressing style for a host in an unknown domain. The host names a bucket
 // if it starts with one that the caller owns, so nobody can redirect other users' requests by creating a bucket.
-// If it starts with another bucket that the caller may use, either reading could misdirect a write, so the request is refused.
+// Any other host may name a mistyped or foreign bucket, so its path is never read as a bucket and a key.
 func (e *exchange) inferHostBucket(host, firstSegment string) (string, error) {
+	if len(e.domains) > 0 {
+		return "", newUnknownDomainError(host)
+	}
 	clusterMap := e.objects.Member.GetMap()
 	isOwned := func(bucket *clusterpb.Bucket) bool { return bucket.OwnerId == e.user.Id }
 	bucket := findHostBucket(clusterMap, host, isOwned)
-	if bucket == "" && clusterMap.GetBucket(firstSegment) == nil {
+	if bucket == "" {
 		var err error
 		if clusterMap, err = e.objects.RefreshMap(e.ctx); err != nil {
 			return "", err
@@ -105,13 +108,18 @@ func (e *exchange) inferHostBucket(host, firstSegment string) (string, error) {
 		}
 		return bucket, nil
 	}
-	if shared := findHostBucket(clusterMap, host, isUsable); shared != "" && firstSegment != "" {
-		return "", newAmbiguityError(host, shared, firstSegment)
+	if firstSegment != "" {
+		return "", newUnknownDomainError(host)
 	}
-	if firstSegment == "" && !e.isListBuckets() {
+	if !e.isListBuckets() {
 		bucket, _, _ = strings.Cut(host, ".")
 	}
 	return bucket, nil
+}
+
+func newUnknownDomainError(host string) error {
+	return newBadRequest("InvalidRequest", "the address is ambiguous: host %q may name the gateway or a bucket; "+
+		"use the gateway's IP address, or start the gateway with --http-domain for each of its DNS names", host)
 }
 
 func newAmbiguityError(host, hostBucket, pathBucket string) error {
@@ -132,14 +140,4 @@ func findHostBucket(clusterMap *cluster.Map, host string, isSelected func(*clust
 // isListBuckets reports whether the method and query are valid for the only operation without a bucket.
 func (e *exchange) isListBuckets() bool {
 	return e.request.Method == http.MethodGet && listBucketsOperation.findUnknownParameter(e.query) == ""
-}
-
-// checkShadowedEndpoint rejects a bucket name that would make inferHostBucket misread this endpoint's path-style requests.
-func (e *exchange) checkShadowedEndpoint() error {
-	host := normalizeHostName(e.request.Host)
-	if _, certain := matchDomain(host, e.domains); !certain && e.request.URL.Path != "/" && strings.HasPrefix(host, e.bucketName+".") {
-		return newBadRequest("InvalidBucketName", "bucket name %q is the start of the endpoint %q, so its addresses would be ambiguous; "+
-			"choose another name, or start the gateway with --http-domain", e.bucketName, host)
-	}
-	return nil
 }

@@ -35,9 +35,6 @@ func (e *exchange) createBucket() error {
 	if err := validateBucketName(e.bucketName); err != nil {
 		return err
 	}
-	if err := e.checkShadowedEndpoint(); err != nil {
-		return err
-	}
 	var configuration struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string

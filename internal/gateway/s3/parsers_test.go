@@ -168,7 +168,7 @@ func TestMatchDomain(t *testing.T) {
 		{"s3.example.org", configured, "", true},
 		{"runs.s3.example.org", configured, "runs", true},
 		{"runs.example.org", configured, "runs", true},
-		{"runs.example.net", configured, "", true},
+		{"runs.example.net", configured, "", false},
 	} {
 		bucket, certain := matchDomain(test.host, test.domains)
 		require.Equal(t, []any{test.bucket, test.certain}, []any{bucket, certain}, test.host)

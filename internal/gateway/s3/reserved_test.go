@@ -106,14 +106,17 @@ func testNamesStayOnePathSegment(t *testing.T, f *fixture) {
 	}
 }
 
-// The key of a virtual-hosted request for another user's bucket must not select a bucket.
+// The key of a virtual-hosted request for another user's bucket, or for a mistyped one, must not select a bucket.
 func testSharedBucketInUnknownDomain(t *testing.T, f *fixture) {
 	administrator := aws.Credentials{AccessKeyID: f.AccessKey, SecretAccessKey: f.SecretKey}
 	other, host := newFixture(t, f.Cluster), *f.bucket+".example.test"
 	other.putObject("key", []byte("kept"))
-	reply := f.sendRequest(f.newHostRequest(administrator, "DELETE", host, "/"+*other.bucket+"/key", nil))
-	require.Contains(t, reply.body, "--http-domain")
-	reply = f.sendRequest(f.newHostRequest(administrator, "GET", host, "/"+*other.bucket+"/key", http.Header{api.AddressingHeader: {api.PathStyle}}))
+	for _, host := range []string{host, "mistyped.example.test"} {
+		for _, method := range []string{"DELETE", "PUT", "GET"} {
+			require.Contains(t, f.sendRequest(f.newHostRequest(administrator, method, host, "/"+*other.bucket+"/key", nil)).body, "--http-domain", method+" "+host)
+		}
+	}
+	reply := f.sendRequest(f.newHostRequest(administrator, "GET", host, "/"+*other.bucket+"/key", http.Header{api.AddressingHeader: {api.PathStyle}}))
 	require.Equal(t, "kept", reply.body)
 }
 
