@@ -42,12 +42,15 @@ func (t *Traffic) Run(ctx context.Context, transport *rpc.Transport) {
 	historyMethod.Handle(transport, func(context.Context, rpc.NodeID, *rpc.Empty) (*monitorpb.History, error) {
 		return t.history.Load(), nil
 	})
-	for ticks := time.Tick(intervalLength); ; {
+	for ticks, start := time.Tick(intervalLength), time.Now(); ; start = time.Now() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			t.closeInterval()
+			// After a pause of the process, empty intervals keep the earlier ones at their age.
+			for range min(max(time.Since(start)/intervalLength, 1), intervalCount) {
+				t.closeInterval()
+			}
 		}
 	}
 }

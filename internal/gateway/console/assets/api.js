@@ -5,6 +5,10 @@ const emptyPayloadHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca49599
 const signedHeaders = "host;x-amz-date;x-amz-mobula-addressing";
 const requestTimeoutMilliseconds = 15_000;
 
+// clockOffset is the gateway's clock minus the browser's, in milliseconds.
+let clockOffset = 0;
+export const getGatewayTime = () => new Date(Date.now() + clockOffset);
+
 export class ApiError extends Error {
   constructor({ code, message }) {
     super(message);
@@ -21,7 +25,8 @@ async function computeHmac(keyBytes, text) {
 
 // sendRequest returns the 2xx response to a GET. path and query must be in canonical form.
 async function sendRequest({ accessKey, secretKey }, path, query = "") {
-  if (!crypto.subtle) throw new Error("The browser signs requests only over HTTPS or on a loopback address.");
+  if (!crypto.subtle) throw new ApiError({ message: "The browser signs requests only over HTTPS or on a loopback address." });
+  if (/[^!-~]/.test(accessKey)) throw new ApiError({ message: "The access key has a space or a character outside ASCII." });
   const url = `/_mobula/v1/${path}`;
   const timestamp = new Date().toISOString().replace(/[-:]|\.\d+/g, "");
   const scope = [timestamp.slice(0, 8), "mobula", "s3", "aws4_request"];
@@ -40,6 +45,9 @@ async function sendRequest({ accessKey, secretKey }, path, query = "") {
       Authorization: `AWS4-HMAC-SHA256 Credential=${accessKey}/${scope.join("/")}, SignedHeaders=${signedHeaders}, Signature=${encodeHex(signature)}`,
     },
   });
+  // The Date header has whole seconds, so a small offset is only its rounding.
+  const offset = new Date(response.headers.get("Date") ?? NaN) - Date.now();
+  clockOffset = Math.abs(offset) > 2000 ? offset : 0;
   if (response.ok) return response;
   throw new ApiError(await response.json().catch(() => ({ message: `The gateway answered with status ${response.status}.` })));
 }

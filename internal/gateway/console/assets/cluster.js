@@ -128,7 +128,7 @@ function createNodes(nodes) {
       ["Site", (node) => node.site],
       ["Roles", (node) => createNote(node.roles.join(", "))],
       ["Address and version", (node) => [createElement("code.muted", node.address), createNote(node.version)]],
-      ["Space", (node) => createUsage([node])],
+      ["Space", (node) => node.live && createUsage([node])],
       ["Copies", renderStorageCount("copy_count"), "number"],
       ["To repair", renderStorageCount("pending_repair_count"), "number"],
       ["Tasks", renderStorageCount("running_task_count"), "number"],

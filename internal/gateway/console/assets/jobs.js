@@ -1,6 +1,6 @@
 // The list of jobs, and one job with its failures.
 
-import { fetchJson, scanFailures } from "./api.js";
+import { fetchJson, getGatewayTime, scanFailures } from "./api.js";
 import {
   createBadge, createBanner, createBar, createCard, createElement, createFigure, createNote, createTable, formatCount, formatDuration, sumValues,
 } from "./elements.js";
@@ -9,7 +9,7 @@ import { createPager, matchesSearch, pageSize } from "./route.js";
 const stateTones = { running: "accent", succeeded: "good", failed: "bad" };
 
 const createStateBadge = (job) => (job.waiting ? createBadge("warn", "waiting") : createBadge(stateTones[job.state] ?? "neutral", job.state));
-const formatJobDuration = (job) => formatDuration(((job.ended_at ? new Date(job.ended_at) : new Date()) - new Date(job.submitted_at)) / 1000);
+const formatJobDuration = (job) => formatDuration(((job.ended_at ? new Date(job.ended_at) : getGatewayTime()) - new Date(job.submitted_at)) / 1000);
 const formatSubmission = (job) => new Date(job.submitted_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 const countReducers = (job) => sumValues(job.phases, (phase) => (phase.type === "map" ? 0 : phase.reducer_count || 1));
 const countFailures = (job) => job.failed_count + (job.failed_reducer_count ?? 0);
@@ -35,11 +35,11 @@ export async function renderJobs(credentials, route) {
   const { jobs } = await fetchJson(credentials, "jobs");
   if (jobs.length === 0) return [createCard("Jobs", null, createNote("There are no jobs. Start one with mobula run."))];
   const matches = jobs
-    .filter((job) => matchesSearch(route.search, job.id, job.owner, job.state, job.inputs ?? [], job.phases.map((phase) => phase.command)))
+    .filter((job) => matchesSearch(route.search, job.id, job.owner, job.state, job.waiting && "waiting", job.inputs ?? [], job.phases.map((phase) => phase.command)))
     .sort((a, b) => (b.state === "running") - (a.state === "running") || new Date(b.submitted_at) - new Date(a.submitted_at));
   const listed = matches.slice((route.page - 1) * pageSize, route.page * pageSize);
   const pager = createPager(route, {
-    label: "Search ID, owner, state, input or command", rowCount: listed.length, hasNext: matches.length > route.page * pageSize, totalCount: matches.length,
+    label: "Search ID, owner, state, first inputs or command", rowCount: listed.length, hasNext: matches.length > route.page * pageSize, totalCount: matches.length,
   });
   return [createCard("Jobs", pager, createTable(listed, [
     ["Job", (job) => [createJobLink(job.id), createNote(`${job.owner}, ${formatSubmission(job)}`)]],
@@ -64,24 +64,30 @@ async function fetchFailurePage(credentials, { search, page }, id) {
   return results;
 }
 
-// lastFailures avoids a scan of the results while a page is full, or the job's failures have not changed.
+// lastFailures avoids a scan of the results while the job's failures have not changed. A new one can belong to any page.
 let lastFailures = {};
 
 async function renderFailures(credentials, route, job) {
   const key = JSON.stringify([credentials.accessKey, route, job.state]), count = countFailures(job);
   let failures = lastFailures;
-  if (failures.key !== key || (failures.count !== count && failures.results.length <= pageSize)) {
+  if (failures.key !== key || failures.count !== count) {
     failures = lastFailures = { key, count, results: await fetchFailurePage(credentials, route, job.id) };
   }
   const listed = failures.results.slice(0, pageSize);
   const pager = createPager(route, {
-    label: "Search input, node, error or stderr", rowCount: listed.length, hasNext: failures.results.length > pageSize, totalCount: route.search || count === 0 ? undefined : count,
+    label: "Search input, node, error or stderr", rowCount: listed.length, hasNext: failures.results.length > pageSize, totalCount: route.search || count === 0 ? undefined : Math.max(count, listed.length && (route.page - 1) * pageSize + listed.length),
   });
   return createCard("Failures", pager, createElement("div.failures", createTable(listed, [
     ["Task", (result) => [createElement("code", describeTask(result)), createNote(result.node)]],
     ["Error", ({ error }) => createBadge("bad", error.code)],
     ["Details", ({ error }) => [error.message, error.stderr && createElement("pre", error.stderr)]],
   ], describeTask)));
+}
+
+// The maps that follow current_phase run together with it.
+function isCurrentPhase(job, phase) {
+  const index = job.phases.indexOf(phase);
+  return job.state === "running" && index >= job.current_phase && job.phases.slice(job.current_phase + 1, index + 1).every(({ type }) => type === "map");
 }
 
 export async function renderJob(credentials, route, id) {
@@ -94,12 +100,12 @@ export async function renderJob(credentials, route, id) {
     createElement("div.columns",
       createFigure("Succeeded", formatCount(job.succeeded_count), createProgress(job)),
       createFigure("Failed", formatCount(countFailures(job)), job.failed_reducer_count > 0 && createNote(`${formatCount(job.failed_reducer_count)} in a reduce phase`)),
-      createFigure("Running", formatCount(job.running_count), createNote(`${formatCount(job.retry_count)} attempts retried`)),
+      createFigure("Running", job.waiting && job.running_count === 0 ? "unknown" : formatCount(job.running_count), createNote(`${formatCount(job.retry_count)} attempts retried`)),
       createFigure("Duration", formatJobDuration(job), createNote(`${job.owner}, ${formatSubmission(job)}`))),
     job.inputs && createCard("Inputs", omittedCount > 0 && createNote(`and ${formatCount(omittedCount)} more`),
       job.inputs.map((input) => createElement("div", createElement("code", input)))),
     createCard("Phases", createElement("code.muted", job.output), createTable(job.phases, [
-      ["Type", (phase) => [phase.type, job.state === "running" && phase === job.phases[job.current_phase] && [" ", createBadge("accent", "current")]], "narrow"],
+      ["Type", (phase) => [phase.type, isCurrentPhase(job, phase) && [" ", createBadge("accent", "current")]], "narrow"],
       ["Command", (phase) => createElement("code", phase.command)],
     ])),
     (countFailures(job) > 0 || job.state === "failed") && await renderFailures(credentials, route, job),

@@ -15,7 +15,7 @@ const getElement = (id) => document.getElementById(id);
 const view = getElement("view");
 
 // session is {accessKey, secretKey, isAdministrator}, or null.
-let session = JSON.parse(sessionStorage.getItem(storageKey));
+let session = null;
 // generation identifies the newest refresh, sign-in or sign-out, so that a late reply never replaces its effect.
 let generation = 0;
 let refreshTimer, scrollTimer;
@@ -39,7 +39,12 @@ function renderView(route) {
 
 function showFailure(error) {
   if (error.code === "NotFound") view.replaceChildren();
-  const cause = error instanceof ApiError ? error.message : `The gateway does not answer (${error.message})`;
+  showStale(describeError(error));
+}
+
+const describeError = (error) => (error instanceof ApiError ? error.message : `The gateway does not answer (${error.message})`);
+
+function showStale(cause) {
   view.classList.add("stale");
   showError(view.hasChildNodes() ? `Stale: the figures below are from ${renderedAt.toLocaleTimeString()}. ${cause}` : cause);
 }
@@ -64,7 +69,9 @@ async function refreshView() {
 // enterRoute keeps the content, and the position, when only the page or the search changes.
 function enterRoute() {
   clearTimeout(scrollTimer);
-  const { path } = parseRoute();
+  const { path, search } = parseRoute();
+  // patchChildren leaves a focused field alone.
+  for (const field of view.querySelectorAll("input.search")) field.value = search;
   pendingScrollY = history.state?.scrollY ?? (path === renderedPath ? scrollY : 0);
   if (path !== renderedPath) view.replaceChildren();
   renderedPath = path;
@@ -96,7 +103,7 @@ getElement("sign-in").addEventListener("submit", async (event) => {
   // The gateway verifies the key before the role, so AccessDenied means a valid key of an ordinary user.
   const error = await fetchJson(credentials, "admin/traffic").then(() => null, (failure) => failure);
   if (current !== generation) return;
-  if (error && error.code !== "AccessDenied") return showError(error.message);
+  if (error && error.code !== "AccessDenied") return showError(describeError(error));
   getElement("sign-in").reset();
   setSession({ ...credentials, isAdministrator: !error });
 });
@@ -122,5 +129,17 @@ addEventListener("scroll", () => {
 addEventListener("click", saveScrollPosition);
 addEventListener("beforeunload", saveScrollPosition);
 addEventListener("hashchange", enterRoute);
-document.addEventListener("visibilitychange", refreshView);
-setSession(session);
+document.addEventListener("visibilitychange", () => {
+  if (!document.hidden && view.hasChildNodes() && Date.now() - renderedAt > 2 * refreshMilliseconds) showStale("Refreshing.");
+  refreshView();
+});
+// The back/forward cache keeps this page while another one in the tab may sign out, so it must hold neither the key nor data.
+addEventListener("pagehide", () => {
+  generation++;
+  session = null;
+  getElement("sign-in").reset();
+  view.replaceChildren();
+});
+const loadSession = () => setSession(JSON.parse(sessionStorage.getItem(storageKey)));
+addEventListener("pageshow", ({ persisted }) => persisted && loadSession());
+loadSession();

@@ -3,11 +3,12 @@
 import { createElement, createNote, formatCount } from "./elements.js";
 
 export const pageSize = 100;
+const maxPage = 10_000_000;
 
 export function parseRoute() {
   const [path, query] = location.hash.slice(1).split("?");
   const parameters = new URLSearchParams(query);
-  return { path, search: parameters.get("search") ?? "", page: Math.max(Number.parseInt(parameters.get("page")) || 1, 1) };
+  return { path, search: parameters.get("search") ?? "", page: Math.min(Math.max(Number.parseInt(parameters.get("page")) || 1, 1), maxPage) };
 }
 
 export function formatRoute({ path, search, page }) {
@@ -15,7 +16,7 @@ export function formatRoute({ path, search, page }) {
   return query.size > 0 ? `#${path}?${query}` : `#${path}`;
 }
 
-export const matchesSearch = (search, ...texts) => texts.flat().some((text) => text?.toLowerCase().includes(search.toLowerCase()));
+export const matchesSearch = (search, ...texts) => texts.flat().some((text) => text?.toLowerCase().includes(search.trim().toLowerCase()));
 
 // createPager returns the search field and the links of a page with rowCount rows. totalCount may be unknown.
 export function createPager(route, { label, rowCount, hasNext, totalCount }) {
