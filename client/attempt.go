@@ -29,6 +29,8 @@ const (
 	smallBodyBytes = 64 << 10
 	// socketBufferBytes is about what the kernels accept of a body on behalf of a paused gateway.
 	socketBufferBytes = 4 << 20
+	// minLinkBytesPerSecond is the slowest link on which concurrent uploads do not make each other time out.
+	minLinkBytesPerSecond = 64 << 10
 )
 
 var errUnresponsive = errors.New("no reply to a health check")
@@ -44,6 +46,10 @@ type attempt struct {
 	timer    *time.Timer
 	// waitingSince is from readClock, or zero while the caller is not waiting.
 	waitingSince atomic.Int64
+	// bufferedBytes is the part of the body whose transmission cannot be observed, until the reply starts.
+	bufferedBytes atomic.Int64
+	// linkDelay is the longest time that the client's other bodies could have delayed this one. Only checkProgress uses it.
+	linkDelay time.Duration
 	// sourceError is an error of the request body's reader, which no other gateway would avoid.
 	sourceError atomic.Pointer[error]
 	reply       io.ReadCloser
@@ -68,7 +74,10 @@ func (r *retrier) sendAttempt(ctx context.Context, call *request) (*http.Respons
 		outgoing.Header["Amz-Sdk-Request"] = []string{"attempt=" + strconv.Itoa(r.attemptCount)}
 	}
 	target.unansweredSince.CompareAndSwap(0, readClock())
+	a.bufferedBytes.Store(min(outgoing.ContentLength, socketBufferBytes))
+	c.bufferedBytes.Add(a.bufferedBytes.Load())
 	response, err := c.attempts.RoundTrip(outgoing)
+	c.bufferedBytes.Add(-a.bufferedBytes.Swap(0))
 	target.unansweredSince.Store(0)
 	if err != nil {
 		defer a.Close()
@@ -118,10 +127,16 @@ func (a *attempt) buildRequest(r *request) (*http.Request, error) {
 
 func (a *attempt) checkProgress() {
 	since := a.waitingSince.Load()
-	switch {
+	if size := a.bufferedBytes.Load(); size > 0 {
+		delay := time.Duration((a.client.bufferedBytes.Load()-size)/minLinkBytesPerSecond) * time.Second
+		a.linkDelay = max(a.linkDelay, min(delay, longHoldTime))
+	}
+	switch timeout := a.timeout + a.linkDelay; {
 	case a.ctx.Err() != nil:
-	case since != 0 && measureAge(since) > a.timeout:
-		a.cancel(fmt.Errorf("no progress for %v", a.timeout))
+	case since != 0 && measureAge(since) > timeout:
+		a.cancel(fmt.Errorf("no progress for %v", timeout))
+	case since != 0 && timeout > progressTimeout && a.client.isSilent(a.endpoint, since) && a.waitingSince.Load() == since:
+		a.cancel(errUnresponsive)
 	// An upload can delay the health check behind its own bytes, so the verdict applies only while the attempt makes no progress.
 	case since != 0 && a.client.isUnresponsive(a.endpoint, since) && a.waitingSince.Load() == since:
 		a.cancel(errUnresponsive)

@@ -65,7 +65,9 @@ type Client struct {
 	// attempts is transport, or its wrapper.
 	attempts  http.RoundTripper
 	endpoints []*endpoint
-	rotation  atomic.Uint64
+	// bufferedBytes is the sum of the attempts' bufferedBytes.
+	bufferedBytes atomic.Int64
+	rotation      atomic.Uint64
 }
 
 // New returns a client. It performs no I/O.

@@ -157,6 +157,22 @@ func (c *Client) isOtherResponsive(target *endpoint) bool {
 	return false
 }
 
+// isSilent reports whether target has sent nothing for progressTimeout, of which a health check takes the second half.
+func (c *Client) isSilent(target *endpoint, waitingSince int64) bool {
+	if measureAge(max(waitingSince, target.lastReply.Load())) < progressTimeout/2 {
+		return false
+	}
+	verdict, _, _ := target.healthChecks.Do("silence", func() (any, error) {
+		start := readClock()
+		ctx, cancel := context.WithTimeout(context.Background(), progressTimeout/2)
+		defer cancel()
+		c.probeEndpoint(ctx, target, healthPath, progressTimeout)
+		// A gateway that refuses the connection may be draining, and still finish the request.
+		return ctx.Err() != nil && target.lastReply.Load() < start, nil
+	})
+	return verdict.(bool)
+}
+
 // hasConnected reports whether any gateway has ever replied.
 func (c *Client) hasConnected() bool {
 	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.lastReply.Load() != 0 })

@@ -32,7 +32,7 @@ type Error struct {
 	Code, Message string
 	// RetryAfter is the reply's Retry-After header.
 	RetryAfter string
-	// Resent is set if an earlier attempt of the call may have been applied.
+	// Resent is set if an earlier attempt, or another request of the same call, may have been applied.
 	Resent bool
 }
 

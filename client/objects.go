@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -157,6 +158,25 @@ func (c *Client) CopyVersion(ctx context.Context, sourceBucket, sourceKey, versi
 	if err != nil {
 		return err
 	}
+	return c.sendCopy(ctx, r, sourceBucket, sourceKey, versionID)
+}
+
+// RestoreVersion copies versionID onto its key, whose latest version was listed as current.
+// It fails with PreconditionFailed if the key has received other content since.
+func (c *Client) RestoreVersion(ctx context.Context, bucket string, current VersionInfo, versionID string) error {
+	r, err := newObjectRequest(http.MethodPut, bucket, current.Key)
+	if err != nil {
+		return err
+	}
+	if current.IsDeleteMarker {
+		r.header["If-None-Match"] = "*"
+	} else {
+		r.header["If-Match"] = quoteETag(current.ETag)
+	}
+	return c.sendCopy(ctx, r, bucket, current.Key, versionID)
+}
+
+func (c *Client) sendCopy(ctx context.Context, r *request, sourceBucket, sourceKey, versionID string) error {
 	r.header["X-Amz-Copy-Source"] = httpbinding.EscapePath(sourceBucket+"/"+sourceKey, false)
 	if versionID != "" {
 		r.header["X-Amz-Copy-Source"] += "?versionId=" + url.QueryEscape(versionID)
@@ -179,15 +199,19 @@ func (c *Client) DeleteObject(ctx context.Context, bucket, key string) error {
 
 // DeleteObjects deletes any number of keys. After an error some of them may remain.
 func (c *Client) DeleteObjects(ctx context.Context, bucket string, keys []string) error {
+	var hasDeleted atomic.Bool
 	for batch := range slices.Chunk(keys, MaxDeleteCount) {
-		if err := c.deleteBatch(ctx, bucket, batch); err != nil {
+		if err := c.deleteBatch(ctx, bucket, batch, &hasDeleted); err != nil {
+			reply := asReply(err)
+			reply.Resent = reply.Resent || hasDeleted.Load()
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Client) deleteBatch(ctx context.Context, bucket string, keys []string) error {
+// deleteBatch sets hasDeleted if any key may have been deleted.
+func (c *Client) deleteBatch(ctx context.Context, bucket string, keys []string, hasDeleted *atomic.Bool) error {
 	type entry struct{ Key string }
 	body := struct {
 		XMLName xml.Name `xml:"Delete"`
@@ -217,21 +241,33 @@ func (c *Client) deleteBatch(ctx context.Context, bucket string, keys []string) 
 		r.header["Content-MD5"] = base64.StdEncoding.EncodeToString(digest[:])
 		var reply struct {
 			XMLName xml.Name `xml:"DeleteResult"`
-			Error   []entry
+			Error   []struct{ Key, Code string }
 		}
+		r.onResend = func() { hasDeleted.Store(true) }
 		if err := c.fetchXML(ctx, r, &reply); err != nil {
 			return err
 		}
 		// A single delete retries a transient failure and reports any other.
+		deniedCount := 0
 		for _, failed := range reply.Error {
 			singleKeys = append(singleKeys, failed.Key)
+			if failed.Code == api.CodeAccessDenied {
+				deniedCount++
+			}
+		}
+		if deniedCount < len(body.Object) {
+			hasDeleted.Store(true)
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partConcurrency)
 	for _, key := range singleKeys {
 		group.Go(func() error {
-			if err := c.DeleteObject(ctx, bucket, key); err != nil {
+			err := c.DeleteObject(ctx, bucket, key)
+			if !IsRejected(err) {
+				hasDeleted.Store(true)
+			}
+			if err != nil {
 				return fmt.Errorf("delete %s: %w", FormatURL(bucket, key), err)
 			}
 			return nil

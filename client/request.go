@@ -22,9 +22,6 @@ import (
 const (
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
-	// firstContactTimeout replaces the retry timeout while no gateway has ever accepted a
-	// connection, so that a wrong endpoint is reported promptly.
-	firstContactTimeout = time.Second
 	// maxInternalErrorCount bounds the attempts that end in status 500, which is rarely transient.
 	maxInternalErrorCount = 3
 	// maxPreallocatedBytes bounds the buffer that a reply's Content-Length reserves.
@@ -103,18 +100,15 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 		r.endpoint.failedAt.Store(readClock())
 	}
 
-	timeout := r.client.config.RetryTimeout
 	if operation, ok := errors.AsType[*net.OpError](err); !ok || operation.Op != "dial" {
 		r.resent = true
-	} else if !r.client.hasConnected() {
-		timeout = min(timeout, firstContactTimeout)
 	}
 	if r.failureCount++; r.failureCount == 1 {
 		r.firstFailure = time.Now()
 	}
 	// Every endpoint is tried once without a delay, and the backoff doubles with each further round.
 	round := r.failureCount / len(r.client.endpoints)
-	if r.client.config.DisableRetries || round > 0 && time.Since(r.firstFailure) >= timeout {
+	if r.client.config.DisableRetries || round > 0 && time.Since(r.firstFailure) >= r.client.config.RetryTimeout {
 		return err
 	}
 	if round == 0 {

@@ -185,10 +185,10 @@ func (c *copier) transferPrefix(prefix objectName, copyOne func(object client.Ob
 // affectsAllTransfers reports whether the remaining transfers would fail with err too.
 func affectsAllTransfers(err error) bool {
 	switch client.GetErrorCode(err) {
-	case api.CodeNoSuchBucket, api.CodeAccessDenied, "InvalidAccessKeyId", "SignatureDoesNotMatch":
+	case api.CodeNoSuchBucket, "InvalidAccessKeyId", "SignatureDoesNotMatch":
 		return true
 	}
-	return client.IsTransient(err) || errors.Is(err, syscall.ENOSPC)
+	return client.IsTransient(err) && !strings.Contains(err.Error(), api.NoIntactCopy) || errors.Is(err, syscall.ENOSPC)
 }
 
 // runTransfers runs the transfers that enumerate enqueues. A failed one is reported and does not stop the others.
@@ -221,7 +221,7 @@ func (c *copier) runTransfers(enumerate func(enqueue func(*transfer)) error) err
 			switch err := next.run(); {
 			case err == nil || c.ctx.Err() != nil:
 			case affectsAllTransfers(err):
-				cancel(prefixError(next.source, err))
+				cancel(fmt.Errorf("%w; the remaining files were not copied, so repeat with --skip-identical", prefixError(next.source, err)))
 			default:
 				failureCount.Add(1)
 				c.progress.printMessage("mobula: %s: %v", next.source, err)

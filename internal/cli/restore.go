@@ -112,10 +112,14 @@ func restoreVersions(in *invocation, name objectName, options restoreOptions) er
 	group.SetLimit(restoreConcurrency)
 	var outputMutex sync.Mutex
 	var decidedKey string
-	restoredCount := 0
+	var latest client.VersionInfo
+	restoredCount, changedCount := 0, 0
 	for version, err := range listNamedVersions(in, name, options.recursive) {
 		if err != nil || ctx.Err() != nil {
 			return cmp.Or(group.Wait(), err, in.ctx.Err())
+		}
+		if version.Key != latest.Key {
+			latest = version
 		}
 		if version.Key == decidedKey || !options.isSelected(version) {
 			continue
@@ -124,14 +128,20 @@ func restoreVersions(in *invocation, name objectName, options restoreOptions) er
 			continue
 		}
 		restoredCount++
+		current := latest
 		group.Go(func() (err error) {
 			if !options.dryRun {
-				if err := in.client.CopyVersion(ctx, name.bucket, version.Key, version.VersionID, name.bucket, version.Key); err != nil {
-					return fmt.Errorf("restore key %q: %w", version.Key, err)
-				}
+				err = in.client.RestoreVersion(ctx, name.bucket, current, version.VersionID)
 			}
 			outputMutex.Lock()
 			defer outputMutex.Unlock()
+			if code := client.GetErrorCode(err); code == "PreconditionFailed" || code == "NoSuchKey" && !current.IsDeleteMarker {
+				changedCount++
+				_, err = fmt.Fprintf(in.stderr, "skipped %s, which changed during the restore\n", escapeText(client.FormatURL(name.bucket, version.Key)))
+				return err
+			} else if err != nil {
+				return fmt.Errorf("restore key %q: %w", version.Key, err)
+			}
 			_, err = fmt.Fprintf(in.stdout, "%s  %-32s  %s\n", formatTime(version.ModifiedAt), escapeText(version.VersionID), escapeText(client.FormatURL(name.bucket, version.Key)))
 			return err
 		})
@@ -139,5 +149,9 @@ func restoreVersions(in *invocation, name objectName, options restoreOptions) er
 	if restoredCount == 0 {
 		return fmt.Errorf("no earlier version matches; see 'mobula ls --versions', and undo an overwrite with --before or --version-id")
 	}
-	return group.Wait()
+	// By default an existing key stays unchanged, so a skipped one is no failure.
+	if err := group.Wait(); err != nil || changedCount == 0 || options.versionID == "" && options.before.IsZero() {
+		return err
+	}
+	return fmt.Errorf("%d of %d keys changed during the restore, and keep their new state", changedCount, restoredCount)
 }
