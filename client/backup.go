@@ -3,6 +3,7 @@ package client
 // A backup is a directory:
 //
 //	backup.json   the manifest, written last
+//	incomplete    exists while a command writes the backup, and keeps a second one out
 //	group-N       the chunks of one group, each after its length in 4 big-endian bytes
 
 import (
@@ -28,6 +29,7 @@ import (
 const (
 	manifestFileName = "backup.json"
 	manifestFormat   = 1
+	claimFileName    = "incomplete"
 	// maxConcurrentUploads bounds the groups that a restore sends at once.
 	maxConcurrentUploads = 8
 	// salvageHoldTime covers a copy of the largest object.
@@ -54,9 +56,16 @@ func (c *Client) BackUpMetadata(ctx context.Context, directory string) (*api.Bac
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
+	claimPath := filepath.Join(directory, claimFileName)
+	if err := createFile(claimPath, func(io.Writer) error { return nil }); errors.Is(err, os.ErrExist) {
+		return nil, fmt.Errorf("directory %s is not empty: another backup is being written to it, or was interrupted", directory)
+	} else if err != nil {
+		return nil, err
+	}
+	defer os.Remove(claimPath)
 	if entries, err := os.ReadDir(directory); err != nil {
 		return nil, err
-	} else if len(entries) > 0 {
+	} else if len(entries) > 1 {
 		return nil, fmt.Errorf("directory %s is not empty, and a backup replaces no file", directory)
 	}
 	backup, err := callAPI[api.Backup](ctx, c, request{method: http.MethodPost, path: "admin/backups", holdTime: changeHoldTime}, nil)
@@ -80,8 +89,9 @@ func (c *Client) BackUpMetadata(ctx context.Context, directory string) (*api.Bac
 		err = createFile(filepath.Join(directory, manifestFileName), func(file io.Writer) error { return json.NewEncoder(file).Encode(saved) })
 	}
 	if err != nil {
+		_ = os.Remove(filepath.Join(directory, manifestFileName)) // The command can then be repeated.
 		for _, group := range backup.Groups {
-			_ = os.Remove(getGroupPath(directory, group.Group)) // The command can then be repeated.
+			_ = os.Remove(getGroupPath(directory, group.Group))
 		}
 		return nil, err
 	}
