@@ -9,7 +9,9 @@ package cluster
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -26,6 +28,8 @@ const (
 	topologyFileFormat      = 1
 	topologyFileHeaderBytes = 5
 	discoveryInterval       = time.Second
+	// maxAskedPeerCount bounds the nodes, besides seeds and metadata nodes, that one round asks.
+	maxAskedPeerCount = 16
 )
 
 var readTopologyMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadTopology", rpc.Control)
@@ -37,6 +41,17 @@ func (m *Member) GetTopology() *Map {
 		return hint
 	}
 	return current
+}
+
+// GetMapWithTopology returns the cached map, with the rows of GetTopology in place of its older ones.
+func (m *Member) GetMapWithTopology() *Map {
+	topology, current := m.GetTopology(), m.GetMap()
+	if topology.topologyVersion <= current.topologyVersion {
+		return current
+	}
+	merged := current.applyRows(current.version, topology.buildTopologyDelta().Rows)
+	merged.topologyVersion = topology.topologyVersion
+	return merged
 }
 
 func (m *Map) buildTopologyDelta() *clusterpb.MapDelta {
@@ -60,6 +75,10 @@ func (m *Member) adoptTopology(delta *clusterpb.MapDelta) {
 	}
 	hint := new(Map).applyRows(0, delta.Rows)
 	if hint.GetClusterID() != m.config.ClusterID {
+		return
+	}
+	if err := m.checkIdentity(hint); err != nil {
+		m.refuseIdentity(err)
 		return
 	}
 	hint.topologyVersion = delta.Version
@@ -100,7 +119,9 @@ func (m *Member) prepareDiscovery(seeds []MetadataNode) error {
 	if delta := new(clusterpb.MapDelta); len(content) > topologyFileHeaderBytes && content[0] == topologyFileFormat &&
 		binary.BigEndian.Uint32(content[1:]) == crc32.ChecksumIEEE(content[topologyFileHeaderBytes:]) &&
 		delta.UnmarshalVT(content[topologyFileHeaderBytes:]) == nil {
-		m.adoptTopology(delta)
+		if m.adoptTopology(delta); m.refusal != nil {
+			return m.refusal
+		}
 	}
 	for _, seed := range seeds {
 		row := seed.buildRow()
@@ -141,6 +162,9 @@ func (m *Member) saveTopology(topology *Map) {
 
 func (m *Member) runDiscovery() {
 	for wait.Pause(m.ctx, m.computeAlignedDelay(discoveryInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(discoveryInterval)) {
+		if err := m.transport.GetClusterMismatch(); err != nil && !m.isRegistered() {
+			m.refuseIdentity(fmt.Errorf("%w; install the %s with which the cluster was created", err, ConfigFileName))
+		}
 		topology := m.GetTopology()
 		m.saveTopology(topology)
 		if m.isControlGroupReachable() {
@@ -149,6 +173,12 @@ func (m *Member) runDiscovery() {
 		candidates := slices.Clone(m.seeds)
 		for _, node := range topology.ListNodes(clusterpb.Role_ROLE_METADATA) {
 			candidates = append(candidates, rpc.NodeID(node.Id))
+		}
+		// After the loss of every metadata disk, only the nodes that keep calling this one know where the groups were.
+		if m.GetMap().version == 0 && m.self.HasRole(clusterpb.Role_ROLE_METADATA) {
+			peers := slices.DeleteFunc(m.transport.ListPeers(), func(id rpc.NodeID) bool { return slices.Contains(candidates, id) })
+			rand.Shuffle(len(peers), func(first, second int) { peers[first], peers[second] = peers[second], peers[first] })
+			candidates = append(candidates, peers[:min(len(peers), maxAskedPeerCount)]...)
 		}
 		for _, node := range candidates {
 			readTopologyMethod.Start(m.transport, node, &clusterpb.MapCursor{Version: topology.topologyVersion}, func(delta *clusterpb.MapDelta, err error) {

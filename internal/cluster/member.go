@@ -71,6 +71,8 @@ type Member struct {
 	// historyVersion is the topology version behind the transport's history. It belongs to updateMutex.
 	historyVersion uint64
 	seeds          []rpc.NodeID
+	// probedAddress is an earlier address of this node at which no process has answered. It belongs to updateMutex.
+	probedAddress string
 
 	// onceUnassigned is a set of consensus.GroupID, for HostReport.once_unassigned_groups.
 	onceUnassigned sync.Map
@@ -82,6 +84,7 @@ type Member struct {
 	// registered is closed after the first registration, and refused after refusal has been set.
 	registered, refused chan struct{}
 	refusal             error
+	refuseOnce          sync.Once
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -96,7 +99,7 @@ type view struct {
 	placement      *placement
 }
 
-// NewMember returns a Member that holds the static configuration. It makes no call before Start.
+// NewMember returns a Member that holds the static configuration. Before Start, it only checks that no process runs at an earlier address of the node.
 func NewMember(config MemberConfig) (*Member, error) {
 	peer := config.Transport.Self()
 	self := &clusterpb.Node{
@@ -121,7 +124,11 @@ func NewMember(config MemberConfig) (*Member, error) {
 	m.heartbeats.selector.responses = map[rpc.NodeID]heartbeatResponse{}
 	m.storeView(&view{clusterMap: &Map{}}, new(Map).applyRows(0, config.Cluster.buildTopologyRows()), nil)
 	m.router = consensus.NewRouter(m.transport, func(group consensus.GroupID) []rpc.NodeID { return m.GetTopology().GetReplicas(group) })
-	return m, m.prepareDiscovery(config.Seeds)
+	m.announceIdentity(false)
+	if err := m.prepareDiscovery(config.Seeds); err != nil {
+		return nil, err
+	}
+	return m, m.checkIdentity(m.GetTopology())
 }
 
 // Start joins the cluster in the background. Call it once the node's handlers are registered.
@@ -132,6 +139,7 @@ func (m *Member) Start() {
 	m.goroutines.Go(m.runDiscovery)
 	m.goroutines.Go(m.runCredentialRefreshes)
 	m.goroutines.Go(m.runRegistration)
+	m.goroutines.Go(m.runDuplicateDetection)
 	m.goroutines.Go(m.runConnectionWarming)
 }
 
@@ -213,6 +221,12 @@ func (m *Member) applyDeltas(mapDelta *clusterpb.MapDelta, livenessDelta *cluste
 	defer m.updateMutex.Unlock()
 	previous := m.view.Load()
 	clusterMap, nodes, livenessChanged := previous.clusterMap.applyDelta(mapDelta), previous.nodes, false
+	if clusterMap != previous.clusterMap {
+		if err := m.checkIdentity(clusterMap); err != nil {
+			m.refuseIdentity(err)
+			return previous.clusterMap
+		}
+	}
 	if len(livenessDelta.GetEntries()) > 0 {
 		nodes = make(map[rpc.NodeID]liveness, len(previous.nodes))
 		maps.Copy(nodes, previous.nodes)
@@ -231,8 +245,12 @@ func (m *Member) applyDeltas(mapDelta *clusterpb.MapDelta, livenessDelta *cluste
 func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID]liveness) {
 	next := &view{clusterMap: clusterMap, nodes: nodes, reachableSites: map[string]bool{}}
 	for id, node := range clusterMap.nodes {
-		if previous.clusterMap.nodes[id] != node {
+		if known := previous.clusterMap.nodes[id]; known != node {
 			m.setPeer(node)
+			// The process at the earlier address may still run, and must receive no more copies.
+			if id != m.id && known.HasRole(clusterpb.Role_ROLE_STORAGE) && known.Address != node.Address {
+				m.transport.CloseDataConnections(id)
+			}
 		}
 		if nodes[id].live {
 			next.reachableSites[node.Site] = true

@@ -122,7 +122,9 @@ func (m *Member) readMap() error {
 		return readMapMethod.Call(ctx, m.transport, replica, m.buildCursor())
 	})
 	if err == nil {
-		m.applyDeltas(delta, nil)
+		if m.applyDeltas(delta, nil).version < delta.Version {
+			return m.refusal
+		}
 		m.refreshes.confirmedAt.Store(&startedAt)
 	}
 	return err

@@ -12,7 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// reregistrationInterval bounds the write rate of two processes that use the same node name.
+// reregistrationInterval bounds the write rate of a node whose row keeps changing.
 const reregistrationInterval = time.Second
 
 func (m *Member) isRegistered() bool {
@@ -44,7 +44,10 @@ func (m *Member) isRowCurrent() bool {
 
 // runRegistration keeps the node's row equal to its configuration, until the control group refuses that.
 func (m *Member) runRegistration() {
-	markRegistered := sync.OnceFunc(func() { close(m.registered) })
+	markRegistered := sync.OnceFunc(func() {
+		close(m.registered)
+		m.announceIdentity(true)
+	})
 	for m.ctx.Err() == nil {
 		_, err := m.RefreshMap(m.ctx)
 		if err == nil && !m.isRowCurrent() {
@@ -52,8 +55,7 @@ func (m *Member) runRegistration() {
 		}
 		switch code := rpc.GetCode(err); {
 		case code == rpc.Conflict || code == rpc.Invalid || code == rpc.Denied:
-			m.refusal = err
-			close(m.refused)
+			m.recordRefusal(err)
 			return
 		case err != nil:
 			m.logger.Debug("node registration failed", "error", err)
@@ -61,11 +63,18 @@ func (m *Member) runRegistration() {
 		default:
 			markRegistered()
 			if m.changed.waitUntil(m.ctx, func() bool { return !m.isRowCurrent() }) {
-				m.logger.Warn("the node's row has changed: it was removed, or another process uses its name", "row", m.GetMap().GetNode(m.id))
+				m.logger.Warn("the node's row has changed: it was removed, or a recovery has brought an earlier one back", "row", m.GetMap().GetNode(m.id))
 				wait.Pause(m.ctx, reregistrationInterval)
 			}
 		}
 	}
+}
+
+func (m *Member) recordRefusal(err error) {
+	m.refuseOnce.Do(func() {
+		m.refusal = err
+		close(m.refused)
+	})
 }
 
 // WaitRegistered returns once a fresh map has contained this node's row, or with the control group's refusal.

@@ -32,9 +32,13 @@ func (s *sourceSelector) isResponsive(replica rpc.NodeID) bool {
 	return exists && s.round-response.round <= responseTimeoutRounds
 }
 
-// listTargets includes other sites only while no replica of the member's site responds.
+func (s *sourceSelector) hasMap(replica rpc.NodeID) bool {
+	return s.isResponsive(replica) && s.responses[replica].mapVersion > 0
+}
+
+// listTargets includes other sites only while no replica of the member's site responds with a map.
 func (s *sourceSelector) listTargets() []rpc.NodeID {
-	if len(s.local) > 0 && (s.round <= responseTimeoutRounds || slices.ContainsFunc(s.local, s.isResponsive)) {
+	if len(s.local) > 0 && (s.round <= responseTimeoutRounds || slices.ContainsFunc(s.local, s.hasMap)) {
 		return s.local
 	}
 	return slices.Concat(s.local, s.remote)

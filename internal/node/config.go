@@ -112,7 +112,7 @@ func (c *Config) hasRole(role clusterpb.Role) bool { return slices.Contains(c.Ro
 func (c *Config) getDrainTimeout() time.Duration { return cmp.Or(c.DrainTimeout, DefaultDrainTimeout) }
 
 // resolveAdvertiseAddress returns the address for the node's row.
-func (c *Config) resolveAdvertiseAddress(clusterConfig *cluster.Config, listener net.Listener) string {
+func (c *Config) resolveAdvertiseAddress(clusterConfig *cluster.Config, listenAddress string) string {
 	if c.AdvertiseAddress != "" {
 		return c.AdvertiseAddress
 	}
@@ -121,7 +121,7 @@ func (c *Config) resolveAdvertiseAddress(clusterConfig *cluster.Config, listener
 			return node.Address
 		}
 	}
-	return listener.Addr().String()
+	return listenAddress
 }
 
 // buildDialer returns the transport's Dial function, or nil for its default.

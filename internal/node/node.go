@@ -76,8 +76,8 @@ func Start(config Config) (*Node, error) {
 		n.logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name)
 	}
 	steps := []func() error{
-		n.openDataDirectory, n.openListeners, n.openStore, n.openSandboxes, n.createMember,
-		n.startMetadata, n.createObjectService, n.startStorage, n.startMaintenance,
+		n.openDataDirectory, n.checkAdvertiseAddress, n.openListeners, n.openStore, n.openSandboxes, n.createMember,
+		n.createObjectService, n.startMetadata, n.startStorage, n.startMaintenance,
 		n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler, n.startMetrics,
 	}
 	for _, step := range steps {
@@ -146,24 +146,47 @@ func (n *Node) openDataDirectory() (err error) {
 	return claimDataDirectory(n.config.DataDirectory, n.clusterConfig.ClusterID, n.config.Name)
 }
 
+func (n *Node) createTransport(certificates *pki.Source, address string) (*rpc.Transport, error) {
+	dial, err := n.config.buildDialer()
+	if err != nil {
+		return nil, err
+	}
+	self := rpc.Peer{ID: rpc.ComputeNodeID(n.config.Name), Name: n.config.Name, Site: n.config.Site, Address: address}
+	return rpc.NewTransport(rpc.Config{Self: self, GetTLS: certificates.GetConfig, Dial: dial, Logger: n.logger, UsesRawTCP: n.config.usesRawTCP()}), nil
+}
+
+// checkAdvertiseAddress refuses to start while another process of this name answers at the node's own address.
+// It precedes the listener, so that an address which leads to this machine fails at once.
+func (n *Node) checkAdvertiseAddress() error {
+	address := n.config.resolveAdvertiseAddress(n.clusterConfig, n.config.ListenAddress)
+	if address == n.config.ListenAddress || n.config.Listener != nil {
+		return nil
+	}
+	certificates, _, err := n.openCredentials()
+	if err != nil {
+		return err
+	}
+	transport, err := n.createTransport(certificates, address)
+	if err != nil {
+		return err
+	}
+	defer transport.Close()
+	return cluster.CheckNameUnused(transport, address)
+}
+
 func (n *Node) createMember() error {
 	certificates, keyring, err := n.openCredentials()
 	if err != nil {
 		return err
 	}
 	n.certificates = append(n.certificates, certificates)
-	dial, err := n.config.buildDialer()
-	if err != nil {
+	address := n.config.resolveAdvertiseAddress(n.clusterConfig, n.config.Listener.Addr().String())
+	if n.transport, err = n.createTransport(certificates, address); err != nil {
 		return err
 	}
-	self := rpc.Peer{
-		ID: rpc.ComputeNodeID(n.config.Name), Name: n.config.Name, Site: n.config.Site,
-		Address: n.config.resolveAdvertiseAddress(n.clusterConfig, n.config.Listener),
-	}
-	n.transport = rpc.NewTransport(rpc.Config{Self: self, GetTLS: certificates.GetConfig, Dial: dial, Logger: n.logger, UsesRawTCP: n.config.usesRawTCP()})
 	n.addCloser(n.transport.Close)
 	n.Member, err = cluster.NewMember(cluster.MemberConfig{
-		Cluster: n.clusterConfig, Transport: n.transport, Address: self.Address, Roles: n.config.Roles, Logger: n.logger,
+		Cluster: n.clusterConfig, Transport: n.transport, Address: address, Roles: n.config.Roles, Logger: n.logger,
 		TopologyPath: n.getDataPath(topologyFileName), Seeds: n.config.Seeds, Keyring: keyring, Version: version.GetBuild().Version,
 		TaskMillicores: n.taskResources.Millicores, TaskMemoryBytes: n.taskResources.MemoryBytes, TaskDiskBytes: n.taskResources.DiskBytes,
 	})

@@ -50,8 +50,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	stream := t.newStream(connection)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	period := t.history.Load()
-	own := greeting{Version: protocolVersion, Peer: t.config.Self, History: period.History}
-	received, err := stream.performHandshake(ctx, t.secureStream(stream, tls.Server), own)
+	received, err := stream.performHandshake(ctx, t.secureStream(stream, tls.Server), t.buildGreeting(Control, period.History))
 	cancel()
 	if err != nil {
 		t.logHandshakeFailure(connection, err)
@@ -70,7 +69,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 // logHandshakeFailure warns of a refusal, which only an operator can end. Other failures are routine.
 func (t *Transport) logHandshakeFailure(connection net.Conn, err error) {
 	level := slog.LevelDebug
-	if errors.Is(err, errOtherVersion) || errors.Is(err, errDiverged) || errors.Is(err, errNotControlPlane) {
+	if errors.Is(err, errOtherVersion) || errors.Is(err, errOtherCluster) || errors.Is(err, errDiverged) || errors.Is(err, errNotControlPlane) {
 		t.refusalWarnings.Do(func() { level = slog.LevelWarn })
 	}
 	t.config.Logger.Log(t.ctx, level, "handshake failed", "remote_address", connection.RemoteAddr(), "error", err)

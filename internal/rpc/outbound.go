@@ -81,9 +81,10 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 	}
 	stream := transport.newStream(connection)
 	period := transport.history.Load()
-	own := greeting{Version: protocolVersion, Peer: transport.config.Self, Class: c.class, History: period.History}
-	received, err := stream.performHandshake(ctx, transport.secureStream(stream, tls.Client), own)
+	received, err := stream.performHandshake(ctx, transport.secureStream(stream, tls.Client), transport.buildGreeting(c.class, period.History))
 	switch {
+	case errors.Is(err, errOtherCluster) && received.Peer.ID == peer.ID && received.Identity.HasJoined:
+		transport.clusterMismatch.Store(&err)
 	case err != nil && ctx.Err() != nil:
 		err = fmt.Errorf("no handshake within %s", handshakeTimeout)
 	case err == nil && received.Peer.ID != peer.ID:

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -73,10 +74,15 @@ type stream struct {
 
 // greeting is the first line in each direction.
 type greeting struct {
-	Version int
-	Peer    Peer
-	Class   Class
-	History History
+	Version  int
+	Peer     Peer
+	Class    Class
+	History  History
+	Identity Identity
+}
+
+func (t *Transport) buildGreeting(class Class, history History) greeting {
+	return greeting{Version: protocolVersion, Peer: t.config.Self, Class: class, History: history, Identity: *t.identity.Load()}
 }
 
 func (t *Transport) newStream(connection net.Conn) *stream {
@@ -114,7 +120,7 @@ func (s *stream) performHandshake(ctx context.Context, secure net.Conn, own gree
 	if own.Class == Bulk || received.Class == Bulk {
 		s.socket.reader = bufio.NewReaderSize(s.socket.reader, bulkReadBufferSize)
 	}
-	return received, own.History.checkCompatible(received)
+	return received, cmp.Or(own.Identity.checkCompatible(received), own.History.checkCompatible(received))
 }
 
 // maxRecordSize is the plaintext limit of one TLS record.

@@ -89,6 +89,8 @@ type Transport struct {
 	monitorWakeups  chan struct{}
 	refusalWarnings rate.Sometimes
 	history         atomic.Pointer[historyPeriod]
+	identity        atomic.Pointer[Identity]
+	clusterMismatch atomic.Pointer[error]
 
 	cork cork
 
@@ -111,6 +113,7 @@ func NewTransport(config Config) *Transport {
 	period := &historyPeriod{}
 	period.ctx, period.cancel = context.WithCancel(context.Background())
 	t.history.Store(period)
+	t.SetIdentity(Identity{})
 	t.refusalWarnings.Interval = refusalWarningInterval
 	t.SetPeer(config.Self)
 	go t.monitorConnections()
@@ -148,6 +151,14 @@ func (t *Transport) GetPeer(id NodeID) (Peer, bool) {
 		return *state.identity.Load(), true
 	}
 	return Peer{}, false
+}
+
+// ListPeers returns the IDs for which GetPeer succeeds.
+func (t *Transport) ListPeers() (ids []NodeID) {
+	for id := range t.peers.Range {
+		ids = append(ids, id.(NodeID))
+	}
+	return ids
 }
 
 func (t *Transport) getPeerState(id NodeID) *peerState {
