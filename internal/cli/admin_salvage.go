@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -44,7 +45,7 @@ func newAdminSalvageCommand() *cobra.Command {
 func salvageAfterRestore(in *invocation) {
 	fmt.Fprintln(in.stderr, "Salvaging the writes that are newer than the backup. This can be interrupted, and continued with 'mobula admin salvage'.")
 	for deadline := time.Now().Add(salvageReadinessTimeout); time.Now().Before(deadline); {
-		if status, err := in.client.GetClusterStatus(in.ctx); err == nil && isReadyForSalvage(status) || wait.Sleep(in.ctx, salvagePollInterval) != nil {
+		if status, err := in.client.GetClusterStatus(in.ctx); err == nil && isReadyForSalvage(status) || isRefusal(err) || wait.Sleep(in.ctx, salvagePollInterval) != nil {
 			break
 		}
 	}
@@ -52,6 +53,9 @@ func salvageAfterRestore(in *invocation) {
 		fmt.Fprintf(in.stderr, "warning: the metadata is restored, but the salvage is incomplete; run 'mobula admin salvage': %s\n", escapeText(err.Error()))
 	}
 }
+
+// isRefusal is true once the restore has undone the caller's access key.
+func isRefusal(err error) bool { return err != nil && !client.IsTransient(err) }
 
 func isReadyForSalvage(status *api.ClusterStatus) bool {
 	isRebuilding := func(replica api.ReplicaStatus) bool {

@@ -51,7 +51,7 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 		if duration, err := store.GetDiskFailure(); err != nil {
 			status.StoreProblem, status.StoreFailureMilliseconds = err.Error(), uint64(duration.Milliseconds())
 		}
-		status.Reconciling, status.SourcelessRepairCount = !w.hasReconciled.Load(), uint64(w.repairs.sourcelessCount.Load())
+		status.Reconciling, status.SourcelessRepairCount = !w.hasReconciled.Load() && !s.config.Disabled, uint64(w.repairs.sourcelessCount.Load())
 	})
 	store.SetCorruptionHandler(w.queueRepair)
 	reportDamageMethod.HandleInline(member.GetTransport(), func(_ rpc.NodeID, id *blobpb.WriteID, reply func(*rpc.Empty, error)) {

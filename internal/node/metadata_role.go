@@ -140,7 +140,7 @@ func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 		role.control.Close()
 		return nil, errors.Join(fmt.Errorf("start the metadata shards: %w", err), role.host.Close())
 	}
-	role.controller = topology.StartController(n.Member, n.records, role.control.IsLeader, n.config.ReplicaRebuildDelay, n.logger)
+	role.controller = topology.StartController(n.Objects, role.control.IsLeader, n.config.ReplicaRebuildDelay, n.logger)
 	return role, nil
 }
 

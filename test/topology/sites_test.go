@@ -2,6 +2,7 @@ package topology
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -141,4 +142,17 @@ func TestForcedRemovalLosesNoConfirmedWrite(t *testing.T) {
 			f.restoreWest()
 		})
 	}
+}
+
+func TestSiteIsRemovedWithoutForceWhileOnlyTheWitnessHearsItsLeaders(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 2})
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.True(t, slices.ContainsFunc(status.Groups, func(group api.GroupStatus) bool { return findNode(status, group.Leader).Site == west }))
+	})
+	require.NoError(t, f.Partition(t.Context(), "east:west"))
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.Equal(t, api.HealthReadOnly, status.Health)
+	})
+	f.runAdmin("site", "remove", west, "--yes")
+	f.requireLoneSiteService(east, east, witness)
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -13,12 +14,13 @@ import (
 // changeTimeout bounds a change to a node or a site, including the count of a node's copies.
 const changeTimeout = 100 * time.Second
 
-// chooseAuthenticator accepts the first administrator's key for a recovery of a cluster that has lost all keys. The restore would install it anyway.
+// chooseAuthenticator accepts the first administrator's key for a recovery of a cluster that has lost its current keys,
+// unless this gateway has read them since its start. The holder of that file can create the cluster again anyway.
 func (h *handler) chooseAuthenticator(c *call) *auth.Authenticator {
 	member := h.objects.Member
-	if credentials := member.GetInitialAdministrator(); credentials != nil && member.GetMap().GetVersion() == 0 &&
-		slices.Contains(recoveryPatterns, c.Pattern) && topology.NewAdministrator(h.objects).IsControlGroupEmpty(c.Context()) {
-		return auth.NewInitialAuthenticator(credentials)
+	if credentials := member.GetInitialAdministrator(); credentials != nil && member.GetMapAge() == math.MaxInt64 &&
+		slices.Contains(recoveryPatterns, c.Pattern) && topology.NewAdministrator(h.objects).IsControlGroupLost(c.Context()) {
+		return auth.NewInitialAuthenticator(credentials, h.authenticator)
 	}
 	return h.authenticator
 }

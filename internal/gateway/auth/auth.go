@@ -69,12 +69,15 @@ func NewAuthenticator(objects *object.Service) *Authenticator {
 	}
 }
 
-// NewInitialAuthenticator returns an Authenticator that knows only the first administrator.
-func NewInitialAuthenticator(credentials *cluster.Credentials) *Authenticator {
+// NewInitialAuthenticator returns an Authenticator that knows the first administrator, and the keys that remaining still finds.
+func NewInitialAuthenticator(credentials *cluster.Credentials, remaining *Authenticator) *Authenticator {
 	return &Authenticator{
 		getTime: time.Now,
-		findAccount: func(_ context.Context, accessKeyID string) (*clusterpb.User, string, error) {
+		findAccount: func(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
 			if accessKeyID != credentials.AccessKey {
+				if user, secret, err := remaining.findAccount(ctx, accessKeyID); err == nil && user != nil {
+					return user, secret, nil
+				}
 				return nil, "", rpc.Errorf(rpc.NotReady, "the cluster map was lost; run 'mobula admin restore' with the key in %s", cluster.AdministratorFileName)
 			}
 			return cluster.NewInitialAdministrator(), credentials.SecretKey, nil

@@ -11,8 +11,8 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
-	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -29,7 +29,7 @@ const (
 // Controller acts while its node leads the control group.
 type Controller struct {
 	member       *cluster.Member
-	records      *metadata.Client
+	objects      *object.Service
 	isLeader     func() bool
 	rebuildDelay time.Duration
 	logger       *slog.Logger
@@ -51,10 +51,10 @@ type healthPeriod struct {
 }
 
 // StartController starts the controller of a metadata node. A rebuildDelay of 0 is DefaultRebuildDelay.
-func StartController(member *cluster.Member, records *metadata.Client, isLeader func() bool, rebuildDelay time.Duration, logger *slog.Logger) *Controller {
+func StartController(objects *object.Service, isLeader func() bool, rebuildDelay time.Duration, logger *slog.Logger) *Controller {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Controller{
-		member: member, records: records, isLeader: isLeader, logger: logger, cancel: cancel,
+		member: objects.Member, objects: objects, isLeader: isLeader, logger: logger, cancel: cancel,
 		rebuildDelay: cmp.Or(rebuildDelay, DefaultRebuildDelay), lastOutage: time.Now(), health: map[rpc.NodeID]healthPeriod{},
 	}
 	for _, step := range []func(context.Context) error{c.reconcileReplicas, c.reconcilePlacement} {
@@ -147,7 +147,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		return nil
 	}
 	if epoch := clusterMap.GetPlacementEpoch(); epoch != c.fencedEpoch {
-		if err := fenceShards(ctx, c.records, clusterMap); err != nil {
+		if err := fenceShards(ctx, c.objects.Metadata, clusterMap); err != nil {
 			return err
 		}
 		c.fencedEpoch, c.restoredShardCount = epoch, 0
@@ -158,15 +158,18 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	}
 	for ; c.restoredShardCount < clusterMap.GetShardCount(); c.restoredShardCount++ {
 		start := time.Now()
-		if restored, err := c.isShardRestored(ctx, clusterMap, c.restoredShardCount); !restored {
+		if restored, err := maintenance.HasCopiesInSite(ctx, c.objects, c.restoredShardCount, site); !restored {
 			// Repeated scans take at most half of the time.
 			wait.Pause(ctx, time.Since(start))
 			return err
 		}
 	}
 	v := readView(ctx, c.member, c.member.GetMap(), nil)
-	if v.GetPlacementEpoch() != c.fencedEpoch || !v.hasConverged() || c.isRepairing(v.Map, site) {
+	if v.GetPlacementEpoch() != c.fencedEpoch || !v.hasConverged() {
 		return nil
+	}
+	if isRepairing, err := c.isRepairing(ctx, v.Map, site); isRepairing || err != nil {
+		return err
 	}
 	// A leader with the older map would still confirm writes without the site.
 	for _, report := range v.reports {
@@ -180,38 +183,11 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	return applyChange(ctx, c.member, change)
 }
 
-// isRepairing reports whether a storage node of site may lack copies that the records assign to it.
-func (c *Controller) isRepairing(clusterMap *cluster.Map, site string) bool {
-	return slices.ContainsFunc(listStorageTargets(c.member, clusterMap, site), func(id rpc.NodeID) bool {
-		status := c.member.GetNodeStatus(id)
-		return status.GetReconciling() || status.GetPendingRepairCount() > 0
-	})
-}
-
-// isShardRestored stops at the first blob that lacks a copy. A copy on a dead node of the joining site does not count.
-func (c *Controller) isShardRestored(ctx context.Context, clusterMap *cluster.Map, shard uint32) (bool, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	restored := true
-	err := c.records.ScanRecords(ctx, shard, func(page []*metadatapb.BlobRecord) error {
-		for _, record := range page {
-			if record.Blob.IsInline() {
-				continue // The site's replicas hold its bytes.
-			}
-			var nodes []rpc.NodeID
-			for _, stored := range record.Blob.Copies {
-				if id := rpc.NodeID(stored.Node); c.member.IsStoreLive(id) || clusterMap.GetNode(id).GetSite() != clusterMap.GetJoiningSite() {
-					nodes = append(nodes, id)
-				}
-			}
-			if restored = clusterMap.HasCopiesInEachSite(record.BucketId, nodes); !restored {
-				return context.Canceled
-			}
-		}
-		return nil
-	})
-	if !restored {
-		return false, nil
-	}
-	return err == nil, err
+// isRepairing reports whether a storage node of site that a record names may have lost copies since their scan.
+func (c *Controller) isRepairing(ctx context.Context, clusterMap *cluster.Map, site string) (bool, error) {
+	counts, err := countReferencedCopies(ctx, c.objects.Metadata, listStorageNodes(clusterMap, func(node *clusterpb.Node) bool {
+		status := c.member.GetNodeStatus(rpc.NodeID(node.Id))
+		return node.Site == site && (!c.member.IsStoreLive(rpc.NodeID(node.Id)) || status.GetReconciling() || status.GetPendingRepairCount() > 0)
+	}), 1)
+	return len(counts) > 0, err
 }

@@ -37,7 +37,7 @@ func (f *findings) add(description, name string) {
 }
 
 // evaluateHealth sets the verdict, and the problems from the most to the least severe.
-func evaluateHealth(status *api.ClusterStatus) {
+func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 	var unavailable, readOnly, degraded findings
 	for _, name := range status.DivergedNodes {
 		degraded.add("the sites have diverged: each has removed the other and keeps its own writes; copy what is needed out of one half, and empty it; the other half has", name)
@@ -60,15 +60,20 @@ func evaluateHealth(status *api.ClusterStatus) {
 			readOnly.add("no free space on a live storage node in site", site.Name)
 		}
 	}
+	for _, shortage := range storageShortages {
+		readOnly.add("writes lack live and active storage nodes with free space", shortage)
+	}
 	for _, node := range status.Nodes {
 		switch {
+		case node.State == api.StateRemoved && node.PendingRepairCount > 0:
+			degraded.add("objects still lack the copies that were on removed nodes", node.Name)
 		case node.State == api.StateRemoved || !isSiteInUse[node.Site]:
 		case !node.Live:
 			degraded.add("nodes down", node.Name)
-		case node.Problem != "":
-			degraded.add(node.Problem, node.Name)
 		case node.SourcelessRepairCount > 0:
 			unavailable.add("objects have no intact copy on a live node, and 'mobula admin fsck' lists them; their repair fails on", node.Name)
+		case node.Problem != "":
+			degraded.add(node.Problem, node.Name)
 		case node.PendingRepairCount > 0:
 			degraded.add("copies await repair on", node.Name)
 		}

@@ -94,11 +94,7 @@ func (a *Administrator) listShortages(d *departure) (shortages []string) {
 	if !d.node.HasRole(clusterpb.Role_ROLE_STORAGE) || !slices.Contains(d.GetDataSites(), d.node.Site) {
 		return shortages
 	}
-	requiredCount := d.CountCopiesPerSite(0)
-	for _, bucket := range d.ListBuckets() {
-		requiredCount = max(requiredCount, d.CountCopiesPerSite(bucket.Id))
-	}
-	if count := len(a.listOtherTargets(d)); count < requiredCount {
+	if count, requiredCount := len(a.listOtherTargets(d)), d.countMaxCopiesPerSite(); count < requiredCount {
 		appendFormatted(&shortages, "site %q would have %d live and active storage nodes, and writes need %d", d.node.Site, count, requiredCount)
 	}
 	if uint64(d.plan.ByteCount) > d.plan.FreeBytes {

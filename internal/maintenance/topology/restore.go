@@ -65,12 +65,11 @@ func (v view) chooseRestoreSource(group consensus.GroupID) (source survivor, hig
 	}), highestTerm, nil
 }
 
-// IsControlGroupEmpty reports whether the cluster map has been lost from every replica, and with it all keys.
-func (a *Administrator) IsControlGroupEmpty(ctx context.Context) bool {
+// IsControlGroupLost reports whether the current cluster map has been lost from every replica, and with it the current keys.
+func (a *Administrator) IsControlGroupLost(ctx context.Context) bool {
 	v := readView(ctx, a.member, a.member.GetTopology(), nil)
 	_, isLost := v.describeStop(cluster.ControlGroup)
-	return isLost && len(v.listSilentHosts(cluster.ControlGroup)) == 0 &&
-		!slices.ContainsFunc(v.listReplicas(cluster.ControlGroup), func(s survivor) bool { return s.LastIndex > emptyLogIndex })
+	return isLost && len(v.listSilentHosts(cluster.ControlGroup)) == 0
 }
 
 // listSilentHosts names the metadata nodes that did not answer, and that may have a replica of group.
@@ -131,10 +130,20 @@ func (a *Administrator) readSettledView(ctx context.Context) (v view, undecided 
 				undecided = append(undecided, formatGroup(group))
 			}
 		}
-		if len(undecided) == 0 || time.Now().After(deadline) || ctx.Err() != nil {
+		if len(undecided) == 0 && !v.hasOutdatedTopology() || time.Now().After(deadline) || ctx.Err() != nil {
 			return v, undecided
 		}
 	}
+}
+
+// hasOutdatedTopology reports whether a metadata node knows of a later change, which may have moved replicas to nodes that v lacks.
+func (v view) hasOutdatedTopology() bool {
+	for _, report := range v.reports {
+		if report.TopologyVersion > v.GetTopologyVersion() {
+			return true
+		}
+	}
+	return false
 }
 
 // planRestore takes a nil backup if there is none.
@@ -142,6 +151,9 @@ func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequ
 	v, undecided := a.readSettledView(ctx)
 	r, plan := &restoration{view: v, uploads: []api.BackupGroup{}}, newPlan()
 	r.plan = plan
+	if v.hasOutdatedTopology() {
+		appendFormatted(&plan.Problems, "this gateway does not know the current location of the replicas yet; repeat the restore")
+	}
 	isRollback := backup != nil && request.AcceptDataLoss
 	var silentHosts []string
 	for _, group := range v.ListGroups() {

@@ -32,7 +32,7 @@ func (a *Administrator) refreshView(ctx context.Context) (view, error) {
 	refreshCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	_, err := a.member.RefreshMap(refreshCtx)
-	return readView(ctx, a.member, a.member.GetMap(), nil), err
+	return readView(ctx, a.member, a.member.GetMapWithTopology(), nil), err
 }
 
 // findOtherSite returns the configured data site that is not site.
@@ -138,9 +138,10 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 		return nil, err
 	}
 	for len(v.listLeaderlessGroups()) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, electionPollInterval) == nil {
-		v = readView(ctx, a.member, a.member.GetMap(), nil)
+		v = readView(ctx, a.member, a.member.GetMapWithTopology(), nil)
 	}
-	plan, leaderless := newPlan(), v.listLeaderlessGroups()
+	// A leader that only the witness hears has a quorum, and hands over once it has seen the change. After the wait, no follower still names a dead one.
+	plan, leaderless := newPlan(), slices.DeleteFunc(v.listLeaderlessGroups(), func(group consensus.GroupID) bool { return v.findFollower(group) != nil })
 	switch {
 	case !v.isDataSite(survivingSite):
 		appendFormatted(&plan.Problems, "site %q is the only data site", site)

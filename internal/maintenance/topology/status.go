@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -18,18 +19,24 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 	v, refreshErr := a.refreshView(ctx)
 	status := &api.ClusterStatus{MapVersion: v.GetVersion(), ShardCount: v.GetShardCount(), TwoSiteDurability: len(v.GetDataSites()) == 2 && v.GetJoiningSite() == ""}
 	var backlog map[rpc.NodeID]maintenance.Backlog
+	var holders unconfirmedHolders
+	holdersErr := refreshErr
 	if refreshErr != nil {
 		status.Warning = "the cluster map may be stale, and the garbage is not counted: " + refreshErr.Error()
 	} else {
+		var queries sync.WaitGroup
+		queries.Go(func() { holders, holdersErr = a.findUnconfirmedHolders(ctx, v) })
+		queries.Go(func() {
+			count, isExact := a.countBlobsWithoutLiveCopy(ctx, v)
+			status.UnreadableCount, status.MoreMayBeUnreadable = count, !isExact
+		})
 		backlogCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
 		defer cancel()
 		var err error
 		if backlog, err = maintenance.GetBacklog(backlogCtx, a.objects); err != nil {
 			status.Warning = "the garbage is not counted: " + err.Error()
-		} else {
-			count, isExact := a.countBlobsWithoutLiveCopy(ctx, v)
-			status.UnreadableCount, status.MoreMayBeUnreadable = count, !isExact
 		}
+		queries.Wait()
 	}
 	replicaCounts := v.buildLayout(func(rpc.NodeID) bool { return false }).countReplicas()
 	for _, site := range addSite(v.GetConfiguredDataSites(), v.GetWitnessSite()) {
@@ -45,6 +52,7 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 				if node.HasRole(clusterpb.Role_ROLE_METADATA) && a.member.GetTransport().IsDiverged(id) {
 					status.DivergedNodes = append(status.DivergedNodes, node.Name)
 				}
+				holders.annotateNode(id, &described)
 				status.Nodes = append(status.Nodes, described)
 				addNodeToSite(&summary, described)
 			}
@@ -58,8 +66,24 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 	for _, group := range v.ListGroups() {
 		status.Groups = append(status.Groups, v.describeGroup(group))
 	}
-	evaluateHealth(status)
+	evaluateHealth(status, a.listStorageShortages(v)...)
+	if holdersErr != nil && status.Health == api.HealthHealthy {
+		status.Health, status.Problems = api.HealthDegraded, []string{"the records' copies could not be checked: " + holdersErr.Error()}
+	}
 	return status
+}
+
+// listStorageShortages names the data sites in which some bucket's writes do not find enough nodes.
+func (a *Administrator) listStorageShortages(v view) (shortages []string) {
+	requiredCount := v.countMaxCopiesPerSite()
+	for _, site := range v.GetDataSites() {
+		targets := slices.DeleteFunc(listStorageTargets(a.member, v.Map, site), func(id rpc.NodeID) bool { return a.member.GetNodeStatus(id).GetFreeBytes() == 0 })
+		// evaluateHealth reports an active site that has no such node.
+		if len(targets) < requiredCount && (len(targets) > 0 || site == v.GetJoiningSite()) {
+			appendFormatted(&shortages, "%s has %d of %d", site, len(targets), requiredCount)
+		}
+	}
+	return shortages
 }
 
 func (v view) getSiteState(site string) string {
@@ -105,6 +129,7 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 
 func addNodeToSite(site *api.SiteStatus, node api.NodeStatus) {
 	if node.State == api.StateRemoved {
+		site.PendingRepairCount += node.PendingRepairCount
 		return
 	}
 	site.NodeCount++

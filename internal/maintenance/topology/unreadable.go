@@ -22,12 +22,9 @@ const (
 // A blob that has no copy on a live node has one in every list. It need not have one in a joining site, which is left out.
 func (a *Administrator) listLostHolders(v view) (lists [][]rpc.NodeID) {
 	for _, site := range v.GetDataSites() {
-		var lost []rpc.NodeID
-		for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
-			if id := rpc.NodeID(node.Id); node.Site == site && !a.member.IsStoreLive(id) {
-				lost = append(lost, id)
-			}
-		}
+		lost := listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
+			return node.Site == site && !a.member.IsStoreLive(rpc.NodeID(node.Id))
+		})
 		if site != v.GetJoiningSite() {
 			lists = append(lists, lost)
 		}

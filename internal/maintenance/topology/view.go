@@ -63,6 +63,15 @@ func (v view) hasConverged() bool {
 	return true
 }
 
+// countMaxCopiesPerSite returns the storage nodes that each data site needs for the writes of every bucket.
+func (v view) countMaxCopiesPerSite() int {
+	count := v.CountCopiesPerSite(0)
+	for _, bucket := range v.ListBuckets() {
+		count = max(count, v.CountCopiesPerSite(bucket.Id))
+	}
+	return count
+}
+
 // hasReplicasInSite reports whether every group is assigned a replica in site.
 func (v view) hasReplicasInSite(site string) bool {
 	return !slices.ContainsFunc(v.ListGroups(), func(group consensus.GroupID) bool {
@@ -95,6 +104,10 @@ func (v view) buildChange(planned [][]rpc.NodeID) *clusterpb.TopologyChange {
 }
 
 func isActive(node *clusterpb.Node) bool { return node.State == clusterpb.NodeState_NODE_STATE_ACTIVE }
+
+func isRemoved(node *clusterpb.Node) bool {
+	return node.State == clusterpb.NodeState_NODE_STATE_REMOVED
+}
 
 // listStorageTargets returns the live and active storage nodes of site.
 func listStorageTargets(member *cluster.Member, clusterMap *cluster.Map, site string) (targets []rpc.NodeID) {

@@ -1,0 +1,90 @@
+package maintenance_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/node"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+func (f *fixture) readStatus() *api.ClusterStatus {
+	return topology.NewAdministrator(f.objects).GetStatus(f.ctx)
+}
+
+func (f *fixture) waitForVerdict(expectedHealth, expectedProblem string) {
+	f.waitUntil(func(c *assert.CollectT) {
+		status := f.readStatus()
+		assert.Equal(c, expectedHealth, status.Health, status.Problems)
+		assert.Contains(c, strings.Join(status.Problems, "; "), expectedProblem)
+	})
+}
+
+// applyChange repeats a change until its plan has no problem.
+func (f *fixture) applyChange(change func(*topology.Administrator, context.Context, string, *api.ChangeRequest) (*api.ChangePlan, error), name string, request api.ChangeRequest) {
+	request.Apply = true
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := change(topology.NewAdministrator(f.objects), f.ctx, name, &request)
+		assert.NoError(c, err)
+	})
+}
+
+func TestJoiningSiteIsActiveOnlyOnceItsNodesHoldTheirCopies(t *testing.T) {
+	const emptied = "west-storage-1"
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.putObjects("object", 20)
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{})
+	f.StopNode(emptied)
+	config := f.GetConfig(emptied)
+	require.NoError(t, os.RemoveAll(config.DataDirectory))
+	f.StartNode(emptied)
+	f.applyChange((*topology.Administrator).AddSite, "west", api.ChangeRequest{})
+	f.waitUntil(func(c *assert.CollectT) { assert.Len(c, f.objects.Member.GetMap().GetDataSites(), 2) })
+
+	isActive := func() bool { return f.objects.Member.GetMap().GetJoiningSite() == "" }
+	require.Never(t, isActive, 3*time.Second, 100*time.Millisecond, "the node runs without its copies")
+	f.StopNode(emptied)
+	require.Never(t, isActive, 3*time.Second, 100*time.Millisecond, "the node is down")
+
+	config.Maintenance.Disabled = false
+	repaired, err := node.Start(config)
+	require.NoError(t, err)
+	defer repaired.Close()
+	f.waitUntil(func(c *assert.CollectT) { assert.True(c, isActive()) })
+	require.NotZero(t, repaired.Store.GetUsage().CopyCount)
+}
+
+func TestStatusCountsTheCopiesOfRemovedNodes(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.putObject("key", []byte("data"))
+	copies := f.getBlob("key").Copies
+	first, second := f.getNodeName(copies[0]), f.getNodeName(copies[1])
+	f.StopNode(first)
+	f.applyChange((*topology.Administrator).RemoveNode, first, api.ChangeRequest{Force: true})
+	f.waitForVerdict(api.HealthDegraded, "copies that were on removed nodes: "+first)
+	sites := f.readStatus().Sites
+	require.EqualValues(t, 1, sites[0].PendingRepairCount+sites[1].PendingRepairCount)
+
+	f.StopNode(second)
+	f.applyChange((*topology.Administrator).RemoveNode, second, api.ChangeRequest{Force: true, AcceptDataLoss: true})
+	f.waitForVerdict(api.HealthUnavailable, "objects with no copy on a live node")
+	require.NoError(t, f.client.DeleteObject(f.ctx, bucketName, "key"))
+	f.waitForVerdict(api.HealthHealthy, "")
+}
+
+func TestStatusIsReadOnlyWhileALoneSiteLacksASecondStorageNode(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{})
+	f.waitForVerdict(api.HealthDegraded, "removed site")
+	f.StopNode("east-storage-1")
+	f.waitForVerdict(api.HealthReadOnly, "east has 1 of 2")
+}
