@@ -37,6 +37,20 @@ const (
 	markRetryDivisor = 4
 )
 
+// copySet maps a writer and shard to the highest sequence whose copy is in the set.
+type copySet map[copyKey]uint64
+
+func makeWriterKey(id *blobpb.WriteID) copyKey { return copyKey{writer: id.Writer, shard: id.Shard} }
+
+func (s copySet) add(id *blobpb.WriteID) {
+	s[makeWriterKey(id)] = max(s[makeWriterKey(id)], id.Sequence)
+}
+
+func (s copySet) contains(id *blobpb.WriteID) bool {
+	sequence, found := s[makeWriterKey(id)]
+	return found && id.Sequence <= sequence
+}
+
 // markKeeper holds a node's marks.
 type markKeeper struct {
 	*Service
@@ -47,9 +61,8 @@ type markKeeper struct {
 
 	mutex sync.Mutex
 	// marks is indexed by group. An element is replaced, never modified.
-	marks []*consensuspb.Mark
-	// keptSequences maps a writer and shard to the highest sequence whose copy is kept.
-	keptSequences map[copyKey]uint64
+	marks         []*consensuspb.Mark
+	keptSequences copySet
 	// unrenewed holds the groups that have given no mark since the last report, and reporting the hosts with a call in flight.
 	unrenewed map[consensus.GroupID]bool
 	reporting map[rpc.NodeID]bool
@@ -59,11 +72,11 @@ type markKeeper struct {
 func (s *Service) startMarkKeeper(store *blob.Store) *markKeeper {
 	k := &markKeeper{
 		Service: s, store: store, changed: make(chan struct{}, 1),
-		keptSequences: map[copyKey]uint64{}, unrenewed: map[consensus.GroupID]bool{}, reporting: map[rpc.NodeID]bool{},
+		keptSequences: copySet{}, unrenewed: map[consensus.GroupID]bool{}, reporting: map[rpc.NodeID]bool{},
 	}
 	file, saved := openMarkFile(s.config.FS, s.config.Directory)
 	for _, kept := range saved.Kept {
-		k.keptSequences[copyKey{writer: kept.Writer, shard: kept.Shard}] = kept.Sequence
+		k.keptSequences.add(kept)
 	}
 	for _, group := range s.objects.Member.GetMap().ListGroups() {
 		mark := &consensuspb.Mark{Group: uint32(group)}
@@ -218,8 +231,7 @@ func isContinuous(previous, successor *consensuspb.Mark) bool {
 func (k *markKeeper) keepCopies(shardID uint32) {
 	copyCount := 0
 	_ = visitCopies(k.store, shardID, func(stored blob.CopyInfo) error {
-		writer := copyKey{writer: stored.ID.Writer, shard: shardID}
-		k.keptSequences[writer] = max(k.keptSequences[writer], stored.ID.Sequence)
+		k.keptSequences.add(stored.ID)
 		copyCount++
 		return nil
 	})
@@ -231,15 +243,34 @@ func (k *markKeeper) keepCopies(shardID uint32) {
 func (k *markKeeper) isKept(id *blobpb.WriteID) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	sequence, found := k.keptSequences[copyKey{writer: id.Writer, shard: id.Shard}]
-	return found && id.Sequence <= sequence
+	return k.keptSequences.contains(id)
 }
 
-// releaseKeptCopies lets the sweeps collect the kept copies.
-func (k *markKeeper) releaseKeptCopies() {
+// keepListedCopies keeps ids, and the earlier copies of their writers.
+func (k *markKeeper) keepListedCopies(ids []*blobpb.WriteID) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	clear(k.keptSequences)
+	for _, id := range ids {
+		k.keptSequences.add(id)
+	}
+	wait.Notify(k.changed)
+}
+
+func (k *markKeeper) cloneKeptCopies() copySet {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return maps.Clone(k.keptSequences)
+}
+
+// releaseKeptCopies forgets the writers of released, unless more of their copies have been kept since.
+func (k *markKeeper) releaseKeptCopies(released copySet) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for writer, sequence := range released {
+		if k.keptSequences[writer] == sequence {
+			delete(k.keptSequences, writer)
+		}
+	}
 	wait.Notify(k.changed)
 }
 

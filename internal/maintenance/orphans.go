@@ -71,7 +71,7 @@ func (w *storageWorker) sweepNewCopies(ctx context.Context) error {
 		}
 	}
 	ids = slices.DeleteFunc(ids, func(id *blobpb.WriteID) bool { return !w.store.IsIndexed(id) })
-	_, undecided, err := w.deleteOrphans(ctx, ids)
+	_, undecided, err := w.deleteOrphans(ctx, ids, nil)
 	if err != nil {
 		undecided = ids
 	}
@@ -88,25 +88,33 @@ func (w *storageWorker) sweepStore(ctx context.Context, deleteKept bool) (*maint
 			return nil
 		})
 	}
+	var released copySet
 	if deleteKept {
 		// The check takes note of a new epoch, which would otherwise keep the copies again.
 		if err := w.checkShards(ctx, ids); err != nil {
 			return nil, err
 		}
-		w.marks.releaseKeptCopies()
+		released = w.marks.cloneKeptCopies()
 	}
-	counts, _, err := w.deleteOrphans(ctx, ids)
+	counts, undecided, err := w.deleteOrphans(ctx, ids, released)
 	if err != nil {
 		return nil, err
 	}
+	// A copy that could not be deleted yet stays kept, so that a later collection or salvage finds it.
+	undecided = slices.DeleteFunc(undecided, func(id *blobpb.WriteID) bool { return !w.marks.isKept(id) })
+	for _, id := range undecided {
+		delete(released, makeWriterKey(id))
+	}
+	w.marks.releaseKeptCopies(released)
+	counts.KeptCount += int64(len(undecided))
 	return counts, w.store.Compact(ctx)
 }
 
-// deleteOrphans deletes those of ids that their shards call unreferenceable, unless they are kept, and returns the undecided ones.
-func (w *storageWorker) deleteOrphans(ctx context.Context, ids []*blobpb.WriteID) (counts *maintenancepb.SweepResponse, undecided []*blobpb.WriteID, err error) {
+// deleteOrphans deletes those of ids that their shards call unreferenceable, unless they are kept and not in released, and returns the undecided ones.
+func (w *storageWorker) deleteOrphans(ctx context.Context, ids []*blobpb.WriteID, released copySet) (counts *maintenancepb.SweepResponse, undecided []*blobpb.WriteID, err error) {
 	counts = &maintenancepb.SweepResponse{}
 	removeKept := func(ids []*blobpb.WriteID) []*blobpb.WriteID {
-		remaining := slices.DeleteFunc(ids, w.marks.isKept)
+		remaining := slices.DeleteFunc(ids, func(id *blobpb.WriteID) bool { return w.marks.isKept(id) && !released.contains(id) })
 		counts.KeptCount += int64(len(ids) - len(remaining))
 		return remaining
 	}
@@ -127,7 +135,7 @@ func (w *storageWorker) deleteOrphans(ctx context.Context, ids []*blobpb.WriteID
 			}
 			counts.OrphanCount, undecided = counts.OrphanCount+int64(len(orphans)), append(undecided, removeKept(undecidedInBatch)...)
 		}
-		if expired, err := w.expireUnregisteredWriters(ctx, undecided); err != nil || !expired {
+		if expired, err := w.expireUnregisteredWriters(ctx, undecided, released); err != nil || !expired {
 			return counts, undecided, err
 		}
 		ids = undecided
@@ -170,7 +178,8 @@ func (w *storageWorker) classifyCopies(ctx context.Context, ids []*blobpb.WriteI
 }
 
 // expireUnregisteredWriters expires the writers of ids that died before their shard heard of them.
-func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*blobpb.WriteID) (expired bool, err error) {
+// If a shard has too many such copies besides the released ones, it keeps them instead.
+func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*blobpb.WriteID, released copySet) (expired bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
 	if ids, err = w.selectUnregistered(ctx, ids); err != nil || len(ids) == 0 {
@@ -180,19 +189,20 @@ func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*bl
 	if ids, err = w.selectUnregistered(ctx, ids); err != nil {
 		return false, err
 	}
-	copyCounts, writers := map[uint32]int{}, map[copyKey]bool{}
+	unexplained, writers := map[uint32][]*blobpb.WriteID{}, map[copyKey]bool{}
 	for _, id := range ids {
-		copyCounts[id.Shard]++
-		writers[copyKey{writer: id.Writer, shard: id.Shard}] = true
+		if writers[makeWriterKey(id)] = true; !released.contains(id) {
+			unexplained[id.Shard] = append(unexplained[id.Shard], id)
+		}
 	}
-	isIntact := map[uint32]bool{}
-	for shardID, count := range copyCounts {
-		if isIntact[shardID] = count <= maxUnregisteredCopyCount; !isIntact[shardID] {
-			w.logger.Error("shard knows nothing of stored copies and may have lost its state; they are kept", "shard", shardID, "copy_count", count)
+	for shardID, copies := range unexplained {
+		if len(copies) > maxUnregisteredCopyCount {
+			w.logger.Error("shard knows nothing of stored copies and may have lost its state; they are kept", "shard", shardID, "copy_count", len(copies))
+			w.marks.keepListedCopies(copies)
 		}
 	}
 	for writer := range writers {
-		if isIntact[writer.shard] {
+		if len(unexplained[writer.shard]) <= maxUnregisteredCopyCount {
 			expired, err = true, cmp.Or(err, w.objects.Metadata.ExpireWriter(ctx, writer.shard, writer.writer))
 		}
 	}

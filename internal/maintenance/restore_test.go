@@ -1,9 +1,11 @@
 package maintenance_test
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
@@ -251,4 +254,21 @@ func TestMarkWithoutAValidTagStopsOnlyItsHoldersDeletions(t *testing.T) {
 	require.Error(t, err)
 	require.EqualValues(t, 2, f.countStoredCopies())
 	f.putObject("key", []byte("data"))
+}
+
+func TestDeleteKeptDeletesManyCopiesOfAnUnknownWriter(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.waitForMarks()
+	unknown := metadata.NewClient(f.objects.Member, slog.New(slog.DiscardHandler))
+	unknown.Close()
+	var writes sync.WaitGroup
+	for index := range 300 {
+		writes.Go(func() { f.storeUncommitted(unknown, "key", generateBytes(index, 10)) })
+	}
+	writes.Wait()
+	require.EqualValues(t, 600, f.collectGarbage().KeptCount)
+	report, err := f.client.DeleteKeptCopies(f.ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 600, report.OrphanCount)
+	require.Zero(t, f.countStoredCopies())
 }
