@@ -52,6 +52,8 @@ type applier struct {
 	generation  uint64
 	state       appliedState
 	lastDiscard time.Time
+	// lastAttempted is the last entry that was passed to the state machine.
+	lastAttempted entryID
 	openBatch
 }
 
@@ -125,15 +127,12 @@ func (a *applier) handleTasks(tasks []applyTask, isCommitForced bool) error {
 		if err == nil {
 			err = a.commitIfDue(d, isCommitForced)
 		}
-		if err != nil {
+		if entries = entries[count:]; err != nil {
 			a.dropBatch()
+			if err := a.handleApplyError(d, err); err != nil {
+				return err
+			}
 		}
-		if isEnvironmentError(err) {
-			return err
-		} else if err != nil {
-			d.reportDamage(err)
-		}
-		entries = entries[count:]
 	}
 	if install.snapshotIndex > a.state.index {
 		return a.replaceDatabase(nil)
@@ -172,6 +171,7 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 	state, isHashDue := appliedState{entryID: a.state.entryID, history: a.state.history}, false
 	for count < len(entries) && batch.Len() < applyBatchBytes && !isHashDue {
 		entry := entries[count]
+		a.lastAttempted = entryID{term: entry.GetTerm(), index: entry.GetIndex()}
 		isApplied, err := a.advanceHistory(batch, &state, entry)
 		if err == nil && !isApplied {
 			isHashDue, err = a.applyEntry(batch, entry, &report)

@@ -40,8 +40,8 @@ type StateMachine interface {
 	// snapshot or by an empty one. No Apply or View runs during Load.
 	Load(reader pebble.Reader) error
 	// Apply executes one command. The commands of one log entry share index. batch is
-	// indexed, and is committed atomically with the applied index. An error means that
-	// the local database is damaged: the replica is discarded and rebuilt.
+	// indexed, and is committed atomically with the applied index. After an error the
+	// database is rebuilt if a peer has applied the entry, and otherwise the replica stops.
 	Apply(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
 	// Publish runs after Load and after a batch is committed, before its readers resume.
 	// Except for a BatchingStateMachine, that is also before its proposers resume.

@@ -123,6 +123,7 @@ func OpenHost(config Config) (*Host, error) {
 	packetMethod.HandleInline(config.Transport, h.loop.receivePacket)
 	snapshotMethod.Handle(config.Transport, h.snapshots.serveChunk)
 	MarksMethod.Handle(config.Transport, h.serveMarks)
+	confirmAppliedMethod.Handle(config.Transport, h.confirmApplied)
 	h.serveBackups()
 	return h, nil
 }

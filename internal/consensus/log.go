@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,6 +28,8 @@ func (id entryID) isBehind(other entryID) bool {
 // memoryLog is a group's hard state and the entries after base. It includes records that
 // are not yet synced, and outlives a stopped group so that checkpoints can rewrite it.
 type memoryLog struct {
+	// databaseIndex is the store's appliedIndex, or nil before the group's first start.
+	databaseIndex      *atomic.Uint64
 	group              GroupID
 	term, vote, commit uint64
 	base               entryID
@@ -108,6 +111,14 @@ func (l *memoryLog) compact(index uint64) {
 	}
 	count := index - l.base.index
 	l.base, l.entries, l.offsets = l.getID(index), slices.Clone(l.entries[count:]), slices.Clone(l.offsets[count:])
+}
+
+// getStoredIndex returns the last entry that the log need not keep. The later applied ones are in the open batch, which a failure drops.
+func (l *memoryLog) getStoredIndex() uint64 {
+	if l.databaseIndex == nil {
+		return l.appliedIndex
+	}
+	return min(l.appliedIndex, l.databaseIndex.Load())
 }
 
 // buildRecord returns the hard state and the entries after previousIndex.

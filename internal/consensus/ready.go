@@ -156,5 +156,5 @@ func (r *replica) compactLog() {
 	if r.isLeader() {
 		index = min(index, max(r.liveReplicatedIndex, r.log.findSuffix(limit*catchUpRetentionFactor)))
 	}
-	r.log.compact(min(index, r.log.appliedIndex))
+	r.log.compact(min(index, r.log.getStoredIndex()))
 }

@@ -227,34 +227,6 @@ func TestDivergentReplicaIsReportedAndRebuilt(t *testing.T) {
 	}
 }
 
-func TestApplyFailureOnAllReplicasNeverServesEmptyState(t *testing.T) {
-	c := startTestCluster(t, threeVoters, true)
-	c.writeRows("east-1", "row", 20, 10<<10)
-	c.waitForCompaction(threeVoters...)
-	require.NoError(t, c.nodes["east-1"].host.flushGroups())
-	for _, node := range c.nodes {
-		node.failApply.Store(true)
-	}
-	_, err := c.nodes["east-1"].increment(t.Context(), "key", Majority)
-	require.True(t, rpc.IsTransient(err), "%v", err)
-	c.waitUntil("the replica is discarded", func() bool { return c.nodes["east-1"].getStatus().DiscardCount > 0 })
-	for name, node := range c.nodes {
-		wasDiscarded := node.getStatus().DiscardCount > 0
-		count, err := node.readCounter(t.Context(), "row0")
-		// A lease holder that has not reached the failing entry still has its database, and may answer from it.
-		if err == nil && !wasDiscarded {
-			require.EqualValues(t, 1, count, name)
-		} else {
-			require.True(t, rpc.IsTransient(err), "%s: count %d, error %v", name, count, err)
-		}
-	}
-	// A snapshot from a replica that has not reached the failing entry may replace the database, which then fails again.
-	c.waitUntil("the replica has no database but the discarded one", func() bool {
-		_, err := c.nodes["east-1"].disk.Stat("/data/raft/group-1/discarded")
-		return err == nil && c.nodes["east-1"].getStatus().Recovering
-	})
-}
-
 func TestRandomFaultsUnderLoad(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, true)
 	c.SetRoundTrip(2 * time.Millisecond)

@@ -79,7 +79,7 @@ func startReplica(g *Group, state appliedState) {
 	loop := g.host.loop
 	r := &replica{group: g, loop: loop, self: g.host.self.ID, log: loop.getLog(g.config.ID), leaderDeadline: loop.now + startupTimeout}
 	r.peerSet = peerSet{peers: map[rpc.NodeID]*peer{}, seenIncarnations: map[uint64]bool{}}
-	g.replica, loop.replicas[g.config.ID] = r, r
+	g.replica, loop.replicas[g.config.ID], r.log.databaseIndex = r, r, &g.store.appliedIndex
 	r.anyHolderDeadline = loop.clock + promiseDuration
 	r.restartNode(state)
 	if loop.diskFailure != nil {

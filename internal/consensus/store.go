@@ -162,7 +162,7 @@ func (s *store) open() (appliedState, error) {
 		return appliedState{}, err
 	}
 	state, err := s.load()
-	if err == nil || isEnvironmentError(err) {
+	if err == nil || isEnvironmentError(err) || errors.Is(err, errLoadRejected) {
 		return state, err
 	}
 	return s.replaceLocked(err)
@@ -182,6 +182,10 @@ func (s *store) load() (appliedState, error) {
 	state, err := s.readAppliedState(d)
 	if err == nil {
 		err = s.group.config.StateMachine.Load(d.DB)
+		// Every replica would discard its database after the same error.
+		if _, isDiskError := errors.AsType[syscall.Errno](err); err != nil && !isDiskError && d.damage.Load() == nil && !pebble.IsCorruptionError(err) {
+			err = fmt.Errorf("%w in %s; move that directory away only if another replica serves: %w", errLoadRejected, s.directory, err)
+		}
 	}
 	if err != nil {
 		return appliedState{}, errors.Join(err, d.Close())
@@ -295,17 +299,12 @@ func (s *store) view(minimumIndex uint64, view func(*pebble.DB) error) error {
 	return err
 }
 
-// flush makes the entries that have been applied durable in the database.
+// flush makes the entries up to appliedIndex durable in the database.
 func (s *store) flush() error {
-	index := s.executedIndex.Load()
-	s.waitForCommit(index)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.database == nil {
 		return nil
-	}
-	if s.appliedIndex.Load() < min(index, s.executedIndex.Load()) {
-		return fmt.Errorf("entry %d was not committed to the database within %v", index, commitTimeout)
 	}
 	return s.database.flush()
 }

@@ -140,12 +140,12 @@ func (l *eventLoop) failDisk(err error) {
 	}
 }
 
-// startCheckpoint rewrites each group's hard state and unapplied entries in one frame. Once
+// startCheckpoint rewrites each group's hard state, and the entries that its database lacks, in one frame. Once
 // the databases are flushed, no earlier segment is needed, even by an idle or stopped group.
 func (l *eventLoop) startCheckpoint() {
 	l.isCheckpointing = true
 	for _, log := range l.logs {
-		l.nextWrite.records = append(l.nextWrite.records, log.buildRecord(log.appliedIndex))
+		l.nextWrite.records = append(l.nextWrite.records, log.buildRecord(log.getStoredIndex()))
 	}
 	l.bytesSinceCheckpoint = 0
 	l.write(nil, func(segment uint64, err error) {
