@@ -160,16 +160,22 @@ func (s *Service) callShell(ctx context.Context, user *clusterpb.User, id string
 	return method.Call(ctx, s.objects.Member.GetTransport(), rpc.NodeID(node), request)
 }
 
+// enforceShellRights closes the shell and fails with Denied if its owner has lost one of rights.
+func (s *Service) enforceShellRights(ctx context.Context, user *clusterpb.User, id string, rights *jobpb.Plan) error {
+	err := CheckOwnerRights(ctx, s.objects, rights)
+	if rpc.GetCode(err) == rpc.Denied {
+		_ = s.CloseShell(ctx, user, id) // A shell without requests also ends by itself.
+	}
+	return err
+}
+
 // ReadShell returns the output after offset, and lets the shell's node discard the output before it.
 func (s *Service) ReadShell(ctx context.Context, user *clusterpb.User, id string, offset int64) (*api.ShellOutput, error) {
 	response, err := s.callShell(ctx, user, id, ReadShellMethod, &jobpb.ShellRequest{Offset: offset})
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckOwnerRights(ctx, s.objects, response.Rights); err != nil {
-		if rpc.GetCode(err) == rpc.Denied {
-			_ = s.CloseShell(ctx, user, id) // A shell that nobody reads also ends by itself.
-		}
+	if err := s.enforceShellRights(ctx, user, id, response.Rights); err != nil {
 		return nil, err
 	}
 	return &api.ShellOutput{
@@ -179,7 +185,15 @@ func (s *Service) ReadShell(ctx context.Context, user *clusterpb.User, id string
 
 // WriteShell passes input to the shell. It accepts only a part of the data if the shell does not read.
 func (s *Service) WriteShell(ctx context.Context, user *clusterpb.User, id string, input *api.ShellInput) (*api.ShellOffset, error) {
-	response, err := s.callShell(ctx, user, id, WriteShellMethod, &jobpb.ShellRequest{
+	// An empty write only returns the rights. A node of version 2 returns none.
+	response, err := s.callShell(ctx, user, id, WriteShellMethod, &jobpb.ShellRequest{})
+	if response.GetRights() != nil {
+		err = s.enforceShellRights(ctx, user, id, response.Rights)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response, err = s.callShell(ctx, user, id, WriteShellMethod, &jobpb.ShellRequest{
 		Offset: input.Offset, Data: input.Data, EndsInput: input.EndsInput,
 		RowCount: uint32(input.Window.RowCount), ColumnCount: uint32(input.Window.ColumnCount),
 	})

@@ -236,11 +236,16 @@ func (s *shellSession) readOutputWithRights(ctx context.Context, request *jobpb.
 	if err != nil {
 		return nil, err
 	}
-	plan := s.job.plan
 	return &jobpb.ShellResponse{
 		Offset: output.Offset, Stdout: output.Stdout, Stderr: output.Stderr, HasEnded: output.HasEnded, Failure: output.Failure,
-		Rights: &jobpb.Plan{OwnerId: plan.OwnerId, Buckets: plan.Buckets, ReadScopes: plan.ReadScopes},
+		Rights: s.getRights(),
 	}, nil
+}
+
+// getRights returns what a gateway checks, since a storage node's map has no users.
+func (s *shellSession) getRights() *jobpb.Plan {
+	plan := s.job.plan
+	return &jobpb.Plan{OwnerId: plan.OwnerId, Buckets: plan.Buckets, ReadScopes: plan.ReadScopes}
 }
 
 func (s *shellSession) writeInput(_ context.Context, request *jobpb.ShellRequest) (*jobpb.ShellResponse, error) {
@@ -265,7 +270,7 @@ func (s *shellSession) writeInput(_ context.Context, request *jobpb.ShellRequest
 	if request.EndsInput && !s.isTerminal && s.inputOffset == end {
 		_ = s.streams.Stdin.Close() // A resent request closes it again.
 	}
-	return &jobpb.ShellResponse{Offset: s.inputOffset}, nil
+	return &jobpb.ShellResponse{Offset: s.inputOffset, Rights: s.getRights()}, nil
 }
 
 func (a *Agent) removeShell(s *shellSession) {
