@@ -18,6 +18,9 @@ leaves every failed decompressor to bash. The help now states this rule.
 | A seccomp notification at a non-zero exit | Free on success, but gzip has status 1 for a missing file and for plain text too, as in `zcat f \|\| cat f` |
 | This binary as the monitor | It takes 14 ms to start, and several threads of the task's 1,024 |
 
+The first monitor read the messages from a process substitution, and under load bash's `wait` once gave 255 for it. With a pipeline, 7,500 calls had the right status. But 2 of 1,500
+signals in a monitor's first 10 ms missed the decompressor, as SIGKILL always does, so the runner kills one that has lost its monitor.
+
 A script's status 141 now passes only if its output may have lost its reader. A script that ends in `zcat | head` under `pipefail` therefore fails, as it does
 in plain bash: nothing tells it from one that stopped there.
 

@@ -60,7 +60,7 @@ The first four gave a wrong output with success. Three of them are the parser's 
 Afterwards 32,621 accepted variants had no difference except 12 that bash rejects as syntax errors. The filters had none in 5,116 runs, before or after. On a local cluster, four jobs over 1,500 small inputs with odd keys
 matched plain bash in each output and stderr, among them one with endless loops, endless recursion and a growing variable, and one during a node's kill.
 
-These differences remain:
+These differences remained until `k15-shortcuts-differ-from-bash.md`:
 
 - `{ echo a; sleep 1; echo b; echo c >file; } | head -1` runs to its end, where in bash SIGPIPE almost always ends it. That is a race in bash too, and refusing unread data would send every `while ... done | head` to bash.
 - `SHLVL` is one higher in the only command of `bash -c`, which bash executes without a fork.

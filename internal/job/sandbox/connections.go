@@ -60,9 +60,10 @@ func (c *stageConnections) openDescriptors(channels shell.Channels, substitution
 }
 
 // openReader presents a channel with an unknown offset from its start, so that finish can tell whether it was read.
+// A program can use a file without moving its offset, as wc -c does.
 func (c *stageConnections) openReader(channel *shell.Channel) (descriptor int, err error) {
 	if channel.HasUnknownOffset {
-		channel.Offset = 0
+		channel.Offset, c.needsRerun = 0, c.needsRerun || channel.Kind == shell.InputFile
 	}
 	reader := channelReader{channel: channel}
 	if channel.Kind == shell.InputFile {

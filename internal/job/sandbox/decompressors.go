@@ -4,7 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
@@ -63,4 +66,20 @@ func bypassMonitor(path string) string {
 		return originalRootPath + resolved
 	}
 	return path
+}
+
+// killUnmonitoredDecompressors ends those whose monitor a signal has killed before it could pass that on.
+func (e *execution) killUnmonitoredDecompressors() {
+	names, _ := listProcesses()
+	for _, name := range names {
+		if path, _ := os.Readlink("/proc/" + name + "/exe"); !strings.HasPrefix(path, originalRootPath+"/") {
+			continue
+		}
+		pid, _ := strconv.Atoi(name)
+		isStage := slices.ContainsFunc(e.processes, func(child process) bool { return child.pid == pid }) ||
+			slices.ContainsFunc(e.pool.stages, func(stage *persistentStage) bool { return stage.pid == pid })
+		if !isStage && parseField(new(procBuffer).read("/proc/"+name+"/status"), "\nPPid:") == 1 {
+			_ = unix.Kill(pid, unix.SIGKILL)
+		}
+	}
 }

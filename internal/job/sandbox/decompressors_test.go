@@ -71,6 +71,7 @@ func TestMonitorIsTransparent(t *testing.T) {
 	s.requireOutput("echo a | gzip >a.gz; zcat /dev/fd/10 10<a.gz; gunzip a.gz; cat a; zcat a 2>&1 || echo $?", "a\na\n\ngzip: a: not in gzip format\n1\n")
 	s.requireOutput("seq 100000 | gzip >a.gz; zcat a.gz | head -1; echo ${PIPESTATUS[0]}", "1\n141\n")
 	s.requireOutput("mkfifo p; gzip -dc <>p & kill $!; wait; timeout 0.2 gzip -dc <>p || echo $?", "124\n")
+	s.requireOutput("mkfifo p; seq 100000 | gzip >a.gz; gzip -dc a.gz 1<>p & read -r line <p; kill -9 $!", "")
 	s.requireFailure("echo text >a.gz; sh -c 'zcat a.gz | wc -l'", api.NonZeroExit, damageMessage)
 }
 

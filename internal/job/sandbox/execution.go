@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -134,9 +133,6 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 				return nil, err
 			}
 		}
-		if e.isInterpreted {
-			debug.FreeOSMemory() // Bash gets the whole memory limit.
-		}
 		if e.isBatched {
 			return nil, nil
 		}
@@ -195,6 +191,9 @@ func (e *execution) enforceLimits() (err error) {
 	// A stage that failed in a subshell does not end the main shell, and a stage may wait forever for a persistent one that was killed.
 	if e.limitFailure != nil || e.needsRerun || e.runsBash() && e.planner.current.command.Judge(readStageReport(), 0) != nil {
 		signalAll(unix.SIGKILL)
+	}
+	if e.hasNewProcesses {
+		e.killUnmonitoredDecompressors()
 	}
 	e.writeLog()
 	if err == nil && len(e.stdout) > 0 && !e.isProvisional && time.Since(e.watchdog.start) > maxOutputDelay {

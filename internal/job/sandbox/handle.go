@@ -71,6 +71,7 @@ func (m *Manager) prepareRunner(directory string, hasTerminal bool) (*runnerHand
 	if err == nil {
 		err = h.sendSetup(&sandboxpb.Root{
 			HasTerminal:     hasTerminal,
+			PidFraction:     allocatePIDFraction(),
 			ToolDirectories: toAbsolutePaths(m.config.ToolDirectories),
 			PrivatePaths:    toAbsolutePaths(append([]string{m.config.Directory}, m.config.PrivatePaths...)),
 		}, descriptors...)

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -20,6 +22,8 @@ const (
 	maxReadLineBytes = 4 << 10
 	// maxCachedScripts bounds a plan's scripts, since the text of bash -c may differ in each task.
 	maxCachedScripts = 16
+	// maxIdleHeapBytes is the heap's part of runnerMemoryBytes.
+	maxIdleHeapBytes = 5 << 20
 )
 
 type scriptKind int
@@ -49,13 +53,25 @@ type interpreterHost struct {
 // interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
 func (e *execution) interpretCommand(standard shell.Channels) error {
 	plan, host := e.planner.current, &interpreterHost{execution: e}
-	e.isProvisional, e.isInterpreted = true, true
+	e.isProvisional, e.isInterpreted, e.hasInterpreterGarbage = true, true, true
 	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, standard, host, e.setup.MemoryLimitBytes) {
 		e.needsRerun = true
 		plan.interpretation.backOff()
 	}
 	closeAll(host.openFiles...)
 	return host.err
+}
+
+// releaseInterpreterMemory precedes a task that is not interpreted. The runner's heap counts towards the sandbox's memory limit.
+func (r *runner) releaseInterpreterMemory() {
+	if !r.hasInterpreterGarbage {
+		return
+	}
+	r.hasInterpreterGarbage = false
+	var statistics runtime.MemStats
+	if runtime.ReadMemStats(&statistics); statistics.HeapSys-statistics.HeapReleased > maxIdleHeapBytes {
+		debug.FreeOSMemory()
+	}
 }
 
 func (h *interpreterHost) canContinue() bool {
@@ -134,7 +150,30 @@ func (r *runner) loadScript(key scriptKey) *shell.Script {
 		!r.planner.searchesNodeOnly || findProgram(r.planner.searchPath, "bash") != r.planner.bashPath {
 		return nil
 	}
-	return shell.ParseScript(text)
+	if script := shell.ParseScript(text); script != nil && r.isValidBash(text) {
+		return script
+	}
+	return nil
+}
+
+// isValidBash asks bash, since the parser accepts more. A command needs no such check: bash has run it to its end.
+func (r *runner) isValidBash(text string) bool {
+	check := program{path: r.planner.bashPath, arguments: []string{"bash", "-n", "-c", "--", text}, environment: []*byte{nil}}
+	// After an error in [[ ]], bash prints a message and exits 0.
+	messages, err := unix.MemfdCreate("messages", unix.MFD_CLOEXEC)
+	if err != nil {
+		return false
+	}
+	defer closeAll(messages)
+	child, err := spawnProcess(check, []int{r.nullDevice, r.nullDevice, messages}, spawnOptions{})
+	if err != nil {
+		return false
+	}
+	var status unix.WaitStatus
+	_, err = unix.Wait4(child.pid, &status, 0, nil)
+	runtime.KeepAlive(child.request)
+	var stat unix.Stat_t
+	return err == nil && status == 0 && unix.Fstat(messages, &stat) == nil && stat.Size == 0
 }
 
 // openTaskFile opens a file as the task would. It follows no symbolic link and stays in the

@@ -8,14 +8,13 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
-const diskInputPath = inputRootPath + "/" + diskInputName
-
 // inputStore makes inputPath hold one task's files. Small ones are written to
 // a tmpfs, where creating a file takes no lock that other sandboxes share.
 type inputStore struct {
-	// root and memory are writable views of inputRootPath and its memoryInputName.
-	root, memory int
-	selected     string
+	// memory is writableInput.
+	memory int
+	// isMounted is set while files on disk cover inputPath.
+	isMounted bool
 	// isPresented is set from present to withdraw. A task that needs no process and opens no file never sets it.
 	isPresented bool
 	// The last task's input stays open and linked, since rewriting its inode and pages costs less than creating them. reusedName is "" without one.
@@ -24,11 +23,7 @@ type inputStore struct {
 }
 
 func (s *inputStore) open() (err error) {
-	s.selected = memoryInputName
-	if s.root, err = openDirectory(unix.AT_FDCWD, writableInput); err != nil {
-		return err
-	}
-	s.memory, err = openDirectory(s.root, memoryInputName)
+	s.memory, err = openDirectory(unix.AT_FDCWD, writableInput)
 	return err
 }
 
@@ -50,18 +45,10 @@ func (s *inputStore) present(request *sandboxpb.Request) error {
 			return err
 		}
 	}
-	location := memoryInputName
-	if len(request.InputName) > 0 && len(request.Files) == 0 || request.HasInputTree {
-		location = diskInputName
-		if err := runPrivileged(func() error { return mountPrivateView(linkedInputPath, emptyPath, diskInputPath) }); err != nil {
-			return err
-		}
+	if s.isMounted = len(request.InputName) > 0 && len(request.Files) == 0 || request.HasInputTree; s.isMounted {
+		return runPrivileged(func() error { return mountPrivateView(linkedInputPath, emptyPath, inputPath) })
 	}
-	if location == s.selected {
-		return nil
-	}
-	s.selected = location
-	return errors.Join(unix.Unlinkat(s.root, inputSelectorName, 0), unix.Symlinkat(location, s.root, inputSelectorName))
+	return nil
 }
 
 func getSidecars(request *sandboxpb.Request) []*sandboxpb.File {
@@ -109,8 +96,8 @@ func (s *inputStore) withdraw(request *sandboxpb.Request) error {
 		return nil
 	}
 	s.isPresented = false
-	if s.selected == diskInputName {
-		return runPrivileged(func() error { return unix.Unmount(diskInputPath, unix.MNT_DETACH) })
+	if s.isMounted {
+		return runPrivileged(func() error { return unix.Unmount(inputPath, unix.MNT_DETACH) })
 	}
 	for _, file := range getSidecars(request) {
 		if err := unix.Unlinkat(s.memory, string(file.Name), 0); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"os"
 	"testing"
 	"time"
 
@@ -148,4 +149,29 @@ func TestTasksHaveTheLowestPriority(t *testing.T) {
 		s.requireOutput("chrt -p $$ | grep -o SCHED_IDLE", "SCHED_IDLE\n")
 		s.requireFailure("chrt --other 0 true", api.NonZeroExit, "chrt")
 	})
+}
+
+func TestDiskLimitCountsFilesInTransit(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Limits: Limits{DiskBytes: 4 << 20}})
+	s.requirePrograms("python3")
+	if kind, _ := s.runTask(newTask("stat -f -c %T /tmp", nil)); kind == "tmpfs\n" {
+		t.Skip("the kernel counts no writes to tmpfs")
+	}
+	s.requireFailure(`python3 -c 'import socket, tempfile, time
+sender, receiver = socket.socketpair()
+for _ in range(200):
+    with tempfile.TemporaryFile() as file:
+        file.write(bytes(1 << 20))
+        socket.send_fds(sender, [b"x"], [file.fileno()])
+    time.sleep(0.1)'`, api.DiskLimitExceeded, "disk limit")
+}
+
+func TestNewSessionGetsTheLowestWeight(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/proc/self/autogroup"); err != nil {
+		t.Skip("the kernel has no automatic scheduler groups")
+	}
+	s := newFixture(t, Config{DisableCgroups: true}).newSandbox(Spec{})
+	s.requireOutput(`setsid -w sh -c 'until grep -q "nice 19" /proc/$$/autogroup; do sleep 0.05; done'`, "")
 }

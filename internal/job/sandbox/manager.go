@@ -55,6 +55,7 @@ type Manager struct {
 	// cgroups is nil if the runners enforce all limits themselves.
 	cgroups      *cgroupTree
 	machineKills machineKills
+	nodeKills    machineKills
 	launcher     launcher
 	spares       spareStock
 	runnerNumber atomic.Uint64
@@ -72,6 +73,7 @@ func NewManager(config Config) (*Manager, error) {
 		config.Logger = slog.Default()
 	}
 	m := &Manager{config: config, machineKills: machineKills{path: "/proc/vmstat"}, sandboxes: map[*Sandbox]struct{}{}}
+	m.nodeKills.path = findNodeKillsPath()
 	m.spares.runners = make(chan spareRunner, config.SpareCount)
 	if err := m.prepareDirectory(); err != nil {
 		m.Close()

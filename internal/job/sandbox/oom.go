@@ -61,15 +61,27 @@ func takeEventCount(events int) uint64 {
 	return binary.NativeEndian.Uint64(count[:])
 }
 
-// machineKills counts the OOM kills of the whole machine, for nodes without cgroups.
+// machineKills counts the OOM kills around a node without cgroups of its own.
 type machineKills struct {
-	// path is /proc/vmstat, except in tests.
+	// path is /proc/vmstat, or from findNodeKillsPath.
 	path string
 
 	mutex    sync.Mutex
 	count    int64
 	readTime time.Time
 }
+
+// findNodeKillsPath returns the file that counts the OOM kills in the memory cgroup of the node, and so of its tasks. It may not exist.
+func findNodeKillsPath() string {
+	membership, _ := os.ReadFile("/proc/self/cgroup")
+	if path := filepath.Join(findOwnCgroup(string(membership), "memory"), "memory.oom_control"); unix.Access(path, unix.R_OK) == nil {
+		return path
+	}
+	return filepath.Join(findOwnCgroup(string(membership), ""), "memory.events.local")
+}
+
+// killCounts are readings of Manager.machineKills and Manager.nodeKills.
+type killCounts struct{ machine, node int64 }
 
 // getCount returns a count that is at most maxAge old. A reading takes longer than a small task's whole overhead.
 func (m *machineKills) getCount(maxAge time.Duration) int64 {
@@ -86,15 +98,19 @@ func (m *machineKills) getCount(maxAge time.Duration) int64 {
 var killedMessage = []byte("Killed")
 
 // wasKilledByMachine reports whether the machine's lack of memory, and not the task's limit, killed one of its processes.
-// killBaseline is the machine's count of OOM kills before the task.
-func (s *Sandbox) wasKilledByMachine(failure *sandboxpb.Failure, killBaseline int64) bool {
+// killBaseline is from before the task.
+func (s *Sandbox) wasKilledByMachine(failure *sandboxpb.Failure, killBaseline killCounts) bool {
 	code, runner := api.TaskErrorCode(failure.GetCode()), s.runner
 	if runner.cgroup != nil {
 		return code == api.MemoryLimitExceeded && !runner.cgroup.hasReachedLimit()
 	}
-	// The kernel does not say whom it killed, so the task must show a SIGKILL: in its status, or in a shell's message.
+	// The kernel does not say whom it killed. In the node's cgroup it picks a task, and that may hide the kill.
+	if (failure == nil || code == api.NonZeroExit) && s.manager.nodeKills.getCount(0) > killBaseline.node {
+		return true
+	}
+	// Elsewhere the victim may be anyone's, so the task must show a SIGKILL: in its status, or in a shell's message.
 	killedStage := []byte(shell.DescribeStatus(shell.SignalStatusBase + int(unix.SIGKILL)))
 	showsKill := failure == nil && bytes.Contains(runner.lastReply.Stderr, killedMessage) ||
 		code == api.NonZeroExit && (bytes.HasSuffix(failure.Message, killedStage) || bytes.Contains(failure.Stderr, killedMessage))
-	return showsKill && s.manager.machineKills.getCount(0) > killBaseline
+	return showsKill && s.manager.machineKills.getCount(0) > killBaseline.machine
 }

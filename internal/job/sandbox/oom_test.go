@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // A limit on the cgroup around all sandboxes stands for the machine's memory.
@@ -52,4 +54,34 @@ func TestKillWithoutCgroupsIsDiscardedIfTheMachineKilled(t *testing.T) {
 	failure, err := s.RunTask(t.Context(), Task{Command: "echo unaffected", Stdout: countKill})
 	require.NoError(t, err)
 	require.Nil(t, failure)
+}
+
+func TestHiddenKillInTheNodesCgroupDiscardsTheAttempt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{DisableCgroups: true})
+	kills := &f.manager.nodeKills
+	kills.path = filepath.Join(f.directory, "memory.events.local")
+	require.Zero(t, kills.getCount(0))
+	countKill := writerFunc(func(data []byte) (int, error) {
+		return len(data), os.WriteFile(kills.path, []byte("oom 0\noom_kill 1\n"), 0o644)
+	})
+	_, err := f.newSandbox(Spec{}).RunTask(t.Context(), Task{Command: `sh -c 'sh -c "kill -9 \$\$" | wc -l' 2>/dev/null`, Stdout: countKill})
+	require.ErrorIs(t, err, errMachineOutOfMemory)
+	f.newSandbox(Spec{}).requireOutput("echo later", "later\n")
+}
+
+func TestKnownBugHiddenKillPassesWithoutAMemoryCgroup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{DisableCgroups: true})
+	kills := &f.manager.machineKills
+	kills.path, f.manager.nodeKills.path = filepath.Join(f.directory, "vmstat"), ""
+	require.Zero(t, kills.getCount(0))
+	countKill := writerFunc(func(data []byte) (int, error) {
+		return len(data), os.WriteFile(kills.path, []byte("pgfault 7\noom_kill 1\n"), 0o644)
+	})
+	var violation error
+	if failure, err := f.newSandbox(Spec{}).RunTask(t.Context(), Task{Command: `sh -c 'sh -c "kill -9 \$\$" | wc -l' 2>/dev/null`, Stdout: countKill}); failure == nil && err == nil {
+		violation = errors.New("the task succeeded although one of its processes was killed")
+	}
+	testenv.ExpectBug(t, "K22", violation)
 }

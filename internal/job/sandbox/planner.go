@@ -174,10 +174,7 @@ func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
 	if variables.InputDirectory != "" {
 		environment = appendStrings(environment, shell.InputDirectoryVariable+"="+variables.InputDirectory)
 	}
-	if variables.Input != "" {
-		environment = appendStrings(environment, shell.InputVariable+"="+variables.Input)
-	}
-	return environment
+	return appendStrings(environment, shell.InputVariable+"="+variables.Input)
 }
 
 // planBash returns the only stage of a command that runs in bash.

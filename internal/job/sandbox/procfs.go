@@ -39,6 +39,8 @@ type processUsage struct {
 	unlinkedDiskBytes, unlinkedMemoryBytes int64
 	// hasUnlinkedMapping is set if a file on disk is mapped, but neither open nor named. Its size cannot be read.
 	hasUnlinkedMapping bool
+	// hasDescriptorsInTransit is set if a Unix socket holds descriptors that nobody has received yet.
+	hasDescriptorsInTransit bool
 }
 
 // listProcesses returns the IDs of the sandbox's processes but the runner, zombies included.
@@ -61,7 +63,11 @@ func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
 		descriptors, _ := listPath(directory + "/fd")
 		for _, descriptor := range descriptors {
 			var stat unix.Stat_t
-			if unix.Stat(directory+"/fd/"+descriptor, &stat) != nil || stat.Nlink > 0 || unlinked[fileID{stat.Dev, stat.Ino}] {
+			err := unix.Stat(directory+"/fd/"+descriptor, &stat)
+			if stat.Mode&unix.S_IFMT == unix.S_IFSOCK && parseField(new(procBuffer).read(directory+"/fdinfo/"+descriptor), "\nscm_fds:") > 0 {
+				usage.hasDescriptorsInTransit = true
+			}
+			if err != nil || stat.Nlink > 0 || unlinked[fileID{stat.Dev, stat.Ino}] {
 				continue
 			}
 			unlinked[fileID{stat.Dev, stat.Ino}], openInodes[stat.Ino] = true, true

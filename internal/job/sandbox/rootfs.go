@@ -19,13 +19,8 @@ const (
 	temporaryPath    = "/tmp"
 	outputPath       = "/output"
 	sharedMemoryPath = "/dev/shm"
-	// inputPath leads, by way of the link inputSelectorName, to the
-	// read-only directory memoryInputName or diskInputName in inputRootPath.
-	inputPath         = "/input"
-	inputRootPath     = "/mobula/input"
-	inputSelectorName = "current"
-	memoryInputName   = "memory"
-	diskInputName     = "disk"
+	// inputPath is a read-only view of writableInput. A task's files on disk are mounted over it.
+	inputPath = "/input"
 	// overridePath holds the programs that take precedence over the system's.
 	overridePath = "/mobula/bin"
 	// runnerPath has mode 0 on a read-only mount, so only the runner's capabilities can traverse it.
@@ -211,12 +206,8 @@ func (b *rootBuilder) addTaskDirectories() {
 	b.addLink(".."+temporaryPath, "/var/tmp") // Relative, because a tool directory below it is mounted before the root changes.
 
 	b.addMount("tmpfs", writableInput, "mode=755")
-	b.addDirectory(writableInput + "/" + memoryInputName)
-	b.addDirectory(writableInput + "/" + diskInputName)
 	b.addBind(inputDirectory, linkedInputPath, readOnlyAttributes)
-	b.addLink(memoryInputName, writableInput+"/"+inputSelectorName)
-	b.addBind(b.prefix+writableInput, inputRootPath, readOnlyAttributes)
-	b.addLink(inputRootPath+"/"+inputSelectorName, inputPath)
+	b.addBind(b.prefix+writableInput, inputPath, readOnlyAttributes)
 }
 
 // hidePath covers a host path that a system or tool directory has exposed.

@@ -40,6 +40,8 @@ type runner struct {
 	pool      persistentPool
 	// links hold, in turn, what the runner passes from one stage to the next.
 	links [2]shell.Channel
+	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
+	hasInterpreterGarbage bool
 	// programCPUTime is that of all processes but the runner, as of the last task that ran one.
 	programCPUTime time.Duration
 	// lastCheck is when a watchdog last looked at the sandbox's processes.
@@ -89,6 +91,7 @@ func (r *runner) setUpRoot() (*sandboxpb.Root, error) {
 		return nil, err
 	}
 	slowMonitorThread()
+	setFirstPID(root.PidFraction)
 	if r.nullDevice, err = unix.Open(os.DevNull, unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
 		return nil, err
 	}

@@ -30,6 +30,9 @@ var ptraceKey = rand.Uint64() | 1 //nolint:gosec // See above.
 // The preallocating ioctls: FS_IOC_RESVSP, FS_IOC_RESVSP64 and FS_IOC_ZERO_RANGE.
 var preallocationIoctls = []uint32{0x40305828, 0x4030582a, 0x40305839}
 
+// inodeFlagIoctls would change a directory for later tasks. The second is FS_IOC_FSSETXATTR.
+var inodeFlagIoctls = []uint32{unix.FS_IOC_SETFLAGS, 0x401c5820}
+
 // allowedFcntls are Linux's own commands that act on a descriptor, a pipe or a memory file. The others let a file's owner, whom a task may share
 // with the node, act on the inode: a lease or a delegation blocks every other open. 1027 and 1028 are F_DUPFD_QUERY and F_CREATED_QUERY.
 var allowedFcntls = []uint32{
@@ -106,7 +109,7 @@ func buildSeccompFilter() []bpf.Instruction {
 		checkArgument(unix.SYS_SOCKET, 0,
 			returnIf(bpf.JumpEqual, allow, unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK), fail(unix.EAFNOSUPPORT)),
 		// Preallocation could fill the disk between two checks of the watchdog. The C library falls back to writing.
-		checkArgument(unix.SYS_IOCTL, 1, returnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), preallocationIoctls...), allow),
+		checkArgument(unix.SYS_IOCTL, 1, returnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), slices.Concat(preallocationIoctls, inodeFlagIoctls)...), allow),
 		returnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), unix.SYS_FALLOCATE),
 		// Flushing the node's whole file system would stall its writes, and scratch need not be durable.
 		returnIf(bpf.JumpEqual, fail(0), unix.SYS_SYNC, unix.SYS_SYNCFS),

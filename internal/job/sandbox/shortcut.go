@@ -39,7 +39,7 @@ func (p *shortcutPolicy) backOff() {
 }
 
 // taskDirectories hold or lead to the files of a job or a task.
-var taskDirectories = []string{workPath, outputPath, inputPath, inputRootPath, temporaryPath, "/var/tmp", "/dev", "/proc"}
+var taskDirectories = []string{workPath, outputPath, inputPath, temporaryPath, "/var/tmp", "/dev", "/proc"}
 
 // isNodePath reports whether path names a file that the node has installed, and that no task can change.
 func isNodePath(path string) bool {

@@ -59,6 +59,9 @@ func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) e
 	if err := e.prepareProcesses(); err != nil {
 		return err
 	}
+	if !e.isInterpreted {
+		e.releaseInterpreterMemory()
+	}
 	connections := stageConnections{execution: e, captureStart: len(e.stdout)}
 	previous := input
 	for index, stage := range stages {

@@ -39,6 +39,7 @@ type watchdog struct {
 	isStopped bool
 
 	peakMemoryBytes int64
+	transit         transitMeter
 }
 
 func newWatchdog(r *runner) watchdog {
@@ -106,16 +107,17 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 			return newMemoryFailure(setup.MemoryLimitBytes), nil
 		}
 		w.throttleCPU(usage.cpuTime + getCPUTime(unix.RUSAGE_CHILDREN))
+		usage.lowerAutogroups()
 	}
 
 	scratchBytes, isTooDeep := workspace.measureScratch()
-	scratchBytes += usage.unlinkedDiskBytes
+	scratchBytes = w.transit.boundScratch(&usage, scratchBytes+usage.unlinkedDiskBytes)
 	switch {
 	case isTooDeep:
 		return newFailure(api.DiskLimitExceeded, "task exceeded its limit of %d nested directories", maxDirectoryDepth), nil
 	case scratchBytes > setup.DiskLimitBytes:
 		return newDiskFailure(setup.DiskLimitBytes), nil
-	case (scratchBytes > minorScratchBytes || usage.hasUnlinkedMapping) && workspace.getFreeBytes() < setup.ReserveBytes:
+	case (scratchBytes > minorScratchBytes || usage.hasUnlinkedMapping || usage.hasDescriptorsInTransit) && workspace.getFreeBytes() < setup.ReserveBytes:
 		return newFailure(api.DiskLimitExceeded, "task used %s of scratch space, and its node must keep %s of its disk free",
 			formatBytes(scratchBytes), formatBytes(setup.ReserveBytes)), nil
 	}

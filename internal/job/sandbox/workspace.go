@@ -45,7 +45,8 @@ type workspace struct {
 type writableDirectory struct {
 	descriptor int
 	// kept are entries that belong to the sandbox.
-	kept []string
+	kept         []string
+	isUpperLayer bool
 }
 
 func (w *workspace) open(setup *sandboxpb.Setup) (err error) {
@@ -153,7 +154,7 @@ func (w *workspace) mountOverlay() error {
 	if err := unix.Mount("overlay", workPath, "overlay", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("mount an overlay of the init command's files: %w", err)
 	}
-	w.isOverlay, w.work.kept = true, nil
+	w.isOverlay, w.work.isUpperLayer, w.work.kept = true, true, nil
 	return w.enter(taskLayer)
 }
 
@@ -178,7 +179,7 @@ func (w *workspace) reset(isAfterInit bool) (left leftovers, err error) {
 				return err
 			}
 		}
-		return errors.Join(w.resetWork(isAfterInit), w.temporary.clean(), w.sharedMemory.clean(), unix.Fchmod(w.output.descriptor, directoryMode))
+		return errors.Join(w.resetWork(isAfterInit), w.temporary.clean(), w.sharedMemory.clean(), w.output.resetAttributes())
 	})
 	return left, err
 }
@@ -196,7 +197,7 @@ func (w *workspace) resetWork(isAfterInit bool) error {
 	}
 	// A layer must not be changed under its overlay, and only a new overlay undoes a change to Init's files.
 	if slices.ContainsFunc(changed, func(name string) bool { return slices.Contains(w.initNames, name) }) {
-		return w.mountOverlay()
+		return errors.Join(w.work.resetAttributes(), w.mountOverlay())
 	}
 	merged := writableDirectory{kept: w.initNames}
 	if err := merged.open(workPath); err != nil {
@@ -208,7 +209,7 @@ func (w *workspace) resetWork(isAfterInit bool) error {
 
 func (d *writableDirectory) isClean() bool {
 	var stat unix.Stat_t
-	if unix.Fstat(d.descriptor, &stat) != nil || stat.Mode != unix.S_IFDIR|directoryMode {
+	if unix.Fstat(d.descriptor, &stat) != nil || stat.Mode != unix.S_IFDIR|directoryMode || len(listTaskAttributes(d.descriptor, d.isUpperLayer)) > 0 {
 		return false
 	}
 	names, err := listExcept(d.descriptor, d.kept)
@@ -216,7 +217,7 @@ func (d *writableDirectory) isClean() bool {
 }
 
 func (d *writableDirectory) clean() error {
-	if err := unix.Fchmod(d.descriptor, directoryMode); err != nil {
+	if err := d.resetAttributes(); err != nil {
 		return err
 	}
 	return removeExcept(d.descriptor, d.kept)

@@ -57,11 +57,20 @@ func newScript(parsed parsedCommand) *Script {
 		return nil
 	}
 	for node := range syntax.Preorder(parsed.file) {
-		if mayFailInBash(node) {
+		if mayFailInBash(node) || hasNestedHereDocument(node, parsed.source) {
 			return nil
 		}
 	}
 	return &Script{parsed.source, parsed.file}
+}
+
+// hasNestedHereDocument reports whether node is a substitution that may have a here-document. There, bash can end one at a line that only starts with its delimiter.
+func hasNestedHereDocument(node syntax.Node, source string) bool {
+	switch node.(type) {
+	case *syntax.CmdSubst, *syntax.ProcSubst:
+		return strings.Contains(strings.ReplaceAll(getSource(source, node), "<<<", ""), "<<")
+	}
+	return false
 }
 
 // mayFailInBash reports whether node may be a syntax error for bash with its default options, although the parser accepts it.

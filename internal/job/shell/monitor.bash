@@ -13,17 +13,19 @@ for argument; do
 done
 case $name:" $* " in (*cat:*|*' -c'*|*' -'?c*|*' --stdout '*) [[ ! /dev/stdout -ef /dev/null ]] || checks=1;; esac
 [[ $decompresses && ! $checks && -e /dev/stdout ]] || exec -a "$name" @PROGRAM@ "$@"
+[[ -e /dev/stderr ]] || exec 2>/dev/null
 
 # An unknown format is damage if the file's name promises this one.
 stdin_name=stdin
 [[ ! /dev/stdin -ef ${MOBULA_INPUT_FILE-} ]] || stdin_name=$MOBULA_INPUT_FILE
 
-trap 'kill $! 2>/dev/null' EXIT
-exec {output}>&1
-exec {messages}< <(exec -a "$name" @PROGRAM@ "$@" 2>&1 >&$output {output}>&-)
-trap '' PIPE
-while end=$'\n'; IFS= read -r -u "$messages" line || { end=; [[ $line ]]; }; do
-  printf %s "$line$end" >&2 2>/dev/null
+# With a process substitution in place of the pipeline, bash 5.2 sometimes loses the status.
+shopt -s lastpipe
+exec {output}>&1 {errors}>&2 2>/dev/null
+trap 'kill $(jobs -p)' EXIT
+exec -a "$name" @PROGRAM@ "$@" 2>&1 >&$output {output}>&- {errors}>&- | while end=$'\n'; IFS= read -r line || { end=; [[ $line ]]; }; do
+  trap '' PIPE
+  printf %s "$line$end" >&$errors
   has_messages=1
   line=${line#"$name: "}
   case ${line/stdin/"$stdin_name"} in
@@ -35,8 +37,7 @@ while end=$'\n'; IFS= read -r -u "$messages" line || { end=; [[ $line ]]; }; do
      *.xz*:\ File\ format\ not*|*.zst*:\ unsupported\ format*) is_damaged=1;;
   esac
 done
-wait $!
-status=$?
+status=${PIPESTATUS[0]}
 trap - EXIT PIPE
 # With -q, some programs print nothing, also for a pipe without a reader, which polls as readable.
 [[ $has_messages ]] || ((status == 0 || status > 125)) || { [[ -p /dev/stdout ]] && read -t 0 <&1; } || is_damaged=1
@@ -45,7 +46,7 @@ if [[ $is_damaged ]]; then
   pids=
   for ((pid = $$; pid > 1; )); do
     pids+=" $pid"
-    { read -r line </proc/$pid/stat; } 2>/dev/null || break
+    read -r line </proc/$pid/stat || break
     line=${line##*) ? } && pid=${line%% *}
   done
   printf 'damaged %s %s %s%s\0' "${EPOCHREALTIME/./}" $((status ? status : 1)) "$name" "$pids" >>@DAMAGE_PATH@

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -242,6 +243,7 @@ func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isT
 			return
 		}
 		if process.isProgram(stage.Arguments[0]) {
+			r.require(len(r.statements) > 1 || !mayPrintShellLevel(stage.Arguments))
 			var scriptArguments []string
 			if script, scriptArguments = r.host.FindScript(stage.Arguments); script == nil || len(call.Assigns)+len(stage.Substitutions) > 0 {
 				r.created = slices.Concat(r.created, stage.Substitutions, process.applyRedirects(statement.Redirs))
@@ -255,6 +257,9 @@ func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isT
 		}
 	}
 	r.runPrograms()
+	// In bash, SIGPIPE could end this stage between two of its statements.
+	isSingleBuiltin := isCall && len(call.Args) > 0 && isBuiltin(stage.Arguments[0]) && script == nil
+	r.require(isSingleBuiltin || readsAllInput(r.statements[len(r.statuses)+1:]))
 	output := &Channel{Kind: Buffer}
 	process.channels = process.channels.Resolve(r.input, output)
 	r.created = process.applyRedirects(statement.Redirs)
@@ -274,6 +279,26 @@ func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isT
 		status = process.runBuiltin(stage, isTested)
 	}
 	r.finishStep(output, status)
+}
+
+// readsAllInput reports whether the last stages of a pipeline, if there are any, are known to read their input to its end.
+func readsAllInput(stages []*syntax.Stmt) bool {
+	for _, stage := range stages {
+		call, isCall := stage.Cmd.(*syntax.CallExpr)
+		if !isCall || len(call.Args) == 0 || !slices.Contains(exhaustiveReaders, call.Args[0].Lit()) {
+			return false
+		}
+		if wholeReaderPattern.MatchString(call.Args[0].Lit()) {
+			break
+		}
+	}
+	return true
+}
+
+// mayPrintShellLevel reports whether a call may show SHLVL, which bash lowers for a program that it executes without a fork.
+func mayPrintShellLevel(arguments []string) bool {
+	name := path.Base(arguments[len(arguments)-1])
+	return name == "env" || name == "printenv" || slices.ContainsFunc(arguments, func(argument string) bool { return strings.Contains(argument, "SHLVL") })
 }
 
 func (r *pipelineRun) runPrograms() {

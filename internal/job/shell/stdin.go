@@ -10,10 +10,13 @@ import (
 )
 
 var (
-	// sequentialReaders print the same whether stdin is a file or a pipe. So does wc with a single count.
+	// sequentialReaders print the same whether stdin is a file or a pipe, with the exceptions of isSequentialReader. So does wc with a single count.
 	sequentialReaders = strings.Fields(`cat head cut tr sed awk gawk mawk sort uniq grep egrep fgrep zgrep
 		gzip gunzip zcat pigz unpigz bzip2 bzcat xz xzcat zstd zstdcat md5sum sha1sum sha256sum sha512sum cksum`)
 	singleCountPattern = regexp.MustCompile(`^-[lwcm]$`)
+	// These match one option: of grep with which a binary file makes no difference or does, and of a compressor.
+	binarySafeOptionPattern, binaryOptionPattern  = regexp.MustCompile(`^-[EFGPiwxvsnoh]*[acqlL]`), regexp.MustCompile(`^(-\w*I|--bin)`)
+	decompressOptionPattern, seekingOptionPattern = regexp.MustCompile(`^(-[cfkq]*d|--decompress$)`), regexp.MustCompile(`^(-\w*l|--list)`)
 	// fileDependentPattern matches the calls of those programs that do tell a file from a pipe: awk that may start
 	// other readers of stdin, grep -T, which pads by the file's size, and any that names stdin twice.
 	fileDependentPattern = regexp.MustCompile(`(?s)^\w?awk\s.*(system|\|&?\s*getline|@include)|^\w?awk\s(.*\s)?(-[fiE]|--[fie])|` +
@@ -23,7 +26,7 @@ var (
 	wholeReaderPattern = regexp.MustCompile(`\b(sort|tac|tail|wc)\b`)
 	// nonReaders leave stdin alone.
 	nonReaders = strings.Fields(`echo printf true false : test [ set exit pwd
-		date sleep basename dirname hostname uname nproc id printenv seq expr ls stat mkdir touch`)
+		date sleep basename dirname hostname uname nproc id printenv seq expr ls mkdir touch`)
 	// inputAliases are ways to reach the input other than reading stdin.
 	inputAliases = []string{InputFileVariable, "/input", "/dev/stdin", "/dev/fd", "/proc/", "<&"}
 )
@@ -45,7 +48,7 @@ func ReadsStdinOnce(command string) bool {
 				return false
 			}
 		case *syntax.CallExpr:
-			if len(node.Args) > 0 && !slices.Contains(nonReaders, node.Args[0].Lit()) {
+			if len(node.Args) > 0 && !isNonReader(node.Args) {
 				readerCount++
 				isUnderstood = isUnderstood && isSequentialReader(node.Args) &&
 					!fileDependentPattern.MatchString(command[node.Args[0].Pos().Offset():node.End().Offset()])
@@ -67,7 +70,26 @@ func MayStopEarly(command string) bool {
 	return !hasReader || earlyEndPattern.MatchString(wholeReaderPattern.Split(command, 2)[0])
 }
 
+// isNonReader is false for date -f, which reads dates from a file or stdin.
+func isNonReader(words []*syntax.Word) bool {
+	return slices.Contains(nonReaders, words[0].Lit()) && (words[0].Lit() != "date" || !slices.ContainsFunc(words[1:], func(word *syntax.Word) bool {
+		return strings.HasPrefix(word.Lit(), "-") && strings.Contains(word.Lit(), "f")
+	}))
+}
+
 func isSequentialReader(words []*syntax.Word) bool {
 	program := words[0].Lit()
+	hasOption := func(pattern *regexp.Regexp) bool {
+		return slices.ContainsFunc(words[1:], func(word *syntax.Word) bool { return pattern.MatchString(word.Lit()) })
+	}
+	switch {
+	case hasOption(seekingOptionPattern) && IsDecompressor(program):
+		return false
+	case program == "grep" || program == "egrep" || program == "fgrep":
+		// How many lines grep prints before a NUL byte depends on the sizes of its reads.
+		return len(words) > 1 && binarySafeOptionPattern.MatchString(words[1].Lit()) && !hasOption(binaryOptionPattern)
+	case IsDecompressor(program) && !strings.HasSuffix(program, "cat") && !strings.Contains(program, "un") && !hasOption(decompressOptionPattern):
+		return false // A compressor stores the time or the size of a file.
+	}
 	return slices.Contains(sequentialReaders, program) || program == "wc" && len(words) == 2 && singleCountPattern.MatchString(words[1].Lit())
 }

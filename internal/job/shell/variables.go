@@ -17,7 +17,7 @@ const (
 
 // Variables holds a task's environment.
 type Variables struct {
-	// These differ between tasks. An unset one is empty.
+	// These differ between tasks. An empty one is unset, except for Input.
 	InputFile, Input, InputDirectory string
 	// Environment has the others.
 	Environment map[string]string
@@ -30,7 +30,7 @@ func (v *Variables) getValue(name string) (value string, isSet bool) {
 	case InputFileVariable:
 		value = v.InputFile
 	case InputVariable:
-		value = v.Input
+		return v.Input, true
 	case InputDirectoryVariable:
 		value = v.InputDirectory
 	}

@@ -30,8 +30,10 @@ type Root struct {
 	ToolDirectories [][]byte               `protobuf:"bytes,1,rep,name=tool_directories,json=toolDirectories,proto3" json:"tool_directories,omitempty"`
 	PrivatePaths    [][]byte               `protobuf:"bytes,2,rep,name=private_paths,json=privatePaths,proto3" json:"private_paths,omitempty"`
 	HasTerminal     bool                   `protobuf:"varint,3,opt,name=has_terminal,json=hasTerminal,proto3" json:"has_terminal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first process ID of tasks, as a fraction of the kernel's limit, in units of 2^-64.
+	PidFraction   uint64 `protobuf:"fixed64,4,opt,name=pid_fraction,json=pidFraction,proto3" json:"pid_fraction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -83,6 +85,13 @@ func (x *Root) GetHasTerminal() bool {
 		return x.HasTerminal
 	}
 	return false
+}
+
+func (x *Root) GetPidFraction() uint64 {
+	if x != nil {
+		return x.PidFraction
+	}
+	return 0
 }
 
 // Setup is a runner's second request.
@@ -644,11 +653,12 @@ var File_internal_job_sandbox_sandboxpb_sandbox_proto protoreflect.FileDescripto
 
 const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\n" +
-	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"y\n" +
+	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\x9c\x01\n" +
 	"\x04Root\x12)\n" +
 	"\x10tool_directories\x18\x01 \x03(\fR\x0ftoolDirectories\x12#\n" +
 	"\rprivate_paths\x18\x02 \x03(\fR\fprivatePaths\x12!\n" +
-	"\fhas_terminal\x18\x03 \x01(\bR\vhasTerminal\"\x9f\x03\n" +
+	"\fhas_terminal\x18\x03 \x01(\bR\vhasTerminal\x12!\n" +
+	"\fpid_fraction\x18\x04 \x01(\x06R\vpidFraction\"\x9f\x03\n" +
 	"\x05Setup\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tcpu_limit\x18\x02 \x01(\x01R\bcpuLimit\x12,\n" +

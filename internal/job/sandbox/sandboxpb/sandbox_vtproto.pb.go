@@ -51,6 +51,12 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PidFraction != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PidFraction))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.HasTerminal {
 		i--
 		if m.HasTerminal {
@@ -627,6 +633,9 @@ func (m *Root) SizeVT() (n int) {
 	if m.HasTerminal {
 		n += 2
 	}
+	if m.PidFraction != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -964,6 +973,16 @@ func (m *Root) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasTerminal = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PidFraction", wireType)
+			}
+			m.PidFraction = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PidFraction = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2543,6 +2562,16 @@ func (m *Root) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasTerminal = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PidFraction", wireType)
+			}
+			m.PidFraction = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PidFraction = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

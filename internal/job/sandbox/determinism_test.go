@@ -1,0 +1,97 @@
+package sandbox
+
+import (
+	"bytes"
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// These tests show that an output depends neither on the input's size nor on earlier tasks.
+
+func TestInputDirectoryIsNoLink(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for range 2 {
+		outcome := s.requireSameAsNewProcesses(`find /input -type f; realpath "$MOBULA_INPUT_FILE"`, "a", []byte("data"))
+		require.Equal(t, "/input/a\n/input/a\n", outcome.stdout)
+	}
+}
+
+func TestInputVariableIsEmptyWithoutAnInput(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for range 2 {
+		s.requireTaskOutput(Task{Command: `set -u; echo "<$MOBULA_INPUT${MOBULA_INPUT-unset}>"`, Input: &File{Name: "a", Data: []byte("a")}}, "<>\n")
+	}
+}
+
+func TestSandboxesHaveDifferentProcessIDs(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/proc/sys/kernel/ns_last_pid"); err != nil {
+		t.Skip("the kernel lacks CONFIG_CHECKPOINT_RESTORE")
+	}
+	f := newFixture(t, Config{})
+	ranges := map[int]bool{}
+	for range 6 {
+		stdout, _ := f.newSandbox(Spec{}).runTask(newTask("printf $$", nil))
+		pid, err := strconv.Atoi(stdout)
+		require.NoError(t, err)
+		ranges[pid/100] = true
+	}
+	require.Greater(t, len(ranges), 2)
+}
+
+func TestDirectoryAttributesEndWithTheTask(t *testing.T) {
+	t.Parallel()
+	const command = `python3 -c 'import os
+for path in "/work", "/tmp", "/output", "/dev/shm":
+    print(*[name for name in os.listxattr(path) if name.startswith("user.")], end="")
+    try: os.setxattr(path, "user.task", b"earlier")
+    except OSError: pass  # The file system has no attributes.
+'`
+	f := newFixture(t, Config{})
+	for _, spec := range []Spec{{}, {Init: "touch file"}} {
+		s := f.newSandbox(spec)
+		s.requirePrograms("python3")
+		for _, suffix := range []string{"", "; echo >file", ""} {
+			s.requireOutput(command+suffix, "")
+		}
+	}
+}
+
+func TestInterpreterRefusesWhatItCannotReproduce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	input := compressBytes(generateReads(1, 1500))
+	for _, command := range []string{
+		`header=$(zcat | head -1); echo "$header $(wc -c)"`,
+		`bash -c 'printenv SHLVL'`,
+		"x=$(cat <<E\na\nE\n); echo $x",
+		`{ echo a; true; } | head -1`,
+	} {
+		s := f.newSandbox(Spec{})
+		require.False(t, s.compareInterpreterWithBash(command, input), command)
+		s.Close()
+	}
+	// Only bash finds these syntax errors.
+	for _, text := range []string{"echo >2>3", "for ((;;)) do :; done; else", "[[ -f ]] ]]"} {
+		f.newSandbox(Spec{}).compareInterpreterWithBash("bash -c 'echo a; exit; "+text+"' 2>/dev/null || true", input)
+	}
+}
+
+func TestInterpreterLeavesNoMemoryToTheNextTask(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{DisableCgroups: true}).newSandbox(Spec{keepsPriority: true})
+	measureRunner := func() int64 {
+		stdout, _ := s.runTask(Task{Command: "cat /proc/1/status"})
+		return parseField([]byte(stdout), "\nRssAnon:") << 10
+	}
+	baseline := measureRunner()
+	input := compressBytes(bytes.Repeat(generateReads(1, 15), 1000))
+	require.False(t, s.startsBash(`for n in 1 2 3 4 5 6; do zcat <"$MOBULA_INPUT_FILE" | { wc -l; }; done`, input))
+	t.Log(measureRunner() - baseline)
+	require.Less(t, measureRunner()-baseline, int64(maxIdleHeapBytes))
+}
