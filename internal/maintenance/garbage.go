@@ -138,14 +138,14 @@ func abortAbandonedUploads(ctx context.Context, objects *object.Service, shardID
 }
 
 // emptyDeletedBuckets finishes the deletions whose gateway failed before it removed the bucket's uploads.
-// Both the shard's fence and a fresh map must say that the bucket is deleted.
+// It also empties a deleted bucket that a restored shard has again, without its fence. A fresh map must prove the deletion.
 func emptyDeletedBuckets(ctx context.Context, objects *object.Service, shardID uint32) error {
 	buckets, err := objects.Metadata.ListBucketStates(ctx, shardID)
 	if err != nil {
 		return err
 	}
 	for _, bucket := range buckets {
-		if bucket.FencedGeneration == 0 || bucket.ObjectCount+bucket.PartCount == 0 || !objects.Member.GetMap().IsBucketDeleted(bucket.Id) {
+		if bucket.ObjectCount+bucket.PartCount == 0 || !objects.Member.GetMap().IsBucketDeleted(bucket.Id) {
 			continue
 		}
 		clusterMap, err := objects.RefreshMap(ctx)

@@ -272,3 +272,13 @@ func TestDeleteKeptDeletesManyCopiesOfAnUnknownWriter(t *testing.T) {
 	require.EqualValues(t, 600, report.OrphanCount)
 	require.Zero(t, f.countStoredCopies())
 }
+
+// The shard has the records and no fence, as after its restore from a backup that precedes the deletion.
+func TestShardWithoutTheFenceEmptiesADeletedBucket(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{})
+	f.putObject("key", []byte("data"))
+	deleting, err := f.objects.Member.BeginBucketDeletion(f.ctx, f.bucket.Id)
+	require.NoError(t, err)
+	require.NoError(t, f.objects.Member.FinishBucketDeletion(f.ctx, deleting.Id, deleting.Generation, 0))
+	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.countStoredCopies()) })
+}
