@@ -88,3 +88,18 @@ func TestStatusIsReadOnlyWhileALoneSiteLacksASecondStorageNode(t *testing.T) {
 	f.StopNode("east-storage-1")
 	f.waitForVerdict(api.HealthReadOnly, "east has 1 of 2")
 }
+
+func TestSiteIsNotAddedWithTooFewStorageNodesForABucket(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	administrator := topology.NewAdministrator(f.objects)
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.NoError(c, administrator.SetBucket(f.ctx, bucketName, &api.BucketSettings{CopiesPerSite: 2}))
+	})
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{})
+	f.StopNode("west-storage-1")
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := administrator.AddSite(f.ctx, "west", &api.ChangeRequest{})
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(plan.Problems, "; "), "writes need 2")
+	})
+}

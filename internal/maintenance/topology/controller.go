@@ -91,7 +91,7 @@ func (c *Controller) reconcileReplicas(ctx context.Context) error {
 	if joining := v.GetJoiningSite(); len(change.Groups) == 0 && v.hasConverged() {
 		if joining == "" || slices.Contains(v.GetDataSites(), joining) {
 			change = v.buildChange(planRebalance(l))
-		} else if v.hasReplicasInSite(joining) && len(listStorageTargets(c.member, clusterMap, joining)) > 0 {
+		} else if v.hasReplicasInSite(joining) && countWritableTargets(c.member, clusterMap, joining) >= v.countMaxBucketCopies() {
 			change.DataSites = v.GetConfiguredDataSites()
 			c.logger.Info("the joining site has its replicas; writes now need both sites", "site", joining)
 			return applyChange(ctx, c.member, change)

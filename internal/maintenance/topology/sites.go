@@ -243,8 +243,8 @@ func (a *Administrator) AddSite(ctx context.Context, site string, request *api.C
 	if count := len(slices.DeleteFunc(slices.Clone(l.nodes), func(node metadataNode) bool { return node.site != site || !node.acceptsReplicas() })); count < cluster.VotersPerDataSite {
 		appendFormatted(&plan.Problems, "site %q has %d healthy and active metadata nodes, and needs %d", site, count, cluster.VotersPerDataSite)
 	}
-	if len(listStorageTargets(a.member, v.Map, site)) == 0 {
-		appendFormatted(&plan.Problems, "site %q has no live and active storage node", site)
+	if count, requiredCount := countWritableTargets(a.member, v.Map, site), v.countMaxBucketCopies(); count < requiredCount {
+		appendFormatted(&plan.Problems, "site %q has %d live and active storage nodes with free space, and writes need %d", site, count, requiredCount)
 	}
 	change := v.buildChange(planReplicas(l))
 	change.JoiningSite = site

@@ -77,10 +77,10 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 func (a *Administrator) listStorageShortages(v view) (shortages []string) {
 	requiredCount := v.countMaxCopiesPerSite()
 	for _, site := range v.GetDataSites() {
-		targets := slices.DeleteFunc(listStorageTargets(a.member, v.Map, site), func(id rpc.NodeID) bool { return a.member.GetNodeStatus(id).GetFreeBytes() == 0 })
+		count := countWritableTargets(a.member, v.Map, site)
 		// evaluateHealth reports an active site that has no such node.
-		if len(targets) < requiredCount && (len(targets) > 0 || site == v.GetJoiningSite()) {
-			appendFormatted(&shortages, "%s has %d of %d", site, len(targets), requiredCount)
+		if count < requiredCount && (count > 0 || site == v.GetJoiningSite()) {
+			appendFormatted(&shortages, "%s has %d of %d", site, count, requiredCount)
 		}
 	}
 	return shortages

@@ -65,9 +65,14 @@ func (v view) hasConverged() bool {
 
 // countMaxCopiesPerSite returns the storage nodes that each data site needs for the writes of every bucket.
 func (v view) countMaxCopiesPerSite() int {
-	count := v.CountCopiesPerSite(0)
+	return max(v.CountCopiesPerSite(0), v.countMaxBucketCopies())
+}
+
+// countMaxBucketCopies is countMaxCopiesPerSite once the cluster has two data sites.
+func (v view) countMaxBucketCopies() int {
+	count := 1
 	for _, bucket := range v.ListBuckets() {
-		count = max(count, v.CountCopiesPerSite(bucket.Id))
+		count = max(count, int(bucket.CopiesPerSite))
 	}
 	return count
 }
@@ -117,6 +122,11 @@ func listStorageTargets(member *cluster.Member, clusterMap *cluster.Map, site st
 		}
 	}
 	return targets
+}
+
+// countWritableTargets counts the nodes of listStorageTargets that have free space.
+func countWritableTargets(member *cluster.Member, clusterMap *cluster.Map, site string) int {
+	return len(slices.DeleteFunc(listStorageTargets(member, clusterMap, site), func(id rpc.NodeID) bool { return member.GetNodeStatus(id).GetFreeBytes() == 0 }))
 }
 
 // addSite returns sites with site, unless that is "".
