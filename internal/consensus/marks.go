@@ -87,6 +87,8 @@ type markCollection struct {
 	markHolder string
 	// Until peerLeaderDeadline a peer is known to have a leader, which compares the marks itself.
 	peerLeaderDeadline time.Duration
+	// hasProbedLeader is set if the last finished probe found a leader, whose later entries the marks may name.
+	hasProbedLeader bool
 	// collectionEnd is 0 until the first report.
 	collectionEnd time.Duration
 }
@@ -133,7 +135,7 @@ func (r *replica) describeBlocker() (description string, isBehindMark bool) {
 	}
 	_, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
 	// A replica that is behind and hears only a minority has no evidence about the group.
-	switch hasHeardMajority := !r.isIsolated || 2*(len(r.recoveryProbe)+1) > len(r.membership.Voters); {
+	switch hasHeardMajority := !r.isIsolated && !r.hasProbedLeader || 2*(len(r.recoveryProbe)+1) > len(r.membership.Voters); {
 	case hasHeardMajority && best.isBehind(r.markEntry) && r.probeEntry.isBehind(r.markEntry):
 		return fmt.Sprintf("metadata was lost or rolled back: %s, which no reachable replica has; start the other replicas, or run 'mobula admin restore'",
 			describeLoss(r.markHolder, r.markEntry)), true

@@ -184,6 +184,9 @@ func TestReplicaOutsideARunningGroupReportsNoLoss(t *testing.T) {
 		r.recordMark("east-storage", entryID{term: mark.Term, index: mark.Index})
 		blocker, _ := r.describeBlocker()
 		assert.Empty(t, blocker)
+		r.peerLeaderDeadline, r.recoveryProbe, r.probeEntry = 0, recoveryProbe{}, entryID{term: mark.Term, index: mark.Index - 1}
+		blocker, _ = r.describeBlocker()
+		assert.Empty(t, blocker, "the peers have been silent since before the marked entry")
 	})
 }
 

@@ -80,8 +80,11 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 			if !blob.IsDamage(w.store.CheckCopy(ctx, record.Copy.Id, false)) {
 				continue
 			}
-			missingCount++
-			isRoutine = isRoutine && w.isUnreferenced(ctx, record.Copy)
+			// After one lost copy, the rest are presumed lost too, so an empty disk needs no lookup for each.
+			if missingCount == 0 && w.isUnreferenced(ctx, record.Copy) {
+				continue
+			}
+			missingCount, isRoutine = missingCount+1, false
 			if err := w.startRestoration(ctx, pool, record); err != nil {
 				return err
 			}
