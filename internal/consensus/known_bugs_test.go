@@ -1,0 +1,86 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/testenv"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+func checkCount(count, confirmedCount uint64) error {
+	if count < confirmedCount {
+		return fmt.Errorf("a read returned count %d after count %d was confirmed", count, confirmedCount)
+	}
+	return nil
+}
+
+func TestKnownBugRollbackAfterEveryMarkLosesAWrite(t *testing.T) {
+	c := startMarkedCluster(t)
+	mark := c.writeAndRenew(&consensuspb.Mark{Group: uint32(testGroup)})
+	disks := c.copyDisks()
+	c.write("east-1", "later", AllSites)
+	c.restartOn(disks, fiveVoters...)
+	c.reportMark(mark, fiveVoters...)
+	testenv.ExpectBug(t, "K5", checkCount(c.read("east-1", "later"), 1))
+}
+
+func TestKnownBugCutOffMajorityServesStaleReadsAfterAForcedRecovery(t *testing.T) {
+	c := startTestCluster(t, threeVoters, false)
+	promoted := c.nodes["east-1"]
+	c.write(promoted.name, "key", AllSites)
+	c.waitForLeader(threeVoters...)
+	c.Partition([2]string{"east-1", "west-1"}, [2]string{"east-1", "witness-1"})
+	_, err := promoted.host.InspectGroups(t.Context(), []GroupID{testGroup})
+	require.NoError(t, err)
+	require.NoError(t, promoted.host.PromoteReplica(t.Context(), testGroup, 0))
+	require.NoError(t, promoted.host.ResetGroup(testGroup))
+	c.startGroup(promoted)
+	confirmedCount := c.write(promoted.name, "later", Majority)
+	testenv.ExpectBug(t, "K6", checkCount(c.read("west-1", "later"), confirmedCount))
+}
+
+func TestKnownBugFrozenClockExtendsALease(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	var holder *testNode
+	resumed := make(chan struct{})
+	defer close(resumed)
+	c.waitUntil("a lease holder is frozen", func() bool {
+		holder = c.waitForLeader(fiveVoters...)
+		g, isFrozen := holder.group.Load(), make(chan bool)
+		holder.host.loop.post(func() {
+			lease, isValid := g.getLease()
+			isIdle := isValid && len(lease.unapplied) == 0
+			if isFrozen <- isIdle; isIdle {
+				<-resumed
+			}
+		})
+		return <-isFrozen
+	})
+	confirmedCount := c.write(excludeNames(fiveVoters, holder.name)[0], "key", AllSites)
+	// The nodes share one clock, so the expiry moves instead of the holder's clock standing still.
+	g := holder.group.Load()
+	g.mutex.Lock()
+	g.lease.expiry = wait.ReadBootClock() + testTimeout
+	g.mutex.Unlock()
+	testenv.ExpectBug(t, "K21", checkCount(c.read(holder.name, "key"), confirmedCount))
+}
+
+func TestKnownBugRestartDuringASiteLossStopsReads(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.write("east-1", "key", AllSites)
+	c.crash("west-1", "west-2", "east-1")
+	c.start("east-1")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := c.nodes["east-1"].readCounter(ctx, "key")
+	for err != nil && wait.Sleep(ctx, heartbeatInterval) == nil {
+		_, err = c.nodes["east-1"].readCounter(ctx, "key")
+	}
+	testenv.ExpectBug(t, "K27", err)
+}

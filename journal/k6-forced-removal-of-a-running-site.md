@@ -1,0 +1,16 @@
+# K6: a forced removal cannot stop a site that still runs (open)
+
+**Found by** a model's review of the code and the documents.
+
+**Symptom.** A site that is only cut off keeps its majority with the witness. It serves stale reads, and accepts revocations that are later undone.
+
+**Why it is open.** By reasoning: no message reaches that site, and for it the state equals the loss of the other site, in which it must serve reads. Refusing
+the removal would leave no way on after a real loss.
+
+`--accept-data-loss` stays necessary for a restarted replica, whose disk cannot be told from an old one (K5). For a storage node above 1 GiB, `node drain`
+verifies every copy and needs no such flag.
+
+**Review.** The exemption for a replica that is being added was read again. It applies only if the running process saw, with a fresh map, that it had no
+replica, has discarded no database since, and is no voter of the chosen log. Its log then has all that it has acknowledged as this member. No fault was found.
+
+**Test.** `TestKnownBugCutOffMajorityServesStaleReadsAfterAForcedRecovery`.
