@@ -50,7 +50,7 @@ func salvageAfterRestore(in *invocation) {
 		}
 	}
 	if err := salvageNodes(in, in.stderr, defaultSalvageBucket); err != nil {
-		fmt.Fprintf(in.stderr, "warning: the metadata is restored, but the salvage is incomplete; run 'mobula admin salvage': %s\n", escapeText(err.Error()))
+		fmt.Fprintf(in.stderr, "warning: the metadata is restored, but the salvage is incomplete; run 'mobula admin salvage' with an administrator's key that the backup has: %s\n", escapeText(err.Error()))
 	}
 }
 

@@ -94,6 +94,7 @@ func (s *ControlServer) startReplica(host *consensus.Host) error {
 	group, err := host.StartGroup(consensus.GroupConfig{
 		ID:            ControlGroup,
 		InitialVoters: s.member.GetMap().GetInitialVoters(ControlGroup),
+		PrepareBackup: amendBackup,
 		// The member's map may be older than the replica's own, and must not undo a membership change.
 		GetReplicas: func() []rpc.NodeID {
 			if own := s.machine.getMap(); own.version > 0 {

@@ -35,6 +35,8 @@ import (
 const (
 	electionBits = 28
 	lineageBits  = 12
+	// lineageClassCount exceeds the number of voters, each of which draws its lineage from a residue class of its own.
+	lineageClassCount = 8
 	// suspensionTimeout returns a suspended replica to service if no promotion follows.
 	suspensionTimeout = 15 * time.Second
 	// supersededSuffix names the directory of a group whose state a forced recovery has replaced.
@@ -57,10 +59,11 @@ type forcedRecovery struct {
 	hasRestoredDatabase bool
 }
 
-// chooseEpochTerm returns the first term of an epoch in the generation after that of highestTerm.
-func chooseEpochTerm(highestTerm uint64) uint64 {
+// chooseEpochTerm returns the first term of an epoch in the generation after that of highestTerm. No two of voters choose the same.
+func chooseEpochTerm(highestTerm uint64, voters []rpc.NodeID, self rpc.NodeID) uint64 {
 	generation, _ := SplitTerm(highestTerm)
-	return ((generation+1)<<lineageBits|rand.Uint64N(1<<lineageBits))<<electionBits + 1
+	lineage := rand.Uint64N(1<<lineageBits/lineageClassCount)*lineageClassCount + uint64(slices.Index(voters, self)+1)%lineageClassCount
+	return ((generation+1)<<lineageBits|lineage)<<electionBits + 1
 }
 
 func (r *replica) getEpoch() uint64 { return r.log.term >> electionBits }
@@ -149,7 +152,7 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 			return
 		}
 		r.handleReady()
-		term := chooseEpochTerm(max(highestTerm, r.log.term, r.status.MarkTerm))
+		term := chooseEpochTerm(max(highestTerm, r.log.term, r.status.MarkTerm), r.status.Voters, r.self)
 		entries, err := r.buildPromotionEntries(term)
 		if err != nil {
 			done <- err

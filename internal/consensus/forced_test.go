@@ -151,10 +151,18 @@ func TestAbandonedPromotionYieldsToTheRepeatedOne(t *testing.T) {
 	reset("witness-1")
 	c.waitUntil("the second promotion has two voters", func() bool { return len(c.nodes["east-2"].getStatus().Voters) == 2 })
 	count := c.write("east-2", "key", Majority)
-	if c.nodes["east-1"].getStatus().Term>>electionBits == c.nodes["east-2"].getStatus().Term>>electionBits {
-		t.Skip("both promotions drew the same lineage")
-	}
 	c.Heal()
 	reset("east-1")
 	require.Equal(t, count, c.read("east-1", "key"))
+}
+
+func TestTwoVotersNeverChooseTheSameEpoch(t *testing.T) {
+	voters, chosenBy := computeIDs(fiveVoters), map[uint64]rpc.NodeID{}
+	for range 1000 {
+		for _, voter := range voters {
+			term := chooseEpochTerm(0, voters, voter)
+			require.Contains(t, []rpc.NodeID{0, voter}, chosenBy[term])
+			chosenBy[term] = voter
+		}
+	}
 }

@@ -64,7 +64,7 @@ type GroupConfig struct {
 	// state machine knows the time of each to within clockInterval. It must not block.
 	EncodeClockCommand func() []byte
 	// PrepareBackup, if set, changes a backup's rows before a restore installs them. batch is indexed.
-	PrepareBackup func(batch *pebble.Batch) error
+	PrepareBackup func(batch *pebble.Batch, amendment []byte) error
 }
 
 // Durability is the condition under which a proposal is confirmed.

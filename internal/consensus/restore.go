@@ -28,7 +28,7 @@ var (
 	// RestoreChunkMethod takes the chunks of a group's backup in order. Chunk 0 starts again, and the latest may be resent.
 	RestoreChunkMethod = rpc.NewMethod[consensuspb.RestoreChunk, rpc.Empty]("consensus.restoreChunk", rpc.Bulk).ForControlPlane()
 	// InstallBackupMethod is Host.PromoteReplica for a suspended replica whose node has received all chunks.
-	InstallBackupMethod = rpc.NewMethod[consensuspb.InstallRequest, rpc.Empty]("consensus.installBackup", rpc.Control).ForControlPlane()
+	InstallBackupMethod = rpc.NewMethod[consensuspb.InstallRequest, rpc.Empty]("consensus.installBackup", rpc.Bulk).ForControlPlane()
 )
 
 var getChunkDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
@@ -141,13 +141,13 @@ func (g *Group) sealRestoredDatabase(request *consensuspb.InstallRequest) (term 
 		return 0, fmt.Errorf("read the backup of group %d: %w", request.Group, err)
 	}
 	status := g.GetStatus()
-	term = chooseEpochTerm(max(request.HighestTerm, status.Term, status.MarkTerm, state.term))
+	term = chooseEpochTerm(max(request.HighestTerm, status.Term, status.MarkTerm, state.term), status.Voters, g.host.self.ID)
 	state.entryID, state.history = entryID{term: term, index: state.index + 1}, history{epoch: state.epoch}
 	state.membership = &consensuspb.Membership{Index: state.index, Voters: []uint64{uint64(g.host.self.ID)}}
 	batch := t.database.NewIndexedBatch()
 	defer batch.Close()
 	if prepare := g.config.PrepareBackup; prepare != nil {
-		if err := prepare(batch); err != nil {
+		if err := prepare(batch, request.Amendment); err != nil {
 			return 0, fmt.Errorf("prepare the backup of group %d: %w", request.Group, err)
 		}
 	}

@@ -139,7 +139,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 		GetPreferredLeader: func() rpc.NodeID { return s.member.GetTopology().GetPreferredLeader(groupID) },
 		StateMachine:       machine,
 		EncodeClockCommand: machine.encodeClockCommand,
-		PrepareBackup:      func(batch *pebble.Batch) error { return shard.ResolveRestoredWrites(shardID, batch) },
+		PrepareBackup:      func(batch *pebble.Batch, _ []byte) error { return shard.ResolveRestoredWrites(shardID, batch) },
 	})
 	if err != nil {
 		return fmt.Errorf("start shard %d: %w", shardID, err)

@@ -1943,10 +1943,12 @@ func (x *RestoreChunk) GetLast() bool {
 }
 
 type InstallRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	BackupId      uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	HighestTerm   uint64                 `protobuf:"varint,3,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Group       uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	BackupId    uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	HighestTerm uint64                 `protobuf:"varint,3,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
+	// The argument of GroupConfig.PrepareBackup.
+	Amendment     []byte `protobuf:"bytes,4,opt,name=amendment,proto3" json:"amendment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2000,6 +2002,13 @@ func (x *InstallRequest) GetHighestTerm() uint64 {
 		return x.HighestTerm
 	}
 	return 0
+}
+
+func (x *InstallRequest) GetAmendment() []byte {
+	if x != nil {
+		return x.Amendment
+	}
+	return nil
 }
 
 var File_internal_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
@@ -2183,11 +2192,12 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"f\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"\x84\x01\n" +
 	"\x0eInstallRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12!\n" +
-	"\fhighest_term\x18\x03 \x01(\x04R\vhighestTermB?Z=github.com/mobula-store/mobula/internal/consensus/consensuspbb\x06proto3"
+	"\fhighest_term\x18\x03 \x01(\x04R\vhighestTerm\x12\x1c\n" +
+	"\tamendment\x18\x04 \x01(\fR\tamendmentB?Z=github.com/mobula-store/mobula/internal/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once

@@ -224,8 +224,13 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 			if index < 0 {
 				return a.member.PromoteReplica(ctx, source.node, group, highestTerm)
 			}
-			_, err = consensus.InstallBackupMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node),
-				&consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm})
+			request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm}
+			if group == cluster.ControlGroup {
+				if request.Amendment, err = r.EncodeBackupAmendment(); err != nil {
+					return err
+				}
+			}
+			_, err = consensus.InstallBackupMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node), request)
 			return err
 		})
 	}
