@@ -11,4 +11,6 @@ The other two were checked as conditions.
 **Fix.** All arithmetic contexts, and the background jobs of a command that calls `jobs`, use that form. An assignment with redirections is an assignment. Cost:
 in those contexts the check is a function call even after status 0. `jobs` and `declare -f` still show the inserted text.
 
+The new `FuzzParse` found two more: `(a)#comment` and `then(a)` joined an inserted word. A space now separates them.
+
 **Test.** `TestInsertedTextIsValidInEveryContext`; the generated commands now have these contexts, traps, `kill` and `source`.

@@ -32,6 +32,32 @@ func TestDamageFailsTheTaskAtAnyDepth(t *testing.T) {
 	}
 }
 
+func TestAnotherStatusExcusesNoDamage(t *testing.T) {
+	t.Parallel()
+	const setup = "seq 1000 | gzip | head -c 500 >a.gz; mkfifo p q; "
+	// The script finds the damage while the tested program runs.
+	const script, tested = "sh -c 'cat p; zcat a.gz | wc -l; : >q'", "sh -c ': >p; cat q; exit 2' || true"
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for _, command := range []string{
+		script + " & " + tested, script + " & kill -0 $$; " + tested, "{ " + tested + "; cat; } < <(" + script + ")",
+		"timeout 100 zgrep -c 1 a.gz || true", "echo a.gz | xargs zgrep -c 1 || true", "sh -c 'zgrep -c 1 a.gz' || true",
+		"echo a.gz | xargs sh -c 'zcat $0 | grep -c X' || true",
+	} {
+		s.requireFailure(setup+command, api.NonZeroExit, damageMessage)
+	}
+	s.requireOutput(setup+"timeout 100 grep -q X /dev/null && echo found; set +e; zgrep -c X a.gz", "0\n")
+}
+
+func TestUnknownMessageIsDamageAndSilenceDependsOnTheInput(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requireOutput("mkdir -p d/e; echo 1 | gzip >d/a.gz; sh -c 'zgrep -h 1 d/* | wc -l'", "1\n")
+	s.requireFailure("{ echo 1 | gzip; echo garbage; } >a.gz; sh -c 'gzip -dcq a.gz | wc -l'", api.NonZeroExit, damageMessage)
+	if findProgram(systemPathValue, "bgzip") != "" {
+		s.requireFailure("echo 1 | bgzip | head -c 5 >a.gz; sh -c 'bgzip -dc a.gz | wc -l'", api.NonZeroExit, damageMessage)
+	}
+}
+
 func TestTestedDamagePasses(t *testing.T) {
 	t.Parallel()
 	truncated := compressBytes(generateReads(1, 100))[:500]

@@ -29,8 +29,9 @@ func FormatMonitor(bashPath, programPath string) string {
 
 // FindDamage returns the first decompressor that found damage which the command did not test, or nil. records is the content of DamagePath:
 //
-//	damaged TIME STATUS PROGRAM PID...   from a decompressor, with its own process ID and those of its ancestors
-//	tested TIME PID                      from the command, for the damage that PID or its descendants have found since TIME
+//	damaged TIME STATUS PROGRAM PID...   from a decompressor, with its own process ID and those of its ancestors, and "grep" if one is a grep
+//	ignored TIME PID JOB...              after set +e, for the damage that PID or its descendants have found since TIME, except in other JOBs
+//	tested TIME PID JOB...               the same for a tested status, which excuses no grep
 func FindDamage(records string) *StageFailure {
 	type damage struct {
 		time    int64
@@ -44,8 +45,13 @@ func FindDamage(records string) *StageFailure {
 			continue
 		}
 		time, _ := strconv.ParseInt(fields[1], 10, 64)
-		if fields[0] == "tested" {
-			untested = slices.DeleteFunc(untested, func(found damage) bool { return found.time >= time && slices.Contains(found.pids, fields[2]) })
+		if fields[0] != "damaged" {
+			isExcluded := func(pid string) bool {
+				return pid != fields[2] && slices.Contains(fields[3:], pid) || pid == "grep" && fields[0] == "tested"
+			}
+			untested = slices.DeleteFunc(untested, func(found damage) bool {
+				return found.time >= time && slices.Contains(found.pids, fields[2]) && !slices.ContainsFunc(found.pids, isExcluded)
+			})
 		} else if status, err := strconv.Atoi(fields[2]); err == nil && len(fields) > 3 {
 			untested = append(untested, damage{time, StageFailure{Program: fields[3], StageCount: 1, Status: status, HasDamagedInput: true}, fields[4:]})
 		}

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"os/exec"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,8 @@ func FuzzParse(f *testing.F) {
 		messages, _ := exec.Command("bash", "-n", "-c", "--", script).CombinedOutput()
 		return string(messages)
 	}
+	// Before 5.3, bash rejects ${ COMMAND; } only when it expands it.
+	functionSubstitution := regexp.MustCompile(`\$\{[\s|]`)
 	f.Fuzz(func(t *testing.T, text string) {
 		ReadsStdinOnce(text)
 		ParseScript(text)
@@ -28,7 +31,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		command.ExpandPipeline(Variables{}, Channels{{}, {}, {}})
-		if arguments := command.BashArguments(); len(arguments) == 3 && checkSyntax(text) == "" {
+		if arguments := command.BashArguments(); len(arguments) == 3 && !functionSubstitution.MatchString(text) && checkSyntax(text) == "" {
 			require.Empty(t, checkSyntax(arguments[2]), "%q", text)
 		}
 	})

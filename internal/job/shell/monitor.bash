@@ -1,12 +1,12 @@
 #!/usr/bin/env -S LC_ALL=C TMOUT= @BASH_PATH@ -p
 # Runs a decompressor, passes its messages on, and records a truncated or corrupt input for FindDamage.
 # The status alone does not tell that from a missing file or from another format, which scripts often ignore.
-name=${0##*/} decompresses= checks= is_damaged= has_messages=
+name=${0##*/} decompresses= checks= is_damaged= has_messages= is_explained= operands=()
 case $name in (*cat|*un*) decompresses=1;; esac
 for argument; do
   case $name:$argument in
-    (*:--) break;;
-    (*:--de*|*:--unc*|lz4*:*.lz4) decompresses=1;;
+    (*:--de*|*:--unc*|lz4*:*.lz4) decompresses=1;;&
+    ("$name":[!-]*) [[ $argument != *[!0-9]* ]] || operands+=("$argument");;
     (*:--test|*:--list) checks=1;;
     (*:-[!-]*) [[ $argument != *d* ]] || decompresses=1; [[ ${argument%%[SFCDo]*} != *[tl]* ]] || checks=1;;
   esac
@@ -29,24 +29,37 @@ exec -a "$name" @PROGRAM@ "$@" 2>&1 >&$output {output}>&- {errors}>&- | while en
   has_messages=1
   line=${line#"$name: "}
   case ${line/stdin/"$stdin_name"} in
-    (*'No such file'*) ;;
-    (*nexpected\ end\ of*|*'ends unexpectedly'*|*'premature end'*|*'Unfinished stream'*|*'EOF marker is absent'*|*'[E::bgzf_'[ru]*|\
-     *'invalid compressed data'*|*' is corrupt'*|*' corrupted'*|*'integrity error'*|*'Decoding error'*|*'Decompression error'*|\
+    (*'No such file'*|*'does not exist'*|*'s a directory'*|*'Permission denied'*|*'already exists'*) is_explained=1;;
+    (*nexpected\ end\ of*|*'ends unexpectedly'*|*premature*' end'*|*'Unfinished stream'*|*'EOF marker is absent'*|*'[E::bgzf_'[ru]*|\
+     *'invalid compressed data'*|*' is corrupt'*|*' corrupted'*|*'integrity error'*|*'ecoding error'*|*'inflate error'*|*'Decompression error'*|\
      *' -- not supported'*|*'header checksum'*|*'trailing garbage ignored'*|\
-     *gz:\ not\ in\ gzip*|*gz*\ unrecognized\ format|*gz*\ empty|*gz\ is\ not\ compressed*|*bz2*\ is\ not\ a\ bzip2*|\
+     *gz:\ not\ in\ gzip*|*gz*\ unrecognized\ format|*gz*\ empty|*gz\ is\ not\ compressed*|*gz:\ not\ a\ compressed*|*bz2*\ is\ not\ a\ bzip2*|\
      *.xz*:\ File\ format\ not*|*.zst*:\ unsupported\ format*) is_damaged=1;;
+    (*format*|*' not '*compressed*|*'not a bzip2'*|*'Unrecognized header'*|*' empty'|*suffix*|*extension*|*ignored*|*kipping*|*' link'*|\
+     *[Uu]sage*|*option*|*parameter*|*'Read-only'*|*'resource busy'*|*'not permitted'*) is_explained=1;;
   esac
 done
 status=${PIPESTATUS[0]}
 trap - EXIT PIPE
-# With -q, some programs print nothing, also for a pipe without a reader, which polls as readable.
-[[ $has_messages ]] || ((status == 0 || status > 125)) || { [[ -p /dev/stdout ]] && read -t 0 <&1; } || is_damaged=1
+# Any other failure is damage too, unless something explains it. A pipe without a reader polls as readable.
+if ((status > 0 && status < 126)) && ! { [[ -p /dev/stdout ]] && read -t 0 <&1; }; then
+  # With -q, some programs print nothing. An input that is no file of the program's format then explains the failure.
+  [[ $has_messages ]] || for operand in "${operands[@]:-/dev/stdin}"; do
+    [[ ! -p $operand ]] || continue
+    magic=
+    [[ ! -f $operand ]] || IFS= read -r -d '' -n 2 magic <"$operand"
+    case $name:$magic in (*gz*:$'\x1f\x8b'|gunzip:$'\x1f\x8b'|z*:$'\x1f\x8b'|b*:BZ|*xz*:$'\xfd'7|*lz*:]|*zstd*:$'(\xb5'|*lz4*:$'\x04"') ;; (*) is_explained=1;; esac
+  done
+  [[ $is_explained ]] || is_damaged=1
+fi
 
 if [[ $is_damaged ]]; then
   pids=
   for ((pid = $$; pid > 1; )); do
     pids+=" $pid"
     read -r line </proc/$pid/stat || break
+    # _mb_enter names a subshell of the command, which tests its own programs.
+    case $line in ("$pid (bash-$pid) "*) break;; (*'grep) '*) pids+=' grep';; esac
     line=${line##*) ? } && pid=${line%% *}
   done
   printf 'damaged %s %s %s%s\0' "${EPOCHREALTIME/./}" $((status ? status : 1)) "$name" "$pids" >>@DAMAGE_PATH@

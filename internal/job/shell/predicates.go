@@ -35,6 +35,8 @@ func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 		return checkStage
 	case isDecompressor:
 		return decompressorStage
+	case slices.Contains(programLaunchers, name) && slices.ContainsFunc(arguments, func(argument string) bool { return StagePassed(argument, 1) }):
+		return predicateStage
 	case slices.Contains(predicates, name), slices.ContainsFunc(arguments, func(argument string) bool { return slices.Contains(predicateOptions[name], argument) }):
 		return predicateStage
 	}

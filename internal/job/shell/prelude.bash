@@ -19,10 +19,14 @@ declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_curren
 # _mb_report SITE INDEX STATUS NAME appends a record for Command.Judge.
 _mb_report() { builtin printf '%s %s %s %s\0' "$1" "$2" "$3" "${4-}" >>@REPORT_PATH@; };
 
-# _mb_excuse PID TIME appends a record for FindDamage.
-_mb_excuse() { [[ ! -e @DAMAGE_PATH@ ]] || builtin printf 'tested %s %s\0' "$2" "$1" >>@DAMAGE_PATH@; };
-
 _mb_is_off() { ((_mb_off)) && [[ ! -o errexit ]]; };
+
+# _mb_excuse PID TIME appends a record for FindDamage.
+_mb_excuse() {
+  local IFS=' ' _mb_record=tested;
+  if _mb_is_off; then _mb_record=ignored; fi;
+  [[ ! -e @DAMAGE_PATH@ ]] || builtin printf '%s %s %s %s\0' "$_mb_record" "$2" "$1" "${!_mb_jobs[*]}" >>@DAMAGE_PATH@;
+};
 
 # _mb_fail reports a stage and ends this shell. BASH_COMMAND does not advance in a trap, which follows its own rules.
 _mb_fail() {
@@ -63,7 +67,7 @@ _mb_judge() {
     esac;
     ((_mb_index + 1 < ${#_mb_kinds})) || case $_mb_stage:$_mb_is_tested in
       ([gx]:*|t:12[67]:2) ;;
-      (q:1:2|t:*:2|[!d]:1:[13]) continue;;
+      (q:1:2|t:*:2|[!d]:1:[13]|[!d]:12[34]:[13]) continue;;
       (*:[13]) [[ ! ${_mb_start[_mb_site]-} ]] || _mb_excuse "$BASHPID" "${_mb_start[_mb_site]}"; continue;;
     esac;
     _mb_fail "$_mb_site" "$_mb_index" "${_mb_last[_mb_index]}" "${_mb_name[_mb_index]-}";
@@ -113,9 +117,11 @@ _mb_abort() {
 
 # _mb_enter SITE TESTED "$_" starts a subshell. An exit, an expansion error or set -e skips its _mb_leave, and the parent
 # often ignores its status, so a trap reports those. A trap cannot tell them from a signal, so a job that the command may kill has SITE 0.
+# The process name tells monitor.bash that no outer shell tests this one's programs.
 _mb_enter() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}");
   _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; _mb_current=$1; _mb_subshell[$1]=$2; _mb_final=0; _mb_suspended=0; _mb_jobs=();
+  builtin printf "bash-$BASHPID" 2>/dev/null >|/proc/self/comm || ((1));
   (($1 == 0)) || builtin trap '{ _mb_abort; } 2>/dev/null' EXIT;
   return "$_mb_result";
 };

@@ -176,6 +176,14 @@ func (b *scriptBuilder) insert(offset uint, text string) {
 	if b.listedJobDepth > 0 && !b.readsStatuses {
 		text = strings.ReplaceAll(text, keepStatus, " && [[ _ ]]") // That differs only in PIPESTATUS.
 	}
+	// A keyword or a comment can follow a parenthesis without a space, but not the inserted word.
+	if strings.HasSuffix(b.source[:offset], ")") && !strings.HasSuffix(text, "_") {
+		text += " "
+	}
+	// Nor can it follow a keyword as an operator can.
+	if rest := b.source[offset:]; rest != "" && strings.Contains("(<>", rest[:1]) {
+		text = " " + text
+	}
 	b.insertedBytes += len(text)
 	b.insertions = append(b.insertions, insertion{offset, text})
 }

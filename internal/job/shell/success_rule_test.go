@@ -143,6 +143,7 @@ func TestInsertedTextIsValidInEveryContext(t *testing.T) {
 		{"eval :; true | grep X\necho $? ${PIPESTATUS[@]}", ""},
 		{"exec 2>&1; set -x; f() { return 0; }; f; set +x", ""},
 		{"x=$(seq 100000); { grep -c X /dev/null; A=1 builtin echo \"$x\"; } | head -1", ""},
+		{"if ((1))then(echo a)fi; case a in a)echo b | (cat)esac; (echo c)#comment", ""},
 		{"cat <<E\"O\"F\n`echo a`\nEOF", ""},
 		{"for ((i = 0; i < $(zcat | wc -l); i++)); do :; done", "zcat (stage 1 of 2)"},
 		{"f() { local -; set +e; }; f; zcat | wc -l", "zcat (stage 1 of 2)"},
