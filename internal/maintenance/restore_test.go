@@ -13,6 +13,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/maintenance"
@@ -281,4 +282,21 @@ func TestShardWithoutTheFenceEmptiesADeletedBucket(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, f.objects.Member.FinishBucketDeletion(f.ctx, deleting.Id, deleting.Generation, 0))
 	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.countStoredCopies()) })
+}
+
+func TestSalvageRefillsAnEarlierSalvagedObjectWhoseCopiesHaveMoved(t *testing.T) {
+	const key = "lost+found/runs/key"
+	f, data := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), []byte("data")
+	f.putObject(key, data)
+	for _, stored := range f.getBlob(key).Copies {
+		require.NoError(t, f.GetNode(f.getNodeName(stored)).Store.DeleteCopies([]*blobpb.WriteID{stored.Id}))
+	}
+	ticket, moved := f.storeUncommitted(f.objects.Metadata, key, data)
+	defer ticket.Close()
+	for _, isExpectedNew := range []bool{true, false} {
+		isNew, err := maintenance.SalvageBlob(f.ctx, f.objects, f.bucket, moved.Blob, &blobpb.Label{Bucket: bucketName, Key: key, Version: ticket.ID})
+		require.NoError(t, err)
+		require.Equal(t, isExpectedNew, isNew)
+	}
+	f.checkCopies(t, oneCopyPerSite)
 }

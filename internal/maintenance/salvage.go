@@ -113,7 +113,7 @@ func formatSalvageKey(target *clusterpb.Bucket, kept *blobpb.Blob, label *blobpb
 }
 
 // SalvageBlob stores the verified bytes of a kept blob in target, unless they are there already or readable under their
-// own key. It replaces no object, and skips a job's intermediate data.
+// own key. It changes the content of no key, and skips a job's intermediate data.
 func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb.Bucket, kept *blobpb.Blob, label *blobpb.Label) (isNew bool, err error) {
 	if label.Version != nil && label.Bucket == "" {
 		return false, nil
@@ -137,8 +137,12 @@ func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb
 }
 
 func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, attributes *metadatapb.Attributes, kept *blobpb.Blob) (isNew bool, err error) {
-	if current, err := findContent(ctx, objects, bucket, key, kept); current != nil || err != nil {
+	condition := &metadatapb.Condition{MustNotExist: true}
+	if current, err := findContent(ctx, objects, bucket, key, kept); err != nil || current != nil && len(objects.ListConfirmedCopies(ctx, bucket, current)) > 0 {
 		return false, err
+	} else if current != nil {
+		// A restore has brought back the record of an earlier salvage, whose copies have moved or been deleted.
+		condition, attributes = &metadatapb.Condition{Etag: current.FormatETag()}, current.Attributes
 	}
 	writer := objects.NewWriter(ctx, bucket, key, object.WriteOptions{SizeHint: kept.Size})
 	defer writer.Close()
@@ -152,7 +156,7 @@ func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterp
 			return false, err
 		}
 	}
-	_, err = writer.CommitObject(attributes, &metadatapb.Condition{MustNotExist: true})
+	_, err = writer.CommitObject(attributes, condition)
 	if errors.Is(err, metadata.ErrPreconditionFailed) {
 		if current, _ := findContent(ctx, objects, bucket, key, kept); current != nil { // After an error, the first one stands.
 			return false, nil
