@@ -98,6 +98,7 @@ func Start(config Config, objects *object.Service, isShardLeader func(shardID ui
 		return &rpc.Empty{}, objects.Metadata.ReportProgress(ctx)
 	})
 	serveClock(transport)
+	serveCallbacks(transport)
 	objects.Blobs.SetDamageHandler(func(_ *blobpb.Blob, damaged *blobpb.Copy) { reportDamage(objects, damaged) })
 	if store != nil {
 		s.startStorageWorker(store)

@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -102,4 +103,26 @@ func TestSiteIsNotAddedWithTooFewStorageNodesForABucket(t *testing.T) {
 		require.NoError(c, err)
 		assert.Contains(c, strings.Join(plan.Problems, "; "), "writes need 2")
 	})
+}
+
+func TestStorageNodeThatCannotBeDialedIsReportedAndRepaired(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{RepairDelay: 5 * time.Second})
+	f.putObject("key", []byte("data"))
+	name := f.getNodeName(f.getBlob("key").Copies[0])
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	config := f.GetConfig(name)
+	config.AdvertiseAddress = listener.Addr().String()
+	f.StopNode(name)
+	unreachable, err := node.Start(config)
+	require.NoError(t, err)
+	defer unreachable.Close()
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			_ = connection.Close()
+		}
+	}()
+	f.waitForVerdict(api.HealthDegraded, "advertised address of: "+name)
+	f.waitForCopies(oneCopyPerSite)
 }

@@ -45,11 +45,12 @@ type storageWorker struct {
 
 func (s *Service) startStorageWorker(store *blob.Store) {
 	w := &storageWorker{Service: s, store: store, marks: s.startMarkKeeper(store), wakeReconciliation: make(chan struct{}, 1), repairs: repairQueue{wake: make(chan struct{}, 1)}}
-	member := s.objects.Member
+	member, reachability := s.objects.Member, s.startReachabilityCheck()
 	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
 		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
+		reachability.annotateStatus(status)
 		if duration, err := store.GetDiskFailure(); err != nil {
-			status.StoreProblem, status.StoreFailureMilliseconds = err.Error(), uint64(duration.Milliseconds())
+			status.StoreProblem, status.StoreFailureMilliseconds = "storage disk failed ("+err.Error()+")", uint64(duration.Milliseconds())
 		}
 		status.Reconciling, status.SourcelessRepairCount = !w.hasReconciled.Load() && !s.config.Disabled, uint64(w.repairs.sourcelessCount.Load())
 	})

@@ -109,7 +109,7 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 		PendingRepairCount: heartbeat.GetPendingRepairCount(), SourcelessRepairCount: heartbeat.GetSourcelessRepairCount(),
 	}
 	if problem := heartbeat.GetStoreProblem(); problem != "" {
-		status.Problem, status.CapacityBytes, status.FreeBytes = "storage disk failed ("+problem+")", 0, 0
+		status.Problem, status.CapacityBytes, status.FreeBytes = problem, 0, 0
 	}
 	switch {
 	case node.Cordoned && node.TaskMillicores > 0 && status.Live && !heartbeat.GetTasksStopped():
