@@ -4,29 +4,48 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 // SumCPUTimes returns the CPU time of the jobs that were submitted from sinceUnixMs on, by user name. It includes removed jobs.
 // A running job counts with its last checkpoint.
 func (s *Service) SumCPUTimes(ctx context.Context, sinceUnixMs int64) ([]api.CPUUsage, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	records, err := ListRecords(ctx, s.objects.Metadata, 0, false)
-	byName := map[string]api.CPUUsage{}
-	for _, record := range records {
-		if record.Progress != nil && record.SubmittedUnixMs >= sinceUnixMs {
-			sum := byName[record.OwnerName]
-			byName[record.OwnerName] = api.CPUUsage{User: record.OwnerName, JobCount: sum.JobCount + 1, CPUSeconds: sum.CPUSeconds + convertCPUTime(record.Progress.CpuUs)}
+	byName, isListed := map[string]api.CPUUsage{}, map[string]bool{}
+	addJobs := func(page []*metadatapb.Job) error {
+		for _, stored := range page {
+			record, err := decodeRecord(stored)
+			if err != nil {
+				return err
+			}
+			if record.Progress != nil && record.SubmittedUnixMs >= sinceUnixMs && !isListed[stored.Id] {
+				sum := byName[record.OwnerName]
+				byName[record.OwnerName] = api.CPUUsage{User: record.OwnerName, JobCount: sum.JobCount + 1, CPUSeconds: sum.CPUSeconds + convertCPUTime(record.Progress.CpuUs)}
+			}
+			// A job that is removed between the two scans is in both.
+			if !stored.Removed {
+				isListed[strings.Clone(stored.Id)] = true
+			}
+		}
+		return nil
+	}
+	for _, removedOnly := range []bool{false, true} {
+		err := metadata.ScanWithTimeout(ctx, requestTimeout, func(ctx context.Context, visit func([]*metadatapb.Job) error) error {
+			return s.objects.Metadata.ScanJobs(ctx, removedOnly, visit)
+		}, addJobs)
+		if err != nil {
+			return nil, err
 		}
 	}
 	usages := []api.CPUUsage{}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		usages = append(usages, byName[name])
 	}
-	return usages, err
+	return usages, nil
 }
 
 func convertCPUTime(microseconds int64) (seconds float64) {

@@ -68,7 +68,7 @@ func PutRecordInTerm(ctx context.Context, records *metadata.Client, record *jobp
 	}
 	revision, err := records.PutJob(ctx, &metadatapb.Job{
 		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp && !isRetained(record), Body: body,
-		RequiredNonce: nonce,
+		RequiredNonce: nonce, Removed: record.CleanedUp && (record.Removed || record.State == jobpb.State_STATE_REJECTED),
 	})
 	if err == nil {
 		record.Revision = revision

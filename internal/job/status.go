@@ -38,6 +38,12 @@ func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string
 		if err != nil {
 			return nil, err
 		}
+		if record, err = s.verifySuccess(ctx, record); err != nil {
+			return nil, err
+		}
+		if record.Removed {
+			continue
+		}
 		if HasEnded(record) {
 			return s.formatStatus(record), nil
 		}

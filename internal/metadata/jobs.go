@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -44,13 +45,26 @@ func (c *Client) ConfirmJob(ctx context.Context, id string) error {
 	return c.confirmBothSites(ctx, c.ComputeShard(jobBucketID, id))
 }
 
-// ListJobs returns the jobs of ownerID, or of all users if it is 0, in order of ID.
+// ListJobs returns the jobs of ownerID, or of all users if it is 0, in order of ID. It omits tombstones.
 func (c *Client) ListJobs(ctx context.Context, ownerID uint64, activeOnly bool) ([]*metadatapb.Job, error) {
 	query := &metadatapb.Query{Operation: &metadatapb.Query_ListJobs{ListJobs: &metadatapb.ListJobs{OwnerId: ownerID, ActiveOnly: activeOnly}}}
 	jobsByShard, err := collectAllShards(ctx, c, query, (*metadatapb.Answer).GetJobs)
 	jobs := slices.Concat(jobsByShard...)
 	slices.SortFunc(jobs, func(first, second *metadatapb.Job) int { return cmp.Compare(first.Id, second.Id) })
 	return jobs, err
+}
+
+// ScanJobs streams the tombstones of removed jobs, or all other jobs, in no particular order.
+func (c *Client) ScanJobs(ctx context.Context, removedOnly bool, visit func(page []*metadatapb.Job) error) error {
+	query := &metadatapb.Query{Operation: &metadatapb.Query_ListJobs{ListJobs: &metadatapb.ListJobs{RemovedOnly: removedOnly}}}
+	var mutex sync.Mutex
+	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetJobs, func(page []*metadatapb.Job) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return visit(page)
+		})
+	})
 }
 
 // DeleteResults closes the job for good, and removes its result rows from every shard.

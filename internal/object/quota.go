@@ -32,6 +32,8 @@ type usageTracker struct {
 	// readAt is when the read of storedBytes began.
 	readAt      time.Time
 	storedBytes map[uint64]int64
+	// byOwner is the result of that read.
+	byOwner map[uint64]OwnerUsage
 	// reservedBytes are writes in progress. finishedBytes ended after the latest read
 	// began, and unreadBytes before it, if that read has not succeeded yet.
 	reservedBytes, finishedBytes, unreadBytes map[uint64]int64
@@ -107,7 +109,7 @@ func (s *Service) RefreshUsage(ctx context.Context) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.readAt, t.storedBytes = startedAt, storedBytes
+	t.readAt, t.storedBytes, t.byOwner = startedAt, storedBytes, byOwner
 	clear(t.unreadBytes)
 	return nil
 }
@@ -130,6 +132,13 @@ func (s *Service) EstimateUsedBytes(ownerID uint64) (usedBytes int64, readAt tim
 	s.usage.mutex.Lock()
 	defer s.usage.mutex.Unlock()
 	return s.usage.getUsedBytes(ownerID), s.usage.readAt
+}
+
+// EstimateIntermediateBytes returns the hidden objects of a user's jobs at the last read of the counters.
+func (s *Service) EstimateIntermediateBytes(userID uint64) (usedBytes int64, readAt time.Time) {
+	s.usage.mutex.Lock()
+	defer s.usage.mutex.Unlock()
+	return s.usage.byOwner[userID].IntermediateBytes, s.usage.readAt
 }
 
 // QuotaReservation is the share of a quota that one write in progress holds. The zero value holds nothing.

@@ -16,7 +16,7 @@ func (h *handler) listBackupRoutes() []route {
 		{"POST", "admin/backups", accessAdministrator, withReply(h.beginBackup)},
 		{"GET", backupChunksPath, accessAdministrator, withReply(h.readBackupChunk)},
 		{"POST", backupChunksPath, accessAdministrator, withBody(maxSpecBytes, h.writeRestoreChunk)},
-		{"POST", "admin/restore/backup", accessAdministrator, withBody(maxBodyBytes, h.restoreBackup)},
+		{"POST", "admin/restore/backup", accessAdministrator, h.withJobCheck(withBody(maxBodyBytes, h.restoreBackup))},
 		{"POST", "admin/salvage", accessAdministrator, withBody(maxBodyBytes, h.salvagePage)},
 	}
 }

@@ -67,6 +67,24 @@ func (h *handler) retryJob(c *call, request *api.RetryRequest) (*api.JobReferenc
 	return &api.JobReference{ID: id}, err
 }
 
+// withJobCheck follows a restore with a check of the succeeded jobs, in the background.
+func (h *handler) withJobCheck(restore operation) operation {
+	const timeout = 10 * time.Minute
+	serve := restore.serve
+	restore.serve = func(c *call) error {
+		err := serve(c)
+		if err == nil {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), timeout)
+				defer cancel()
+				h.jobs.FailJobsWithLostResults(ctx)
+			}()
+		}
+		return err
+	}
+	return restore
+}
+
 func (h *handler) getJobStatus(c *call) (*api.JobStatus, error) {
 	wait, err := c.parseInteger("wait_ms", api.MaxWaitMilliseconds)
 	if err != nil {

@@ -61,6 +61,8 @@ type Agent struct {
 	sandboxes *sandboxPool
 	assets    *assetCache
 	chunks    chunkCache
+	// programChecksums is keyed by programVersion.
+	programChecksums sync.Map
 	// runTask is produceLimitedResult, except in benchmarks of everything around it.
 	runTask func(*attempt, io.Writer) (*jobpb.Result, error)
 

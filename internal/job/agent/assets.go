@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -31,6 +32,8 @@ type assetEntry struct {
 	// fetchMutex guards file, which is nil until the asset has been fetched.
 	fetchMutex sync.Mutex
 	file       *spool
+	// users are the jobs that have taken file.
+	users []*jobState
 
 	progress assetProgress
 }
@@ -141,7 +144,14 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 	entry := a.assets.acquire(j.ctx, asset.Object)
 	entry.fetchMutex.Lock()
 	defer entry.fetchMutex.Unlock()
-	if entry.file == nil {
+	entry.users = slices.DeleteFunc(entry.users, func(user *jobState) bool { return user == j || user.ctx.Err() != nil })
+	if entry.file != nil {
+		if sum, err := computeFileChecksum(entry.file.getFile("")); err != nil || sum != asset.Object.Blob.GetChecksum() {
+			a.config.Logger.Warn("cached asset fails its checksum, and is fetched again", "asset", asset.Key, "error", err)
+			a.discardAsset(entry)
+		}
+	}
+	if entry.users = append(entry.users, j); entry.file == nil {
 		file, err := a.downloadAsset(j, asset, &entry.progress, true)
 		if errors.Is(err, errAssetChecksum) {
 			file, err = a.downloadAsset(j, asset, &entry.progress, false)
@@ -152,4 +162,29 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 		entry.file = file
 	}
 	return entry.file.getFile(""), nil
+}
+
+// discardAsset removes the entry's file, and drops the jobs that use it, whose tasks then run again. The caller holds fetchMutex.
+func (a *Agent) discardAsset(entry *assetEntry) {
+	a.mutex.Lock()
+	for _, user := range entry.users {
+		a.dropJob(user)
+	}
+	a.mutex.Unlock()
+	entry.file.remove()
+	entry.file, entry.users = nil, nil
+}
+
+// checksumWriter holds the checksum of the bytes written to it.
+type checksumWriter struct{ sum uint64 }
+
+func (w *checksumWriter) Write(data []byte) (int, error) {
+	w.sum = checksum.Update(w.sum, data)
+	return len(data), nil
+}
+
+func computeFileChecksum(file sandbox.File) (uint64, error) {
+	var writer checksumWriter
+	err := copyFile(file, &writer)
+	return writer.sum, err
 }

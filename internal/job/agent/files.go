@@ -65,6 +65,11 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	if result.Failure = job.CheckFileNames(e.plan, &t.task, names); result.Failure != nil {
 		return nil
 	}
+	if !job.IsFinalStage(e.plan, t.task.Stage) && e.plan.PublishBucket == nil {
+		if result.Failure = t.job.intermediateQuota.check(e.fileSize, true); result.Failure != nil {
+			return nil
+		}
+	}
 	if t.markFinished(); e.piece == nil && e.fileSize <= maxDetachedSize {
 		<-e.agent.joinStoreBatch(t, e.fileSize)
 	}
@@ -104,6 +109,18 @@ func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File) (s
 // reuseResult returns the result of t.task.Reused as this task's. If it fails, it has written nothing that counts.
 func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
 	reused := t.task.Reused
+	newReplacement := func() error {
+		replacement := proto.CloneOf(&t.task)
+		replacement.Reused = nil
+		return replacementError{replacement}
+	}
+	if expected := reused.Result.ProgramChecksum; expected != 0 {
+		if sum, err := a.getProgramChecksum(t.job); rpc.IsTransient(err) {
+			return nil, err
+		} else if sum != expected {
+			return nil, newReplacement()
+		}
+	}
 	result := proto.CloneOf(reused.Result)
 	result.IsReused, result.RemoteInput = true, false
 	names := make([]string, len(result.Files))
@@ -120,9 +137,7 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 		// To run instead would make the task's files conflict with the ones that it could have reused.
 		return nil, err
 	case err != nil || job.CheckFileNames(t.job.plan, &t.task, names) != nil:
-		replacement := proto.CloneOf(&t.task)
-		replacement.Reused = nil
-		return nil, replacementError{replacement}
+		return nil, newReplacement()
 	}
 	return result, nil
 }

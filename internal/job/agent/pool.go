@@ -80,6 +80,10 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 	if warm := a.sandboxes.take(j); warm != nil {
 		return warm, nil
 	}
+	// The checksum precedes the first task, so a program that is replaced later never counts as the new version.
+	if _, err := a.getProgramChecksum(j); err != nil {
+		return nil, err
+	}
 	assets, err := a.getAssets(j)
 	if err != nil {
 		return nil, err

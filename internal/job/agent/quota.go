@@ -10,7 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 )
 
-// outputQuota is the room for a job's final outputs: the scheduler's last figure, less this node's outputs since.
+// outputQuota is the room for a job's final or intermediate outputs: the scheduler's last figure, less this node's outputs since.
 type outputQuota struct {
 	mutex sync.Mutex
 	// reported is nil if there is no quota.
@@ -50,10 +50,13 @@ type quotaWriter struct {
 
 // limitOutput returns nil unless the attempt's output counts against a quota.
 func (t *attempt) limitOutput(output io.Writer) *quotaWriter {
-	quota := &t.job.outputQuota
+	quota := &t.job.intermediateQuota
+	if job.IsFinalStage(t.job.plan, t.task.Stage) {
+		quota = &t.job.outputQuota
+	}
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
-	if quota.reported == nil || !job.IsFinalStage(t.job.plan, t.task.Stage) {
+	if quota.reported == nil {
 		return nil
 	}
 	return &quotaWriter{output: output, quota: quota}
@@ -69,7 +72,7 @@ func (w *quotaWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-// produceLimitedResult is produceResult within the storage quota of the output bucket's owner.
+// produceLimitedResult is produceResult within the storage quota of the output's owner.
 func (a *Agent) produceLimitedResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
 	limited := t.limitOutput(output)
 	if limited == nil {

@@ -107,14 +107,18 @@ type jobState struct {
 	// batchPause is the number of attempts that start alone before the next batch.
 	batchPause int
 
-	outputQuota outputQuota
-	commands    runningCommands
+	outputQuota, intermediateQuota outputQuota
+	commands                       runningCommands
 	// turnEnd is when the job has had the use of its newest sandbox for long enough. See acquireSandbox.
 	turnEnd time.Time
 	// opensInputFile is set once a task has opened the placeholder of a streamed input.
 	opensInputFile atomic.Bool
 	// unreportedCPUMicroseconds is the CPU time of the commands that have ended since the last response.
 	unreportedCPUMicroseconds atomic.Int64
+
+	// programMutex guards programChecksum, which is 0 until the first map task.
+	programMutex    sync.Mutex
+	programChecksum uint64
 
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
@@ -242,6 +246,7 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 		}
 	}
 	j.outputQuota.update(request.OutputQuota)
+	j.intermediateQuota.update(request.IntermediateQuota)
 	for _, id := range request.RevokedAttempts {
 		j.revokeAttempt(id)
 	}

@@ -1921,9 +1921,11 @@ type ExchangeRequest struct {
 	// How long the agent may keep outcomes while it has other attempts, if that is longer than it would.
 	ReportDelayMs uint32 `protobuf:"varint,7,opt,name=report_delay_ms,json=reportDelayMs,proto3" json:"report_delay_ms,omitempty"`
 	// Unset if there is no quota.
-	OutputQuota   *OutputQuota `protobuf:"bytes,30,opt,name=output_quota,json=outputQuota,proto3" json:"output_quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutputQuota *OutputQuota `protobuf:"bytes,30,opt,name=output_quota,json=outputQuota,proto3" json:"output_quota,omitempty"`
+	// The room for hidden outputs. Unset if the submitter has no quota.
+	IntermediateQuota *OutputQuota `protobuf:"bytes,31,opt,name=intermediate_quota,json=intermediateQuota,proto3" json:"intermediate_quota,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
@@ -2008,6 +2010,13 @@ func (x *ExchangeRequest) GetReportDelayMs() uint32 {
 func (x *ExchangeRequest) GetOutputQuota() *OutputQuota {
 	if x != nil {
 		return x.OutputQuota
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetIntermediateQuota() *OutputQuota {
+	if x != nil {
+		return x.IntermediateQuota
 	}
 	return nil
 }
@@ -3297,7 +3306,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
 	"\boverflow\x18\x04 \x01(\bR\boverflow\x12&\n" +
-	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\xc7\x02\n" +
+	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\x8f\x03\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3306,7 +3315,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12&\n" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
-	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\"\x9e\x03\n" +
+	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
+	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\"\x9e\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -3499,22 +3509,23 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	7,  // 26: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
 	18, // 27: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
 	6,  // 28: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	1,  // 29: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	17, // 30: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	20, // 31: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 32: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	17, // 33: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	13, // 34: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 35: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	31, // 36: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	38, // 37: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	14, // 38: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	15, // 39: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 29: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	1,  // 30: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	17, // 31: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	20, // 32: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 33: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	17, // 34: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	13, // 35: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 36: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	31, // 37: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	38, // 38: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	14, // 39: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	15, // 40: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }

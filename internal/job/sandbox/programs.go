@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,10 +9,7 @@ import (
 
 // ScanPrograms returns the size of each program on the tasks' PATH by name, and refreshes HasGawk.
 func (m *Manager) ScanPrograms() map[string]int64 {
-	var toolPath string
-	for _, directory := range m.config.ToolDirectories {
-		toolPath += directory + "/bin:"
-	}
+	toolPath := m.getToolPath()
 	m.hasGawk.Store(isAwkGawk(toolPath, systemPathValue))
 	sizes := map[string]int64{}
 	for directory := range strings.SplitSeq(toolPath+systemPathValue, ":") {
@@ -39,3 +37,24 @@ func isAwkGawk(toolPath, systemPath string) bool {
 
 // HasGawk reports whether the tasks' awk was gawk at the last ScanPrograms.
 func (m *Manager) HasGawk() bool { return m.hasGawk.Load() }
+
+func (m *Manager) getToolPath() (toolPath string) {
+	for _, directory := range m.config.ToolDirectories {
+		toolPath += directory + "/bin:"
+	}
+	return toolPath
+}
+
+// LocateProgram returns the installed program that tasks run as word, or "". A path outside the tool directories counts by its base name.
+func (m *Manager) LocateProgram(word string) string {
+	for _, directory := range m.config.ToolDirectories {
+		if path := filepath.Clean(word); strings.HasPrefix(path, directory+"/") && isExecutable(path) {
+			return path
+		}
+	}
+	name := filepath.Base(word)
+	if name == "awk" {
+		return cmp.Or(findProgram(m.getToolPath(), name), findProgram(systemPathValue, "gawk"), findProgram(systemPathValue, name))
+	}
+	return findProgram(m.getToolPath()+systemPathValue, name)
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/job"
@@ -185,9 +187,23 @@ func (r *runner) getOutputQuota() *jobpb.OutputQuota {
 	return &jobpb.OutputQuota{RemainingBytes: limit - usedBytes, ReadId: readAt.UnixNano(), Description: object.DescribeStorageQuota(clusterMap, ownerID, usedBytes)}
 }
 
+// getIntermediateQuota returns the room for the submitter's hidden outputs, or nil if there is no quota.
+// Ended jobs keep at most the quota, so twice the quota leaves running jobs at least as much.
+func (r *runner) getIntermediateQuota() *jobpb.OutputQuota {
+	const minLimit = 16 << 20
+	quota, isLimited := r.objects.Member.GetMap().GetStorageQuota(r.initial.Plan.OwnerId)
+	if !isLimited {
+		return nil
+	}
+	limit := max(minLimit, 2*min(quota, math.MaxInt64/2))
+	usedBytes, readAt := r.objects.EstimateIntermediateBytes(r.initial.Plan.OwnerId)
+	return &jobpb.OutputQuota{RemainingBytes: limit - usedBytes, ReadId: readAt.UnixNano(), Description: fmt.Sprintf(
+		"the jobs of user %s have %s of intermediate outputs, and the quota allows %s", r.initial.OwnerName, humanize.IBytes(uint64(usedBytes)), humanize.IBytes(uint64(limit)))}
+}
+
 // refreshOutputQuota lets a job see the deletes that preceded its submission.
 func (r *runner) refreshOutputQuota() error {
-	if r.getOutputQuota() == nil {
+	if r.getOutputQuota() == nil && r.getIntermediateQuota() == nil {
 		return nil
 	}
 	return r.retryTransient(func() error { return r.objects.RefreshUsage(r.ctx) })

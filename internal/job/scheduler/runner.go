@@ -215,14 +215,14 @@ func (r *runner) runSender() {
 	for isStopped := false; !isStopped; {
 		isStopped = r.waitFor(r.outbox.Ready) != nil
 		exchanges = r.outbox.Drain(exchanges)
-		outputQuota := r.getOutputQuota()
+		outputQuota, intermediateQuota := r.getOutputQuota(), r.getIntermediateQuota()
 		for _, exchange := range exchanges {
-			r.sendExchange(exchange, outputQuota)
+			r.sendExchange(exchange, outputQuota, intermediateQuota)
 		}
 	}
 }
 
-func (r *runner) sendExchange(sent exchange, outputQuota *jobpb.OutputQuota) {
+func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *jobpb.OutputQuota) {
 	transport, node, request := r.objects.Member.GetTransport(), sent.node, sent.request
 	if request == nil {
 		_ = job.EndMethod.Send(transport, node, &jobpb.EndRequest{JobId: r.initial.Plan.Id})
@@ -230,6 +230,7 @@ func (r *runner) sendExchange(sent exchange, outputQuota *jobpb.OutputQuota) {
 	}
 	// A session has its own timeout. The pings of its first request close a connection that has gone silent.
 	session, method := request.Session, exchangeWithoutPings
+	request.IntermediateQuota = intermediateQuota
 	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
 		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}

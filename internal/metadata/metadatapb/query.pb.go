@@ -1029,6 +1029,7 @@ type ListJobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OwnerId       uint64                 `protobuf:"varint,1,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	ActiveOnly    bool                   `protobuf:"varint,2,opt,name=active_only,json=activeOnly,proto3" json:"active_only,omitempty"`
+	RemovedOnly   bool                   `protobuf:"varint,3,opt,name=removed_only,json=removedOnly,proto3" json:"removed_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1074,13 @@ func (x *ListJobs) GetOwnerId() uint64 {
 func (x *ListJobs) GetActiveOnly() bool {
 	if x != nil {
 		return x.ActiveOnly
+	}
+	return false
+}
+
+func (x *ListJobs) GetRemovedOnly() bool {
+	if x != nil {
+		return x.RemovedOnly
 	}
 	return false
 }
@@ -1640,11 +1648,12 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\bPinQuery\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12-\n" +
-	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\"F\n" +
+	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\"i\n" +
 	"\bListJobs\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vactive_only\x18\x02 \x01(\bR\n" +
-	"activeOnly\"\x9c\x01\n" +
+	"activeOnly\x12!\n" +
+	"\fremoved_only\x18\x03 \x01(\bR\vremovedOnly\"\x9c\x01\n" +
 	"\vScanResults\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12!\n" +

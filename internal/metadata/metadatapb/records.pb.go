@@ -1065,6 +1065,8 @@ type Job struct {
 	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
 	// Unless zero, put_job is rejected in any term of the shard but the one with this nonce. It is not stored.
 	RequiredNonce uint64 `protobuf:"fixed64,6,opt,name=required_nonce,json=requiredNonce,proto3" json:"required_nonce,omitempty"`
+	// The job is a tombstone, and only ListJobs.removed_only lists it. Since format version 3.
+	Removed       bool `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1141,13 @@ func (x *Job) GetRequiredNonce() uint64 {
 		return x.RequiredNonce
 	}
 	return 0
+}
+
+func (x *Job) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // TaskResult is the one committed outcome of a task. It lives in the shard of
@@ -1497,14 +1506,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\fPinnedObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12/\n" +
-	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\"\x9f\x01\n" +
+	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\"\xb9\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12%\n" +
-	"\x0erequired_nonce\x18\x06 \x01(\x06R\rrequiredNonce\"\x83\x03\n" +
+	"\x0erequired_nonce\x18\x06 \x01(\x06R\rrequiredNonce\x12\x18\n" +
+	"\aremoved\x18\a \x01(\bR\aremoved\"\x83\x03\n" +
 	"\n" +
 	"TaskResult\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +

@@ -10,13 +10,31 @@ import (
 // publicationPhase lies between a job's phases and their complements, so its rows are deleted with the results and never scanned.
 const publicationPhase = 1 << 31
 
+// findJob returns nil if the job has neither a record nor a tombstone.
+func (r *rowReader) findJob(id string) *metadatapb.Job {
+	if job := getRow[metadatapb.Job](r, makeNameKey(tableJob, id)); job != nil {
+		return job
+	}
+	return getRow[metadatapb.Job](r, makeNameKey(tableRemovedJob, id))
+}
+
+func makeJobKey(job *metadatapb.Job) []byte {
+	if job.Removed {
+		return makeNameKey(tableRemovedJob, job.Id)
+	}
+	return makeNameKey(tableJob, job.Id)
+}
+
 func (m *Machine) putJob(job *metadatapb.Job) *metadatapb.Outcome {
-	key := makeNameKey(tableJob, job.Id)
-	if getRow[metadatapb.Job](&m.rowReader, key).GetRevision() != job.Revision || job.RequiredNonce != 0 && job.RequiredNonce != m.nonce {
+	current := m.findJob(job.Id)
+	if current.GetRevision() != job.Revision || job.RequiredNonce != 0 && job.RequiredNonce != m.nonce {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
 	job.Revision, job.RequiredNonce = job.Revision+1, 0
-	m.putRow(key, job)
+	if current != nil && current.Removed != job.Removed {
+		m.deleteRow(makeJobKey(current))
+	}
+	m.putRow(makeJobKey(job), job)
 	if job.Active {
 		m.putValue(makeNameKey(tableActiveJob, job.Id), nil)
 	} else {

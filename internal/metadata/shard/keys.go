@@ -33,6 +33,7 @@ const (
 	tableDeferred         = 'd'
 	tablePending          = 'v'
 	tableJob              = 'j'
+	tableRemovedJob       = 'J'
 	tableActiveJob        = 'a'
 	tableJobState         = 't'
 	tableResult           = 'r'

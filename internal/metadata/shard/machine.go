@@ -48,6 +48,7 @@
 //	F invocation target            Fence; without a target, that of a refusal
 //	G time (key in F)              the fence's signing time: the order in which fences expire
 //	j job                          Job
+//	J job                          Job, once it has been removed
 //	a job                          empty: the job is active
 //	t job                          JobState
 //	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1

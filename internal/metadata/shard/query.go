@@ -183,7 +183,7 @@ func (q *queryRun) getUpload(request *metadatapb.GetUpload) {
 }
 
 func (q *queryRun) getJob(id string) {
-	if job := getRow[metadatapb.Job](&q.rowReader, makeNameKey(tableJob, id)); job != nil {
+	if job := q.findJob(id); job != nil {
 		q.answer.Jobs = []*metadatapb.Job{job}
 	} else {
 		q.answer.Code = metadatapb.Code_CODE_NO_SUCH_JOB

@@ -73,6 +73,8 @@ func (q *queryRun) listJobs(request *metadatapb.ListJobs) {
 	table := byte(tableJob)
 	if request.ActiveOnly {
 		table = tableActiveJob
+	} else if request.RemovedOnly {
+		table = tableRemovedJob
 	}
 	q.scanPrefixPage([]byte{table}, func(key, value []byte) {
 		var job *metadatapb.Job
