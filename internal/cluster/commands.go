@@ -53,7 +53,7 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 	case *clusterpb.Command_SetVersioning:
 		return setVersioning(m, operation.SetVersioning)
 	case *clusterpb.Command_SetLifecycle:
-		return setLifecycle(m, operation.SetLifecycle)
+		return setLifecycle(m, operation.SetLifecycle, command.FormatVersion)
 	case *clusterpb.Command_CreateUser:
 		return createUser(m, newID, operation.CreateUser)
 	case *clusterpb.Command_DeleteUser:

@@ -208,6 +208,10 @@ func (m *Member) runWatch() {
 				counterCursor, counterTime = cursor, time.Now().Add(interval+rand.N(interval/4))
 			}
 			m.applyDeltas(response.Map, response.Liveness)
+			if response.Map.GetIsOversized() {
+				m.refreshes.joinNext()
+				wait.Pause(ctx, retryInterval)
+			}
 			wait.Pause(ctx, timing.spacing*factor)
 		}
 		cancel()

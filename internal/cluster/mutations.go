@@ -34,6 +34,11 @@ func (m *Member) propose(ctx context.Context, command *clusterpb.Command) (*clus
 		return nil, err
 	}
 	m.applyDeltas(response.Delta, nil)
+	if response.Delta.GetIsOversized() {
+		if _, err := m.RefreshMap(ctx); err != nil {
+			return nil, rpc.Errorf(rpc.Unreachable, "read the cluster map after a change: %s", err.Error())
+		}
+	}
 	m.confirmed.Record(response.ConfirmedTerm, response.ConfirmedNonce, response.ConfirmedIndex)
 	if code := rpc.Code(response.Outcome.GetCode()); code != rpc.OK {
 		return nil, rpc.Errorf(code, "%s", response.Outcome.Message)

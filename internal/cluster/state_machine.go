@@ -24,6 +24,8 @@ const (
 	// retainedChangeCount is the least number of recent row changes that serve deltas.
 	// A member that is further behind receives the full map.
 	retainedChangeCount = 4096
+	// maxRetainedChangeBytes takes precedence over retainedChangeCount.
+	maxRetainedChangeBytes = 8 * maxDeltaBytes
 )
 
 // stateMachine is the control group's consensus.StateMachine.
@@ -45,6 +47,7 @@ type stateMachine struct {
 	// changes holds every row written after version changesBase, in order.
 	changes     []*clusterpb.Row
 	changesBase uint64
+	changeBytes int
 
 	onPublish func()
 }
@@ -128,7 +131,7 @@ func (s *stateMachine) Load(reader pebble.Reader) (err error) {
 	s.working, s.pending = new(Map).applyRows(version, rows), nil
 	s.mutex.Lock()
 	s.published.Store(s.working)
-	s.rows, s.changes, s.changesBase = rowsByKey, nil, version
+	s.rows, s.changes, s.changeBytes, s.changesBase = rowsByKey, nil, 0, version
 	s.mutex.Unlock()
 	s.onPublish()
 	return nil
@@ -178,6 +181,9 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	rows = advancePlacementEpoch(s.working, version, command, rows)
 	if err := s.writeRows(batch, version, rows); err != nil {
 		return nil, err
+	}
+	if commandVersion >= format.Version3 {
+		rows = omitLifecycleRules(rows)
 	}
 	outcome, err := encodeOutcome(rows, rejection)
 	if err != nil {
@@ -244,12 +250,15 @@ func (s *stateMachine) Publish(uint64) {
 			s.rows[key] = row
 		}
 	}
+	s.changeBytes += sumRowBytes(s.pending)
 	s.changes, s.pending = append(s.changes, s.pending...), nil
-	if excess := len(s.changes) - retainedChangeCount; excess > retainedChangeCount {
+	if excess := len(s.changes) - retainedChangeCount; excess > retainedChangeCount || s.changeBytes > maxRetainedChangeBytes {
+		excess = max(excess, (len(s.changes)+1)/2)
+		s.changeBytes -= sumRowBytes(s.changes[:excess])
 		s.changesBase, s.changes = s.changes[excess-1].Version, slices.Clone(s.changes[excess:])
 	}
 	if s.skippedVersions {
-		s.changesBase, s.changes, s.skippedVersions = s.working.version, nil, false
+		s.changesBase, s.changes, s.changeBytes, s.skippedVersions = s.working.version, nil, 0, false
 	}
 	s.mutex.Unlock()
 	if changed {
@@ -265,6 +274,9 @@ func (s *stateMachine) getVersion() uint64 { return s.getMap().version }
 func (s *stateMachine) buildDelta(cursor *clusterpb.MapCursor) *clusterpb.MapDelta {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(cursor.GetPageStart()) > 0 {
+		return s.buildPage(cursor)
+	}
 	delta := &clusterpb.MapDelta{Version: s.getVersion()}
 	include := func(row *clusterpb.Row) {
 		if cursor.GetWithCredentials() || !isCredential(row) {
@@ -283,6 +295,9 @@ func (s *stateMachine) buildDelta(cursor *clusterpb.MapCursor) *clusterpb.MapDel
 		for _, row := range s.changes[first:] {
 			include(row)
 		}
+	}
+	if sumRowBytes(delta.Rows) > maxDeltaBytes {
+		return &clusterpb.MapDelta{IsOversized: true}
 	}
 	return delta
 }

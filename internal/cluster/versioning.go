@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -32,9 +33,14 @@ func setVersioning(m *Map, request *clusterpb.Bucket) ([]*clusterpb.Row, error) 
 	return reconfigureBucket(m, request.Id, func(bucket *clusterpb.Bucket) { bucket.Versioning = state })
 }
 
-func setLifecycle(m *Map, request *clusterpb.Bucket) ([]*clusterpb.Row, error) {
+func setLifecycle(m *Map, request *clusterpb.Bucket, formatVersion uint32) ([]*clusterpb.Row, error) {
 	if count := len(request.LifecycleRules); count > MaxLifecycleRuleCount {
 		return nil, rpc.Errorf(rpc.Invalid, "lifecycle configuration has %d rules, the limit is %d", count, MaxLifecycleRuleCount)
+	}
+	if formatVersion >= format.Version3 {
+		if err := checkLifecycleBytes(m, request); err != nil {
+			return nil, err
+		}
 	}
 	return reconfigureBucket(m, request.Id, func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = request.LifecycleRules })
 }

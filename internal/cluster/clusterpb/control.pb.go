@@ -406,8 +406,12 @@ type MapDelta struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The rows replace the whole map.
-	Full          bool   `protobuf:"varint,2,opt,name=full,proto3" json:"full,omitempty"`
-	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Full bool   `protobuf:"varint,2,opt,name=full,proto3" json:"full,omitempty"`
+	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The rows do not fit in one message, so the member must read pages. No other field is set.
+	IsOversized bool `protobuf:"varint,4,opt,name=is_oversized,json=isOversized,proto3" json:"is_oversized,omitempty"`
+	// In a page: the page_start of the next one, if there is any.
+	NextPageStart []byte `protobuf:"bytes,5,opt,name=next_page_start,json=nextPageStart,proto3" json:"next_page_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +463,20 @@ func (x *MapDelta) GetFull() bool {
 func (x *MapDelta) GetRows() []*Row {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *MapDelta) GetIsOversized() bool {
+	if x != nil {
+		return x.IsOversized
+	}
+	return false
+}
+
+func (x *MapDelta) GetNextPageStart() []byte {
+	if x != nil {
+		return x.NextPageStart
 	}
 	return nil
 }
@@ -1205,8 +1223,10 @@ type MapCursor struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The member receives users and access keys.
 	WithCredentials bool `protobuf:"varint,2,opt,name=with_credentials,json=withCredentials,proto3" json:"with_credentials,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Requests a page of the current rows, from this database key on.
+	PageStart     []byte `protobuf:"bytes,3,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapCursor) Reset() {
@@ -1251,6 +1271,13 @@ func (x *MapCursor) GetWithCredentials() bool {
 		return x.WithCredentials
 	}
 	return false
+}
+
+func (x *MapCursor) GetPageStart() []byte {
+	if x != nil {
+		return x.PageStart
+	}
+	return nil
 }
 
 type ProposeRequest struct {
@@ -1823,11 +1850,13 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"user_group\x18\x14 \x01(\v2\x19.mobula.cluster.UserGroupH\x00R\tuserGroup\x12-\n" +
 	"\x05grant\x18\x15 \x01(\v2\x15.mobula.cluster.GrantH\x00R\x05grant\x12-\n" +
 	"\x05quota\x18\x16 \x01(\v2\x15.mobula.cluster.QuotaH\x00R\x05quotaB\a\n" +
-	"\x05value\"a\n" +
+	"\x05value\"\xac\x01\n" +
 	"\bMapDelta\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12'\n" +
-	"\x04rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\x04rows\"o\n" +
+	"\x04rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\x04rows\x12!\n" +
+	"\fis_oversized\x18\x04 \x01(\bR\visOversized\x12&\n" +
+	"\x0fnext_page_start\x18\x05 \x01(\fR\rnextPageStart\"o\n" +
 	"\x10BucketGeneration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1884,10 +1913,12 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x03row\x18\x03 \x01(\v2\x13.mobula.cluster.RowR\x03row\x12\"\n" +
 	"\raccess_key_id\x18\x04 \x01(\tR\vaccessKeyId\x12\x1d\n" +
 	"\n" +
-	"is_applied\x18\x05 \x01(\bR\tisApplied\"P\n" +
+	"is_applied\x18\x05 \x01(\bR\tisApplied\"o\n" +
 	"\tMapCursor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x10with_credentials\x18\x02 \x01(\bR\x0fwithCredentials\"v\n" +
+	"\x10with_credentials\x18\x02 \x01(\bR\x0fwithCredentials\x12\x1d\n" +
+	"\n" +
+	"page_start\x18\x03 \x01(\fR\tpageStart\"v\n" +
 	"\x0eProposeRequest\x121\n" +
 	"\acommand\x18\x01 \x01(\v2\x17.mobula.cluster.CommandR\acommand\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.mobula.cluster.MapCursorR\x06cursor\"\xed\x01\n" +

@@ -468,6 +468,23 @@ func (m *MapDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NextPageStart) > 0 {
+		i -= len(m.NextPageStart)
+		copy(dAtA[i:], m.NextPageStart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextPageStart)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.IsOversized {
+		i--
+		if m.IsOversized {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Rows) > 0 {
 		for iNdEx := len(m.Rows) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Rows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1342,6 +1359,13 @@ func (m *MapCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PageStart) > 0 {
+		i -= len(m.PageStart)
+		copy(dAtA[i:], m.PageStart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PageStart)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.WithCredentials {
 		i--
 		if m.WithCredentials {
@@ -2087,6 +2111,13 @@ func (m *MapDelta) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsOversized {
+		n += 2
+	}
+	l = len(m.NextPageStart)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2502,6 +2533,10 @@ func (m *MapCursor) SizeVT() (n int) {
 	}
 	if m.WithCredentials {
 		n += 2
+	}
+	l = len(m.PageStart)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3719,6 +3754,60 @@ func (m *MapDelta) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.Rows = append(m.Rows, &Row{})
 			if err := m.Rows[len(m.Rows)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOversized", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOversized = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextPageStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextPageStart = append(m.NextPageStart[:0], dAtA[iNdEx:postIndex]...)
+			if m.NextPageStart == nil {
+				m.NextPageStart = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -5475,6 +5564,40 @@ func (m *MapCursor) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.WithCredentials = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PageStart = append(m.PageStart[:0], dAtA[iNdEx:postIndex]...)
+			if m.PageStart == nil {
+				m.PageStart = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
