@@ -1,4 +1,4 @@
-// Package upgrade lets the first release write a cluster, and opens that with the current code.
+// Package upgrade lets each release write a cluster, and opens that with the current code.
 package upgrade
 
 import (
@@ -16,16 +16,32 @@ import (
 	"github.com/mobula-store/mobula/test/harness"
 )
 
-// releaseCommit is version 1.
-const releaseCommit = "e97b189203df3e35d28c6c59facac5c139805c6b"
+// release is a released format and protocol version.
+type release struct {
+	version int
+	commit  string
+	build   func() (string, error)
+}
+
+var releases = []release{newRelease(1, "e97b189203df3e35d28c6c59facac5c139805c6b"), newRelease(2, "c2aa477b7106c442a12cbef5df3eb1a27e68c73e")}
+
+func newRelease(version int, commit string) release {
+	return release{version, commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) })}
+}
+
+func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, r := range releases {
+		t.Run(fmt.Sprint("version", r.version), func(t *testing.T) { test(t, r) })
+	}
+}
 
 const east, west, witness = devcluster.East, devcluster.West, devcluster.Witness
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
 // buildRelease builds releaseCommit beside harness.Binary.
-var buildRelease = sync.OnceValues(func() (string, error) {
-	source := filepath.Join(filepath.Dir(harness.Binary), "release")
+func buildRelease(releaseCommit string) (string, error) {
+	source := filepath.Join(filepath.Dir(harness.Binary), releaseCommit)
 	if err := os.Mkdir(source, 0o700); err != nil {
 		return "", err
 	}
@@ -40,24 +56,25 @@ var buildRelease = sync.OnceValues(func() (string, error) {
 	}
 	binary := filepath.Join(source, "mobula")
 	return binary, harness.BuildBinary(binary, "-C", source)
-})
+}
 
-// getReleaseBinary returns MOBULA_RELEASE_BINARY if it is set. A source tree without history needs that.
-func getReleaseBinary(t *testing.T) string {
-	if binary := os.Getenv("MOBULA_RELEASE_BINARY"); binary != "" {
+// getReleaseBinary returns MOBULA_RELEASE_BINARY_N for version N, if it is set. A source tree without history needs that.
+func getReleaseBinary(t *testing.T, r release) string {
+	variable := fmt.Sprint("MOBULA_RELEASE_BINARY_", r.version)
+	if binary := os.Getenv(variable); binary != "" {
 		return binary
 	}
-	if exec.Command("git", "cat-file", "-e", releaseCommit).Run() != nil {
-		harness.SkipForMissingTool(t, "version 1 (run 'git fetch --unshallow', or set MOBULA_RELEASE_BINARY)")
+	if exec.Command("git", "cat-file", "-e", r.commit).Run() != nil {
+		harness.SkipForMissingTool(t, fmt.Sprintf("version %d (run 'git fetch --unshallow', or set %s)", r.version, variable))
 	}
-	binary, err := buildRelease()
+	binary, err := r.build()
 	require.NoError(t, err)
 	return binary
 }
 
-func startReleaseCluster(t *testing.T) *harness.Cluster {
+func startReleaseCluster(t *testing.T, r release) *harness.Cluster {
 	return harness.StartCluster(t, devcluster.Options{
-		Binary: getReleaseBinary(t), StorageNodes: 2, ShardCount: 2, NodeArguments: []string{"--task-slots=4"},
+		Binary: getReleaseBinary(t, r), StorageNodes: 2, ShardCount: 2, NodeArguments: []string{"--task-slots=4"},
 	})
 }
 

@@ -58,6 +58,10 @@ func (c *contents) startWriters() (stop func() map[string][]byte) {
 }
 
 func TestReleaseClusterOpensWhole(t *testing.T) {
+	runForEachRelease(t, testReleaseClusterOpensWhole)
+}
+
+func testReleaseClusterOpensWhole(t *testing.T, r release) {
 	for name, stopRelease := range map[string]func(*harness.Cluster, context.Context, ...string) error{
 		// The databases hold the release's rows.
 		"stopped": (*harness.Cluster).Stop,
@@ -65,7 +69,7 @@ func TestReleaseClusterOpensWhole(t *testing.T) {
 		"killed": (*harness.Cluster).Kill,
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, ctx := writeContents(t, startReleaseCluster(t)), t.Context()
+			c, ctx := writeContents(t, startReleaseCluster(t, r)), t.Context()
 			expected := c.describe()
 			require.Len(t, expected.Jobs, 3)
 			require.NotNil(t, expected.Records[expected.Jobs[c.succeededJob].Results[0].Output[len("s3://runs/"):]].Provenance)
@@ -181,7 +185,11 @@ func waitForLogLine(t *testing.T, c *harness.Cluster, node, expected string) {
 }
 
 func TestReleaseAndCurrentCodeRefuseEachOther(t *testing.T) {
-	c, ctx := startReleaseCluster(t), t.Context()
+	runForEachRelease(t, testReleaseAndCurrentCodeRefuseEachOther)
+}
+
+func testReleaseAndCurrentCodeRefuseEachOther(t *testing.T, r release) {
+	c, ctx := startReleaseCluster(t, r), t.Context()
 	release, nodes := c.Options.Binary, []string{"east-storage-1", witnessNode}
 	require.NoError(t, c.East.CreateBucket(ctx, bucket))
 	objects := map[string][]byte{"key": []byte("data")}
@@ -192,7 +200,7 @@ func TestReleaseAndCurrentCodeRefuseEachOther(t *testing.T) {
 	c.SetBinary(harness.Binary)
 	require.NoError(t, c.Start(ctx, nodes...))
 	for _, node := range nodes {
-		waitForLogLine(t, c, node, `refused a node of another version.*has protocol version 1, expected \d`)
+		waitForLogLine(t, c, node, fmt.Sprintf(`refused a node of another version.*has protocol version %d, expected \d`, r.version))
 	}
 
 	// The release refuses the directories, also without their identity files, and leaves them usable.
@@ -214,5 +222,5 @@ func TestReleaseAndCurrentCodeRefuseEachOther(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.GetDataDirectory("west-scheduler-1")))
 	c.SetBinary(release)
 	require.NoError(t, c.Start(ctx, "west-scheduler-1"))
-	waitForLogLine(t, c, "west-scheduler-1", `has protocol version \d, expected 1`)
+	waitForLogLine(t, c, "west-scheduler-1", fmt.Sprint(`has protocol version \d, expected `, r.version))
 }
