@@ -115,11 +115,13 @@ func (m *Member) runRefreshes() {
 }
 
 func (m *Member) readMap() error {
-	ctx, cancel := context.WithTimeout(m.ctx, refreshTimeout)
-	defer cancel()
 	startedAt := time.Now()
-	delta, err := consensus.Route(ctx, m.router, ControlGroup, func(ctx context.Context, replica rpc.NodeID) (*clusterpb.MapDelta, error) {
-		return readMapMethod.Call(ctx, m.transport, replica, m.buildCursor())
+	delta, err := readCompleteDelta(m.buildCursor(), func(cursor *clusterpb.MapCursor) (*clusterpb.MapDelta, error) {
+		ctx, cancel := context.WithTimeout(m.ctx, refreshTimeout)
+		defer cancel()
+		return consensus.Route(ctx, m.router, ControlGroup, func(ctx context.Context, replica rpc.NodeID) (*clusterpb.MapDelta, error) {
+			return readMapMethod.Call(ctx, m.transport, replica, cursor)
+		})
 	})
 	if err == nil {
 		if m.applyDeltas(delta, nil).version < delta.Version {
