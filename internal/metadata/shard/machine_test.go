@@ -83,9 +83,9 @@ func TestDamagedRowIsNotAbsent(t *testing.T) {
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	r := newTestReplica(t)
 	_, err := r.machine.Apply(r.batch, 1, encodeMessage(t, &metadatapb.Command{Version: FormatVersion + 1}))
-	require.ErrorContains(t, err, "version 3")
+	require.ErrorContains(t, err, fmt.Sprint("version ", FormatVersion+1))
 	require.NoError(t, r.database.Set([]byte{tableHeader}, encodeMessage(t, &metadatapb.Header{FormatVersion: FormatVersion + 1}), pebble.NoSync))
-	require.ErrorContains(t, r.machine.Load(r.database), "format version 3")
+	require.ErrorContains(t, r.machine.Load(r.database), fmt.Sprint("format version ", FormatVersion+1))
 }
 
 // BenchmarkApplyPut reports the time for one new object, including its share of the commit.
