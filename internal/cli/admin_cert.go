@@ -23,8 +23,13 @@ func newCertificateCommand() *cobra.Command {
 	renew.Long = "Renew the CA, node, control and gateway certificates. The directory must hold ca.key. The keys stay the same.\n" +
 		"Copy the .crt files to the nodes, in any order; running nodes use them without a restart."
 	renew.Example = "  mobula admin cert renew --dir /etc/mobula"
+	rotate := newCertificateSubcommand("rotate-node", "Replace the storage nodes' key", func(directory string, _ []string) error { return pki.RotateNodeKey(directory) })
+	rotate.Long = "Replace node.key and node.crt. Copy both to every storage node, and then run 'revoke-node'. Until then the old key stays valid."
+	revoke := newCertificateSubcommand("revoke-node", "Revoke the storage nodes' earlier keys", func(directory string, _ []string) error { return pki.RevokeNodeKeys(directory) })
+	revoke.Long = "Rewrite ca.crt so that it refuses the keys that 'rotate-node' has replaced.\n" +
+		"Copy it to every node, and restart the nodes one at a time to close the open connections."
 	list := newCertificateSubcommand("ls", "List the certificates and their expiry", func(string, []string) error { return nil })
-	return newGroupCommand("cert", "Issue and renew certificates in a configuration directory", issue, issueControl, renew, list)
+	return newGroupCommand("cert", "Issue and renew certificates in a configuration directory", issue, issueControl, renew, rotate, revoke, list)
 }
 
 // newCertificateSubcommand returns a command that calls change and then lists the certificates.

@@ -56,12 +56,15 @@ func OpenNodeSource(directory string, name Name, logger *slog.Logger) (*Source, 
 		if err := pair.Leaf.CheckSignatureFrom(authority); err != nil {
 			return nil, fmt.Errorf("%s.crt in %s was not issued by ca.crt: %w", name, directory, err)
 		}
+		if err := checkRevocation(pair.Leaf, authority); err != nil {
+			return nil, err
+		}
 		return &credentials{
 			expiry: map[Name]time.Time{Authority: authority.NotAfter, name: pair.Leaf.NotAfter},
 			config: &tls.Config{
 				Certificates: []tls.Certificate{*pair}, RootCAs: authorities, ClientCAs: authorities,
 				ClientAuth: tls.RequireAndVerifyClientCert, ServerName: nodeServerName, MinVersion: tls.VersionTLS13,
-				SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+				SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, VerifyConnection: newRevocationCheck(authority),
 			},
 		}, nil
 	})
