@@ -21,12 +21,12 @@ const (
 
 var compressibleByteCount, compressedByteCount = counter.Get("rpc_compressible_bytes"), counter.Get("rpc_compressed_bytes")
 
-// Compressible marks a message type whose large messages are compressed. It must hold no secret, since the size reveals repetitions.
-type Compressible interface{ MarkCompressible() }
+// Compressible is a message type whose large messages are compressed. IsCompressible is false for one with a secret, since the size reveals repetitions.
+type Compressible interface{ IsCompressible() bool }
 
 func shouldCompress(payload encodable, payloadSize int) bool {
-	_, isCompressible := payload.(Compressible)
-	return isCompressible && payloadSize >= minCompressibleSize && payloadSize <= maxCompressibleSize
+	message, isCompressible := payload.(Compressible)
+	return isCompressible && payloadSize >= minCompressibleSize && payloadSize <= maxCompressibleSize && message.IsCompressible()
 }
 
 // compressFrame shortens an encoded frame in place, unless its payload does not compress.

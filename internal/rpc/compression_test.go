@@ -13,7 +13,7 @@ import (
 
 type compressibleText struct{ errorText }
 
-func (compressibleText) MarkCompressible() {}
+func (compressibleText) IsCompressible() bool { return true }
 
 func TestOnlyLargeRepetitiveMessagesOfMarkedTypesAreCompressed(t *testing.T) {
 	random := make([]byte, 100_000)

@@ -1,7 +1,7 @@
 package jobpb
 
-// MarkCompressible implements rpc.Compressible.
-func (*ExchangeRequest) MarkCompressible() {}
+// IsCompressible implements rpc.Compressible.
+func (*ExchangeRequest) IsCompressible() bool { return true }
 
-// MarkCompressible implements rpc.Compressible.
-func (*ExchangeResponse) MarkCompressible() {}
+// IsCompressible implements rpc.Compressible.
+func (*ExchangeResponse) IsCompressible() bool { return true }

@@ -1,7 +1,7 @@
 package metadatapb
 
-// MarkCompressible implements rpc.Compressible.
-func (*ProposeRequest) MarkCompressible() {}
+// IsCompressible implements rpc.Compressible.
+func (*ProposeRequest) IsCompressible() bool { return true }
 
-// MarkCompressible implements rpc.Compressible.
-func (*Answer) MarkCompressible() {}
+// IsCompressible implements rpc.Compressible.
+func (*Answer) IsCompressible() bool { return true }
