@@ -18,19 +18,19 @@ const clockTimeout = 2 * time.Second
 
 var getClockMethod = rpc.NewMethod[rpc.Empty, maintenancepb.Clock]("maintenance.GetClock", rpc.Control)
 
-func serveClock(transport *rpc.Transport) {
+func serveClock(transport *rpc.Transport, getTime func() time.Time) {
 	getClockMethod.Handle(transport, func(context.Context, rpc.NodeID, *rpc.Empty) (*maintenancepb.Clock, error) {
-		return &maintenancepb.Clock{UnixMs: time.Now().UnixMilli()}, nil
+		return &maintenancepb.Clock{UnixMs: getTime().UnixMilli()}, nil
 	})
 }
 
-// clockBounds tolerate one wrong clock: some correct clock has reached notAhead, and some correct clock has not passed notBehind.
+// clockBounds tolerate wrong clocks in up to half of the readings: some correct clock has reached notAhead, and some correct clock has not passed notBehind.
 type clockBounds struct{ notAhead, notBehind time.Time }
 
 // computeClockBounds requires two readings.
 func computeClockBounds(readings []time.Time) clockBounds {
 	slices.SortFunc(readings, time.Time.Compare)
-	return clockBounds{notAhead: readings[len(readings)-2], notBehind: readings[1]}
+	return clockBounds{notAhead: readings[(len(readings)-1)/2], notBehind: readings[len(readings)/2]}
 }
 
 // readClocks asks the shard's replicas.
@@ -62,10 +62,14 @@ func (w *shardWorker) expireByClock(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(w.objects.Member.GetMap().ListBuckets(), func(bucket *clusterpb.Bucket) bool {
-		return bucket.Versioning != clusterpb.Versioning_VERSIONING_NEVER_ENABLED || len(bucket.LifecycleRules) > 0
-	}) {
+	if w.needsClock() {
 		err = w.objects.Metadata.SetClock(ctx, w.shardID, clocks.notBehind)
 	}
 	return errors.Join(err, abortAbandonedUploads(ctx, w.objects, w.shardID, clocks.notAhead.Add(-w.config.UploadLifetime)))
+}
+
+func (w *shardWorker) needsClock() bool {
+	return slices.ContainsFunc(w.objects.Member.GetMap().ListBuckets(), func(bucket *clusterpb.Bucket) bool {
+		return bucket.Versioning != clusterpb.Versioning_VERSIONING_NEVER_ENABLED || len(bucket.LifecycleRules) > 0
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
@@ -27,15 +28,21 @@ const (
 func (w *shardWorker) startLifecycle() {
 	var nextPass time.Time
 	w.runPeriodically("lifecycle", w.scaleInterval(expiryInterval), func(ctx context.Context) error {
-		if !w.isLeader() || time.Now().Before(nextPass) {
+		startTime := w.config.GetTime()
+		if !w.isLeader() || !w.needsClock() || startTime.Before(nextPass) {
 			return nil
 		}
 		clocks, err := w.readClocks(ctx)
 		if err == nil {
-			err = ApplyLifecycle(ctx, w.objects, w.shardID, clocks.notAhead)
+			clockContext, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+			defer cancel()
+			err = w.objects.Metadata.SetClock(clockContext, w.shardID, clocks.notBehind) // It records a gap that has just ended.
 		}
 		if err == nil {
-			nextPass = time.Now().Add(lifecycleInterval)
+			err = ApplyLifecycle(ctx, w.objects, w.shardID, clocks.notAhead.Add(-shard.MinClockGap))
+		}
+		if err == nil {
+			nextPass = startTime.Add(lifecycleInterval)
 		}
 		return err
 	})
@@ -43,20 +50,24 @@ func (w *shardWorker) startLifecycle() {
 
 // ApplyLifecycle deletes what the buckets' lifecycle rules have expired in one shard by the time now.
 // The shard rejects a deletion if its version or the rules have changed since they were read.
-func ApplyLifecycle(ctx context.Context, objects *object.Service, shardID uint32, now time.Time) (err error) {
-	clusterMap := objects.Member.GetMap()
+func ApplyLifecycle(ctx context.Context, objects *object.Service, shardID uint32, now time.Time) error {
+	gaps, err := objects.Metadata.ListClockGaps(ctx, shardID)
+	if err != nil {
+		return err
+	}
+	clusterMap, clock := objects.Member.GetMap(), expiryClock{now, gaps}
 	for _, bucket := range clusterMap.ListBuckets() {
 		if slices.ContainsFunc(bucket.LifecycleRules, func(rule *clusterpb.LifecycleRule) bool {
 			return rule.Enabled && (rule.NoncurrentDays > 0 || rule.ExpireDeleteMarkers)
 		}) {
-			err = errors.Join(err, expireVersions(ctx, objects, shardID, bucket, now))
+			err = errors.Join(err, expireVersions(ctx, objects, shardID, bucket, clock))
 		}
 	}
 	uploads, listErr := objects.Metadata.ListOldUploads(ctx, shardID, now.Add(-day))
 	return errors.Join(err, listErr, runExpirations(ctx, uploads, func(ctx context.Context, row *metadatapb.BucketUpload) error {
 		bucket := clusterMap.GetBucketByID(row.BucketId)
 		if !slices.ContainsFunc(bucket.GetLifecycleRules(), func(rule *clusterpb.LifecycleRule) bool {
-			return matchesRule(rule, row.Upload.Key) && isDue(row.Upload.CreatedUnixMs, rule.AbortUploadDays, now)
+			return matchesRule(rule, row.Upload.Key) && clock.isDue(row.Upload.CreatedUnixMs, rule.AbortUploadDays)
 		}) {
 			return nil
 		}
@@ -64,8 +75,8 @@ func ApplyLifecycle(ctx context.Context, objects *object.Service, shardID uint32
 	}))
 }
 
-func expireVersions(ctx context.Context, objects *object.Service, shardID uint32, bucket *clusterpb.Bucket, now time.Time) error {
-	reference, planner := metadatapb.NewBucketRef(bucket), expiryPlanner{rules: bucket.LifecycleRules, now: now}
+func expireVersions(ctx context.Context, objects *object.Service, shardID uint32, bucket *clusterpb.Bucket, clock expiryClock) error {
+	reference, planner := metadatapb.NewBucketRef(bucket), expiryPlanner{rules: bucket.LifecycleRules, clock: clock}
 	deleteVersion := func(ctx context.Context, request *metadatapb.DeleteObject) error {
 		_, err := objects.Metadata.DeleteVersion(ctx, reference, request)
 		return err
@@ -110,15 +121,27 @@ func matchesRule(rule *clusterpb.LifecycleRule, key string) bool {
 	return rule.Enabled && strings.HasPrefix(key, rule.Prefix)
 }
 
+// expiryClock counts a date in one of the shard's gaps from the end of that gap, because its writer's clock may have been behind.
+type expiryClock struct {
+	now  time.Time
+	gaps []*metadatapb.ClockGap
+}
+
 // isDue rounds the expiry up to the next midnight UTC, as S3 does. Zero days are never due.
-func isDue(startUnixMs int64, days uint32, now time.Time) bool {
-	return days > 0 && !now.Before(time.UnixMilli(startUnixMs).Truncate(day).Add(time.Duration(days+1)*day))
+func (c expiryClock) isDue(recordedUnixMs int64, days uint32) bool {
+	startUnixMs := recordedUnixMs
+	for _, gap := range c.gaps {
+		if gap.StartUnixMs <= recordedUnixMs {
+			startUnixMs = max(startUnixMs, gap.EndUnixMs)
+		}
+	}
+	return days > 0 && !c.now.Before(time.UnixMilli(startUnixMs).Truncate(day).Add(time.Duration(days+1)*day))
 }
 
 // expiryPlanner turns the rows of metadata.Client.ScanHistory into deletions.
 type expiryPlanner struct {
 	rules []*clusterpb.LifecycleRule
-	now   time.Time
+	clock expiryClock
 	// The planned deletions of noncurrent versions and of current delete markers.
 	versions, markers []*metadatapb.DeleteObject
 
@@ -147,7 +170,7 @@ func (p *expiryPlanner) visitVersion(version *metadatapb.Object) {
 	// Of the rules that are due, the one that keeps the fewest versions decides, so that the shard's count agrees.
 	var decisive *clusterpb.LifecycleRule
 	for _, rule := range p.keyRules {
-		if isDue(version.NoncurrentUnixMs, rule.NoncurrentDays, p.now) && (decisive == nil || rule.NewerNoncurrentCount < decisive.NewerNoncurrentCount) {
+		if p.clock.isDue(version.NoncurrentUnixMs, rule.NoncurrentDays) && (decisive == nil || rule.NewerNoncurrentCount < decisive.NewerNoncurrentCount) {
 			decisive = rule
 		}
 	}

@@ -63,6 +63,8 @@ type Config struct {
 	ConfirmsWrites bool
 	// Disabled stops all background work but the marks, for tests that inspect damage. Collect and Checker still work.
 	Disabled bool
+	// GetTime is the wall clock of expiry, which tests replace.
+	GetTime func() time.Time
 }
 
 // Service is one node's background maintenance.
@@ -83,6 +85,9 @@ func Start(config Config, objects *object.Service, isShardLeader func(shardID ui
 	config.UploadLifetime = cmp.Or(config.UploadLifetime, DefaultUploadLifetime)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	config.RebalanceThreshold = cmp.Or(config.RebalanceThreshold, DefaultRebalanceThreshold)
+	if config.GetTime == nil {
+		config.GetTime = time.Now
+	}
 	transport := objects.Member.GetTransport()
 	s := &Service{config: config, objects: objects, logger: logger, self: transport.Self().ID}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -97,7 +102,7 @@ func Start(config Config, objects *object.Service, isShardLeader func(shardID ui
 	flushWriterMethod.Handle(transport, func(ctx context.Context, _ rpc.NodeID, _ *rpc.Empty) (*rpc.Empty, error) {
 		return &rpc.Empty{}, objects.Metadata.ReportProgress(ctx)
 	})
-	serveClock(transport)
+	serveClock(transport, config.GetTime)
 	serveCallbacks(transport)
 	objects.Blobs.SetDamageHandler(func(_ *blobpb.Blob, damaged *blobpb.Copy) { reportDamage(objects, damaged) })
 	if store != nil {

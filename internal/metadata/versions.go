@@ -68,3 +68,8 @@ func (c *Client) SetClock(ctx context.Context, shardID uint32, now time.Time) er
 	_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_SetClock{SetClock: now.UnixMilli()}}, directMajority)
 	return err
 }
+
+// ListClockGaps returns the intervals of at least shard.MinClockGap between a shard's SetClock calls.
+func (c *Client) ListClockGaps(ctx context.Context, shardID uint32) ([]*metadatapb.ClockGap, error) {
+	return collectShard(ctx, c, shardID, newTableQuery(metadatapb.Table_TABLE_CLOCK_GAPS), (*metadatapb.Answer).GetClockGaps)
+}

@@ -33,17 +33,19 @@ const (
 	Table_TABLE_PINS        Table = 4
 	Table_TABLE_UPLOADS     Table = 5
 	Table_TABLE_BUCKETS     Table = 6
+	Table_TABLE_CLOCK_GAPS  Table = 90
 )
 
 // Enum value maps for Table.
 var (
 	Table_name = map[int32]string{
-		0: "TABLE_UNSPECIFIED",
-		1: "TABLE_BLOBS",
-		3: "TABLE_WRITERS",
-		4: "TABLE_PINS",
-		5: "TABLE_UPLOADS",
-		6: "TABLE_BUCKETS",
+		0:  "TABLE_UNSPECIFIED",
+		1:  "TABLE_BLOBS",
+		3:  "TABLE_WRITERS",
+		4:  "TABLE_PINS",
+		5:  "TABLE_UPLOADS",
+		6:  "TABLE_BUCKETS",
+		90: "TABLE_CLOCK_GAPS",
 	}
 	Table_value = map[string]int32{
 		"TABLE_UNSPECIFIED": 0,
@@ -52,6 +54,7 @@ var (
 		"TABLE_PINS":        4,
 		"TABLE_UPLOADS":     5,
 		"TABLE_BUCKETS":     6,
+		"TABLE_CLOCK_GAPS":  90,
 	}
 )
 
@@ -1384,6 +1387,7 @@ type Answer struct {
 	Writers       []*Writer      `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
 	Pins          []*Pin         `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
 	Buckets       []*BucketState `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	ClockGaps     []*ClockGap    `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
 	// wait_for_hold: zero if the hold was never granted.
 	PinIndex uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
 	// The replica of the answering one's site to which later requests should go, or zero.
@@ -1569,6 +1573,13 @@ func (x *Answer) GetBuckets() []*BucketState {
 	return nil
 }
 
+func (x *Answer) GetClockGaps() []*ClockGap {
+	if x != nil {
+		return x.ClockGaps
+	}
+	return nil
+}
+
 func (x *Answer) GetPinIndex() uint64 {
 	if x != nil {
 		return x.PinIndex
@@ -1675,7 +1686,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04copy\x18\a \x01(\v2\x11.mobula.blob.CopyR\x04copy\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xf3\a\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xad\b\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -1698,9 +1709,11 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\rcopy_statuses\x18\x11 \x03(\x0e2\x1b.mobula.metadata.CopyStatusR\fcopyStatuses\x121\n" +
 	"\awriters\x18\x13 \x03(\v2\x17.mobula.metadata.WriterR\awriters\x12(\n" +
 	"\x04pins\x18\x14 \x03(\v2\x14.mobula.metadata.PinR\x04pins\x126\n" +
-	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets\x12\x1b\n" +
+	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets\x128\n" +
+	"\n" +
+	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12\x1b\n" +
 	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex\x12!\n" +
-	"\flease_holder\x182 \x01(\aR\vleaseHolder*x\n" +
+	"\flease_holder\x182 \x01(\aR\vleaseHolder*\x8e\x01\n" +
 	"\x05Table\x12\x15\n" +
 	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTABLE_BLOBS\x10\x01\x12\x11\n" +
@@ -1708,7 +1721,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
 	"TABLE_PINS\x10\x04\x12\x11\n" +
 	"\rTABLE_UPLOADS\x10\x05\x12\x11\n" +
-	"\rTABLE_BUCKETS\x10\x06*\x97\x01\n" +
+	"\rTABLE_BUCKETS\x10\x06\x12\x14\n" +
+	"\x10TABLE_CLOCK_GAPS\x10Z*\x97\x01\n" +
 	"\tOwnerKind\x12\x1a\n" +
 	"\x16OWNER_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OWNER_KIND_OBJECT\x10\x01\x12\x1f\n" +
@@ -1773,6 +1787,7 @@ var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(*Writer)(nil),           // 34: mobula.metadata.Writer
 	(*Pin)(nil),              // 35: mobula.metadata.Pin
 	(*BucketState)(nil),      // 36: mobula.metadata.BucketState
+	(*ClockGap)(nil),         // 37: mobula.metadata.ClockGap
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	6,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
@@ -1820,11 +1835,12 @@ var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	34, // 42: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
 	35, // 43: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
 	36, // 44: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	37, // 45: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }

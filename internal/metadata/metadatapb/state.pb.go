@@ -94,7 +94,8 @@ type Header struct {
 	// New copies that were placed under an earlier epoch are rejected.
 	PlacementEpoch uint64 `protobuf:"varint,10,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// The last set_clock: a lower bound for the times that lifecycle rules count from.
-	ClockUnixMs int64 `protobuf:"varint,20,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	ClockUnixMs int64       `protobuf:"varint,20,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	ClockGaps   []*ClockGap `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
 	// The shard's time, and the leader's wall clock in the last ClockReading.
 	TimeMs      int64 `protobuf:"varint,70,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	LeaderUnixS int64 `protobuf:"varint,71,opt,name=leader_unix_s,json=leaderUnixS,proto3" json:"leader_unix_s,omitempty"`
@@ -162,6 +163,13 @@ func (x *Header) GetClockUnixMs() int64 {
 	return 0
 }
 
+func (x *Header) GetClockGaps() []*ClockGap {
+	if x != nil {
+		return x.ClockGaps
+	}
+	return nil
+}
+
 func (x *Header) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
@@ -179,6 +187,59 @@ func (x *Header) GetLeaderUnixS() int64 {
 func (x *Header) GetExpiredSignedUnixS() int64 {
 	if x != nil {
 		return x.ExpiredSignedUnixS
+	}
+	return 0
+}
+
+// ClockGap is a long interval between two set_clock commands.
+type ClockGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixMs   int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	EndUnixMs     int64                  `protobuf:"varint,2,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockGap) Reset() {
+	*x = ClockGap{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockGap) ProtoMessage() {}
+
+func (x *ClockGap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockGap.ProtoReflect.Descriptor instead.
+func (*ClockGap) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockGap) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *ClockGap) GetEndUnixMs() int64 {
+	if x != nil {
+		return x.EndUnixMs
 	}
 	return 0
 }
@@ -201,7 +262,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +274,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +287,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Fence) GetOutcome() *Outcome {
@@ -280,7 +341,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +353,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +366,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Writer) GetId() uint64 {
@@ -373,7 +434,7 @@ type BucketState struct {
 
 func (x *BucketState) Reset() {
 	*x = BucketState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +446,7 @@ func (x *BucketState) String() string {
 func (*BucketState) ProtoMessage() {}
 
 func (x *BucketState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +459,7 @@ func (x *BucketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
 func (*BucketState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BucketState) GetId() uint64 {
@@ -513,7 +574,7 @@ type JobState struct {
 
 func (x *JobState) Reset() {
 	*x = JobState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +586,7 @@ func (x *JobState) String() string {
 func (*JobState) ProtoMessage() {}
 
 func (x *JobState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +599,7 @@ func (x *JobState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobState.ProtoReflect.Descriptor instead.
 func (*JobState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobState) GetOpen() bool {
@@ -583,7 +644,7 @@ type ResultRow struct {
 
 func (x *ResultRow) Reset() {
 	*x = ResultRow{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +656,7 @@ func (x *ResultRow) String() string {
 func (*ResultRow) ProtoMessage() {}
 
 func (x *ResultRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +669,7 @@ func (x *ResultRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRow.ProtoReflect.Descriptor instead.
 func (*ResultRow) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResultRow) GetNaming() *OutputNaming {
@@ -637,7 +698,7 @@ type ResultCursor struct {
 
 func (x *ResultCursor) Reset() {
 	*x = ResultCursor{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +710,7 @@ func (x *ResultCursor) String() string {
 func (*ResultCursor) ProtoMessage() {}
 
 func (x *ResultCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +723,7 @@ func (x *ResultCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCursor.ProtoReflect.Descriptor instead.
 func (*ResultCursor) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResultCursor) GetAfterTask() []byte {
@@ -691,7 +752,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +764,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +777,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyRange) GetBucketId() uint64 {
@@ -762,7 +823,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +835,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +848,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pin) GetSnapshotId() string {
@@ -882,7 +943,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +955,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +968,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetainedVersion) GetBucketId() uint64 {
@@ -950,7 +1011,7 @@ type SupersededVersion struct {
 
 func (x *SupersededVersion) Reset() {
 	*x = SupersededVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1023,7 @@ func (x *SupersededVersion) String() string {
 func (*SupersededVersion) ProtoMessage() {}
 
 func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1036,7 @@ func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
 func (*SupersededVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
@@ -1004,7 +1065,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1077,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1090,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -1066,7 +1127,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1139,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1152,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -1153,7 +1214,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1226,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1239,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -1192,17 +1253,22 @@ var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\x8d\x02\n" +
+	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\xc7\x02\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12'\n" +
 	"\x0fplacement_epoch\x18\n" +
 	" \x01(\x04R\x0eplacementEpoch\x12\"\n" +
-	"\rclock_unix_ms\x18\x14 \x01(\x03R\vclockUnixMs\x12\x17\n" +
+	"\rclock_unix_ms\x18\x14 \x01(\x03R\vclockUnixMs\x128\n" +
+	"\n" +
+	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12\x17\n" +
 	"\atime_ms\x18F \x01(\x03R\x06timeMs\x12\"\n" +
 	"\rleader_unix_s\x18G \x01(\x03R\vleaderUnixS\x121\n" +
-	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\"\xad\x01\n" +
+	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\"N\n" +
+	"\bClockGap\x12\"\n" +
+	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
+	"\vend_unix_ms\x18\x02 \x01(\x03R\tendUnixMs\"\xad\x01\n" +
 	"\x05Fence\x122\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x18.mobula.metadata.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\"\n" +
@@ -1308,50 +1374,52 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),             // 0: mobula.metadata.PinState
 	(*Header)(nil),            // 1: mobula.metadata.Header
-	(*Fence)(nil),             // 2: mobula.metadata.Fence
-	(*Writer)(nil),            // 3: mobula.metadata.Writer
-	(*BucketState)(nil),       // 4: mobula.metadata.BucketState
-	(*JobState)(nil),          // 5: mobula.metadata.JobState
-	(*ResultRow)(nil),         // 6: mobula.metadata.ResultRow
-	(*ResultCursor)(nil),      // 7: mobula.metadata.ResultCursor
-	(*KeyRange)(nil),          // 8: mobula.metadata.KeyRange
-	(*Pin)(nil),               // 9: mobula.metadata.Pin
-	(*RetainedVersion)(nil),   // 10: mobula.metadata.RetainedVersion
-	(*SupersededVersion)(nil), // 11: mobula.metadata.SupersededVersion
-	(*RetainedList)(nil),      // 12: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),      // 13: mobula.metadata.PendingWrite
-	(*PendingList)(nil),       // 14: mobula.metadata.PendingList
-	(*Outcome)(nil),           // 15: mobula.metadata.Outcome
-	(*Progress)(nil),          // 16: mobula.metadata.Progress
-	(*PhaseCount)(nil),        // 17: mobula.metadata.PhaseCount
-	(*OutputNaming)(nil),      // 18: mobula.metadata.OutputNaming
-	(*Selector)(nil),          // 19: mobula.metadata.Selector
-	(*Object)(nil),            // 20: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),    // 21: mobula.blob.WriteID
-	(*Mutation)(nil),          // 22: mobula.metadata.Mutation
+	(*ClockGap)(nil),          // 2: mobula.metadata.ClockGap
+	(*Fence)(nil),             // 3: mobula.metadata.Fence
+	(*Writer)(nil),            // 4: mobula.metadata.Writer
+	(*BucketState)(nil),       // 5: mobula.metadata.BucketState
+	(*JobState)(nil),          // 6: mobula.metadata.JobState
+	(*ResultRow)(nil),         // 7: mobula.metadata.ResultRow
+	(*ResultCursor)(nil),      // 8: mobula.metadata.ResultCursor
+	(*KeyRange)(nil),          // 9: mobula.metadata.KeyRange
+	(*Pin)(nil),               // 10: mobula.metadata.Pin
+	(*RetainedVersion)(nil),   // 11: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil), // 12: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),      // 13: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),      // 14: mobula.metadata.PendingWrite
+	(*PendingList)(nil),       // 15: mobula.metadata.PendingList
+	(*Outcome)(nil),           // 16: mobula.metadata.Outcome
+	(*Progress)(nil),          // 17: mobula.metadata.Progress
+	(*PhaseCount)(nil),        // 18: mobula.metadata.PhaseCount
+	(*OutputNaming)(nil),      // 19: mobula.metadata.OutputNaming
+	(*Selector)(nil),          // 20: mobula.metadata.Selector
+	(*Object)(nil),            // 21: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),    // 22: mobula.blob.WriteID
+	(*Mutation)(nil),          // 23: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
-	15, // 0: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
-	16, // 1: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	17, // 2: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	18, // 3: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
-	0,  // 4: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	19, // 5: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	8,  // 6: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	20, // 7: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	21, // 8: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	21, // 9: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	22, // 10: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	13, // 11: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
+	16, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	17, // 2: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	18, // 3: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	19, // 4: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	0,  // 5: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	20, // 6: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	9,  // 7: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	21, // 8: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	22, // 9: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	22, // 10: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	23, // 11: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	14, // 12: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1367,7 +1435,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

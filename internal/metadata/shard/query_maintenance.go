@@ -72,6 +72,8 @@ func (q *queryRun) scanTable(table metadatapb.Table) {
 		q.answer.Pins = scanRows[metadatapb.Pin](q, tablePin)
 	case metadatapb.Table_TABLE_BUCKETS:
 		q.answer.Buckets = scanRows[metadatapb.BucketState](q, tableBucket)
+	case metadatapb.Table_TABLE_CLOCK_GAPS:
+		q.answer.ClockGaps = getRow[metadatapb.Header](&q.rowReader, []byte{tableHeader}).GetClockGaps()
 	case metadatapb.Table_TABLE_UPLOADS:
 		q.scanPrefixPage([]byte{tableUpload}, q.addUpload)
 	default:

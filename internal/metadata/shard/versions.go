@@ -105,6 +105,7 @@ func newVersionOutcome(version *metadatapb.Object) *metadatapb.Outcome {
 }
 
 func (m *Machine) setClock(unixMs int64) {
+	m.recordClockGap(unixMs)
 	m.header.ClockUnixMs = unixMs
 	m.putRow([]byte{tableHeader}, m.header)
 }

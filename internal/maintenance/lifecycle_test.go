@@ -1,0 +1,46 @@
+package maintenance_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+func TestWriterWhoseClockIsBehindCannotAdvanceAnExpiry(t *testing.T) {
+	const day = 24 * time.Hour
+	// The gateway's clock is the real one, and dayCount behind those of the replicas.
+	var dayCount atomic.Int64
+	getTime := func() time.Time { return time.Now().Add(time.Duration(dayCount.Load()) * day) }
+	f := newFixture(t, nodetest.Options{}, maintenance.Config{GetTime: getTime})
+	member, records := f.objects.Member, f.objects.Metadata
+	require.NoError(t, f.objects.SetVersioning(f.ctx, f.bucket, clusterpb.Versioning_VERSIONING_ENABLED))
+	shardID := records.ComputeShard(f.bucket.Id, "key")
+	require.NoError(t, records.SetClock(f.ctx, shardID, getTime()))
+	// These are the first writes after an outage of 100 days.
+	f.putObject("key", []byte("old"))
+	f.putObject("key", []byte("new"))
+	dayCount.Store(100)
+	require.NoError(t, records.SetClock(f.ctx, shardID, getTime()))
+	require.NoError(t, f.objects.SetLifecycle(f.ctx, f.bucket, []*clusterpb.LifecycleRule{{Enabled: true, NoncurrentDays: 30}}))
+	countNoncurrent := func(t require.TestingT) (count int) {
+		require.NoError(t, records.ScanHistory(f.ctx, shardID, metadatapb.NewBucketRef(member.GetMap().GetBucket(bucketName)), func(page []*metadatapb.Object) error {
+			count += len(page)
+			return nil
+		}))
+		return count
+	}
+	require.NoError(t, maintenance.ApplyLifecycle(f.ctx, f.objects, shardID, getTime().Add(29*day)))
+	require.Equal(t, 1, countNoncurrent(t))
+	dayCount.Add(32)
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Zero(c, countNoncurrent(c), "the leader's own pass deletes the version")
+	})
+}

@@ -1,0 +1,29 @@
+package shard
+
+// Between two SetClock commands, only the proposer's clock dates a write. So a
+// shard records the long intervals, and expiry counts a date in one from its end.
+
+import (
+	"time"
+
+	"github.com/mobula-store/mobula/internal/format"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// MinClockGap is the shortest recorded interval, and so bounds how early a date outside the gaps can be.
+	MinClockGap = 10 * time.Minute
+	// Above maxClockGapCount the two oldest gaps merge, which can only delay an expiry.
+	maxClockGapCount = 16
+)
+
+func (m *Machine) recordClockGap(unixMs int64) {
+	if !m.HasVersion(format.Version3) || unixMs-m.header.ClockUnixMs < MinClockGap.Milliseconds() {
+		return
+	}
+	m.header.ClockGaps = append(m.header.ClockGaps, &metadatapb.ClockGap{StartUnixMs: m.header.ClockUnixMs, EndUnixMs: unixMs})
+	if gaps := m.header.ClockGaps; len(gaps) > maxClockGapCount {
+		gaps[1].StartUnixMs, gaps[1].EndUnixMs = min(gaps[0].StartUnixMs, gaps[1].StartUnixMs), max(gaps[0].EndUnixMs, gaps[1].EndUnixMs)
+		m.header.ClockGaps = gaps[1:]
+	}
+}
