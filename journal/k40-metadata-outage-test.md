@@ -1,0 +1,7 @@
+# K40: `TestMetadataOutageExpiresNoTask` failed once
+
+**Found by** a run of the project's tests under load, whose log was not kept.
+
+**Attempt.** It passed 136 of 136 runs with ten copies on four cores, and 16 of 16 with eight copies on one core, where a run took 45 s.
+
+**Cause.** Unknown. The likeliest one, a job that ended before the outage, [was removed](intermittent-tests.md) after the failure. A stall of the whole process for over 2 s could still count as a retry. The test is unchanged.
