@@ -7,9 +7,13 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 )
+
+// shellKeepaliveInterval keeps a shell open while a write of its output blocks.
+const shellKeepaliveInterval = 10 * time.Second
 
 // Shell is a running shell in a task sandbox. It survives the failure of a gateway, but not of its node.
 // CopyInput, CopyOutput and Resize may run concurrently with each other. Without CopyOutput the shell ends after 30 s.
@@ -20,6 +24,11 @@ type Shell struct {
 
 // OpenShell starts a shell beside an object.
 func (c *Client) OpenShell(ctx context.Context, spec *api.ShellSpec) (*Shell, error) {
+	texts := &api.JobSpec{Inputs: []string{spec.Input}, Phases: []api.Phase{{Command: spec.Command}},
+		Sidecars: spec.Sidecars, Assets: spec.Assets, Init: spec.Init, Environment: spec.Environment}
+	if err := checkEncoding(texts); err != nil {
+		return nil, err
+	}
 	reference, err := callAPI[api.ShellReference](ctx, c, request{method: http.MethodPost, path: "shells", holdTime: longHoldTime}, spec)
 	if err != nil {
 		return nil, err
@@ -60,6 +69,13 @@ func (s *Shell) CopyInput(ctx context.Context, stdin io.Reader) error {
 
 // CopyOutput writes the shell's output until it ends. failure is nil if its exit status is 0. Call it once.
 func (s *Shell) CopyOutput(ctx context.Context, stdout, stderr io.Writer) (failure *api.TaskError, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for sleep(ctx, shellKeepaliveInterval) == nil {
+			_, _ = s.sendInput(ctx, &api.ShellInput{}) // The next read reports a failure.
+		}
+	}()
 	output := &api.ShellOutput{}
 	for !output.HasEnded {
 		query := url.Values{"offset": {strconv.FormatInt(output.Offset, 10)}}

@@ -52,7 +52,9 @@ func printFsckProblem(output io.Writer, problem *api.FsckProblem) error {
 	name, location := problem.URL, "site "+problem.Site
 	if problem.UploadID != "" {
 		name += fmt.Sprintf(" (part %d of upload %s)", problem.PartNumber, problem.UploadID)
-	} else if problem.Owner != "object" {
+	} else if problem.Owner == "noncurrent_version" {
+		name += " (noncurrent version)"
+	} else if problem.Owner == "retained_version" {
 		name += " (version pinned by a job)"
 	}
 	if problem.Node != "" {

@@ -2,11 +2,19 @@ package cli
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
 	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf16"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 )
 
@@ -25,7 +33,7 @@ func findTextDefect(reader io.Reader) string {
 	// A read error only omits the warning: the upload or the submission reports it.
 	text, _ := io.ReadAll(io.LimitReader(reader, sampleBytes))
 	switch {
-	case bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) || utf16Pattern.Match(text):
+	case bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) || utf16Pattern.Match(text) || hasUTF16Lines(text):
 		return "is UTF-16; convert it with 'iconv -f UTF-16 -t UTF-8'"
 	case bytes.IndexByte(text, 0) >= 0:
 		return ""
@@ -44,8 +52,41 @@ func findTextDefect(reader io.Reader) string {
 	return ""
 }
 
-// warnAboutAssetText inspects the local file or the object that asset names.
-func warnAboutAssetText(in *invocation, asset string) {
+// hasUTF16Lines reports whether sample is lines of printable characters in UTF-16, in either byte order.
+func hasUTF16Lines(sample []byte) bool {
+	return slices.ContainsFunc([]binary.ByteOrder{binary.LittleEndian, binary.BigEndian}, func(order binary.ByteOrder) bool {
+		units := make([]uint16, len(sample)/2)
+		_, err := binary.Decode(sample, order, units)
+		return err == nil && slices.Contains(units, '\n') && !slices.ContainsFunc(utf16.Decode(units), func(r rune) bool {
+			return !unicode.IsGraphic(r) && !unicode.IsSpace(r)
+		})
+	})
+}
+
+// warnAboutStoredAsset inspects the object that asset names, or those under it.
+func warnAboutStoredAsset(in *invocation, asset string) {
+	urls := []string{asset}
+	if name, err := parseURL(asset); err == nil && name.isPrefix() {
+		urls = nil
+		for object, err := range in.client.ListObjects(in.ctx, name.bucket, client.ListOptions{Prefix: name.key}) {
+			if err != nil || len(urls) > api.MaxAssetFileCount {
+				return // The submission reports it.
+			}
+			urls = append(urls, client.FormatURL(name.bucket, object.Key))
+		}
+	}
+	warnings := make([]string, len(urls))
+	var group errgroup.Group
+	group.SetLimit(maxAssetUploadCount)
+	for index, url := range urls {
+		group.Go(func() error { warnings[index] = inspectAssetText(in, url); return nil })
+	}
+	_ = group.Wait()
+	fmt.Fprint(in.stderr, strings.Join(warnings, ""))
+}
+
+// inspectAssetText returns the warning, if any, about the local file or the object that asset names.
+func inspectAssetText(in *invocation, asset string) string {
 	var reader io.ReadCloser
 	name, err := parseObjectURL(asset)
 	if err == nil {
@@ -54,10 +95,11 @@ func warnAboutAssetText(in *invocation, asset string) {
 		reader, err = os.Open(asset)
 	}
 	if err != nil {
-		return // The upload or the submission reports it.
+		return "" // The upload or the submission reports it.
 	}
 	defer reader.Close()
 	if defect := findTextDefect(reader); defect != "" {
-		fmt.Fprintf(in.stderr, "warning: --asset %s %s. Tasks see it unchanged, so a script fails and the patterns of grep -f miss\n", escapeText(asset), defect)
+		return fmt.Sprintf("warning: --asset %s %s. Tasks see it unchanged, so a script fails and the patterns of grep -f miss\n", escapeText(asset), defect)
 	}
+	return ""
 }

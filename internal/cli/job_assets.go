@@ -36,9 +36,7 @@ func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, e
 	getBucket := sync.OnceValues(func() (string, error) { return in.client.EnsureUserBucket(in.ctx) })
 	for _, asset := range assets {
 		if isURL(asset) {
-			if !strings.HasSuffix(asset, "/") {
-				warnAboutAssetText(in, asset)
-			}
+			warnAboutStoredAsset(in, asset)
 			resolved = append(resolved, api.Asset{URL: asset})
 			continue
 		}
@@ -53,7 +51,7 @@ func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, e
 			return nil, fmt.Errorf("--asset %s has no files", asset)
 		}
 		for _, file := range files {
-			warnAboutAssetText(in, file.path)
+			fmt.Fprint(in.stderr, inspectAssetText(in, file.path))
 		}
 		if dryRun {
 			continue
@@ -86,7 +84,8 @@ func listAssetFiles(path, name string, ancestors []os.FileInfo) (files []*assetF
 	}
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
-		inner, err := listAssetFiles(filepath.Join(path, entry.Name()), name+"/"+entry.Name(), append(ancestors, info))
+		// filepath.Join would resolve "LINK/.." lexically.
+		inner, err := listAssetFiles(strings.TrimSuffix(path, "/")+"/"+entry.Name(), name+"/"+entry.Name(), append(ancestors, info))
 		if err != nil {
 			return nil, err
 		}
