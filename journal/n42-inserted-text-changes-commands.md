@@ -12,5 +12,6 @@ The other two were checked as conditions.
 in those contexts the check is a function call even after status 0. `jobs` and `declare -f` still show the inserted text.
 
 The new `FuzzParse` found two more: `(a)#comment` and `then(a)` joined an inserted word. A space now separates them.
+New seeds of the generator found `case` in a substring's offset, and a lost `PIPESTATUS` after a redirected group or `!`; these are fixed too.
 
 **Test.** `TestInsertedTextIsValidInEveryContext`; the generated commands now have these contexts, traps, `kill` and `source`.

@@ -101,6 +101,12 @@ func TestMonitorIsTransparent(t *testing.T) {
 	s.requireFailure("echo text >a.gz; sh -c 'zcat a.gz | wc -l'", api.NonZeroExit, damageMessage)
 }
 
+func TestMonitorKeepsTheStatusUnderLoad(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{DisableCgroups: true}).newSandbox(Spec{Limits: Limits{CPU: 8}, keepsPriority: true})
+	s.requireOutput("echo 1 | gzip >a.gz; yes a.gz | head -2000 | xargs -P8 -n1 gzip -dc | wc -l", "2000\n")
+}
+
 func TestDecompressorOfAToolDirectoryIsMonitored(t *testing.T) {
 	t.Parallel()
 	directory, err := os.MkdirTemp("", "tools")

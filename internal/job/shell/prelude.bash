@@ -47,7 +47,7 @@ _mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
 _mb_judge() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
   ((${#_mb_kinds} > 1)) || _mb_last=("$_mb_result");
-  _mb_statuses=("${_mb_last[@]}");
+  _mb_status=$_mb_result; ((_mb_entered)) || _mb_statuses=("${_mb_last[@]}");
   if ((_mb_suspended)); then _mb_suspended=0; builtin set -e; fi;
   while (($# > 4)); do
     case $4 in
@@ -79,7 +79,13 @@ _mb_judge() {
 };
 
 _mb_save() { local _mb_result=$? _mb_last=("${PIPESTATUS[@]}"); _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; return "$_mb_result"; };
-_mb_mark() { local _mb_result=$?; _mb_entered=1; return "$_mb_result"; };
+# _mb_is_negated tells whether the saved $? and PIPESTATUS are those of a ! pipeline.
+_mb_is_negated() {
+  local _mb_last=${_mb_statuses[*]: -1};
+  [[ ! -o pipefail ]] || _mb_last=${_mb_statuses[@]};
+  if [[ $_mb_last == *[1-9]* ]]; then ((_mb_status == 0)); else ((_mb_status == 1)); fi;
+};
+_mb_mark() { local _mb_result=$? _mb_last=("${PIPESTATUS[@]}"); _mb_statuses=("${_mb_last[@]}"); _mb_entered=1; return "$_mb_result"; };
 _mb_return() { return "${1-$?}"; };
 _mb_exit() { return "${1-$?}"; };
 

@@ -244,12 +244,15 @@ func formatStatusRestore(stageCount int) string {
 
 // formatAnyStatusRestore returns a command that sets $? to _mb_status, and PIPESTATUS to _mb_statuses of any length.
 func (b *scriptBuilder) formatAnyStatusRestore() string {
-	var command strings.Builder
-	command.WriteString("if ((${#_mb_statuses[@]} < 2)); then _mb_return $_mb_status" + keepStatus)
-	for stageCount := 2; stageCount <= b.maxStageCount && command.Len() <= maxScriptBytes; stageCount++ {
-		fmt.Fprintf(&command, "; elif ((${#_mb_statuses[@]} == %d)); then %s%s", stageCount, formatStatusRestore(stageCount), keepStatus)
+	formatBranches := func(prefix string, soleStatus string) string {
+		var command strings.Builder
+		command.WriteString("if ((${#_mb_statuses[@]} < 2)); then " + prefix + "_mb_return " + soleStatus + keepStatus)
+		for stageCount := 2; stageCount <= b.maxStageCount && command.Len() <= maxScriptBytes; stageCount++ {
+			fmt.Fprintf(&command, "; elif ((${#_mb_statuses[@]} == %d)); then %s%s%s", stageCount, prefix, formatStatusRestore(stageCount), keepStatus)
+		}
+		return command.String() + "; fi"
 	}
-	return command.String() + "; fi"
+	return "if _mb_is_negated; then " + formatBranches("! ", "$_mb_statuses") + "; else " + formatBranches("", "$_mb_status") + "; fi"
 }
 
 func (b *scriptBuilder) addList(statements []*syntax.Stmt, at position) {
@@ -443,6 +446,15 @@ func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
 	}
 	substitutions, expansions := findNodes[*syntax.CmdSubst](stage), findArithmetic(stage)
 	outerDepth := b.arithmeticDepth
+	for _, expansion := range expansions {
+		// Each case pattern closes a parenthesis. Outside them, bash would pair the ? of an inserted $? with the colon after the offset.
+		if parameter, ok := expansion.(*syntax.ParamExp); ok && parameter.Slice.Offset != nil {
+			if offset, count := parameter.Slice.Offset, countCaseItems(parameter.Slice.Offset); count > 0 {
+				b.insert(offset.Pos().Offset(), strings.Repeat("(", count))
+				defer b.insert(offset.End().Offset(), strings.Repeat(")", count))
+			}
+		}
+	}
 	for index, substitution := range substitutions {
 		tested := untested
 		// An assignment's status is that of its last substitution.
@@ -484,6 +496,15 @@ func findArithmetic(stage *syntax.Stmt) []syntax.Node {
 		}
 		return false
 	})
+}
+
+func countCaseItems(root syntax.Node) (count int) {
+	for node := range syntax.Preorder(root) {
+		if _, ok := node.(*syntax.CaseItem); ok {
+			count++
+		}
+	}
+	return count
 }
 
 func isAssignment(stage *syntax.Stmt) bool {

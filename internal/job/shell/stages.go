@@ -404,7 +404,7 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	check.isCondition = !hasPlan(func(plan stagePlan) bool { return plan.runsShellCode }) && !slices.ContainsFunc(stages, b.hasErrexitInSubstitution)
 	var prefix, suffix string
 	if check.isCondition && hasPlan(func(plan stagePlan) bool { return plan.mayBeImported }) {
-		if check.isCondition = false; at.isFinal && check.judge != "" {
+		if check.isCondition = false; at.isFinal && check.judge != "" && !strings.Contains(b.source[start:end], "PIPESTATUS") {
 			prefix, suffix = "{ "+b.formatCall("_mb_suspend "+b.formatProgramNames(stages)+`"$_"`+keepStatus)+"; ", "; }"
 			check.statuses += "${_mb_suspended-}"
 		}
@@ -511,6 +511,9 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 	if b.readsStatuses && len(stages) > 1 {
 		judge = "{ " + judge + keepStatus + "; " + formatStatusRestore(len(stages))
 		return b.formatCall(judge + "; }"), judge + keepStatus + "; }"
+	}
+	if b.maxStageCount > 1 && plans[0].kind == redirectedStage && !b.isTooLarge() {
+		return b.formatCall(judge), judge + keepStatus + "; " + b.formatAnyStatusRestore()
 	}
 	return b.formatCall(judge), judge + keepStatus
 }
