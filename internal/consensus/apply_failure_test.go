@@ -18,6 +18,10 @@ func TestApplyFailureOnAllReplicasKeepsEveryDatabase(t *testing.T) {
 	c := startTestCluster(t, threeVoters, true)
 	c.writeRows("east-1", "row", 20, 10<<10)
 	c.waitForCompaction(threeVoters...)
+	// A replica that failed at one of these rows would rightly be rebuilt, because a peer has applied it.
+	for _, name := range threeVoters {
+		c.read(name, "row19")
+	}
 	for _, node := range c.nodes {
 		node.failApply.Store(true)
 	}
