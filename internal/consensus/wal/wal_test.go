@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -187,5 +188,5 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	data[4] = format.Current + 1
 	binary.LittleEndian.PutUint32(data[segmentHeaderBytes-4:], crc32.Checksum(data[:segmentHeaderBytes-4], castagnoli))
 	_, _, err = Open(disk, testDirectory, testSegmentBytes, nil)
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, fmt.Sprint("format version ", format.Current+1))
 }
