@@ -19,7 +19,7 @@ import (
 const maxConcurrentSweeps = 32
 
 // Collect deletes everything that can never be read again and compacts the live storage nodes, without
-// delays or throttling. It expires the writers of nodes that are down. It restores and moves no copy.
+// delays or throttling. It expires the writers of nodes that refuse connections. It restores and moves no copy.
 // deleteKept includes the copies that were kept at a restore and that no record references; see marks.go.
 func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*api.CollectionReport, error) {
 	clusterMap, err := objects.RefreshMap(ctx)
@@ -58,7 +58,7 @@ func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*ap
 		shards.Go(func() error {
 			ctx, cancel := context.WithTimeout(shardContext, passTimeout)
 			defer cancel()
-			writers := writerExpiry{objects: objects, shardID: shardID}
+			writers := writerExpiry{objects: objects, shardID: shardID, requiresRefusal: true}
 			if err := cmp.Or(writers.expireDeadWriters(ctx), emptyDeletedBuckets(ctx, objects, shardID)); err != nil {
 				return err
 			}

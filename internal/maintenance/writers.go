@@ -10,6 +10,9 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
+// refusalTimeout bounds the wait for a node that is down.
+const refusalTimeout = time.Second
+
 // writerExpiry expires one shard's dead writers, which turns their undecided copies into orphans.
 // Expiring a live writer loses nothing, but it fails that writer's writes in progress.
 type writerExpiry struct {
@@ -17,6 +20,8 @@ type writerExpiry struct {
 	shardID uint32
 	// downTimeout is how long a writer's node must be down, in a reachable site.
 	downTimeout time.Duration
+	// requiresRefusal spares a node that is only silent, as a paused or cut-off one is.
+	requiresRefusal bool
 	// confirmed maps a writer to the incarnation of its node at the time that the node last claimed it.
 	// So a node is asked once for each of its writers and restarts, and never polled.
 	confirmed map[uint64]uint64
@@ -61,7 +66,7 @@ func (e *writerExpiry) getCurrentWriter(ctx context.Context, id rpc.NodeID) (wri
 	member := e.objects.Member
 	if node := member.GetMap().GetNode(id); !member.IsLive(id) {
 		return 0, node.GetState() == clusterpb.NodeState_NODE_STATE_REMOVED ||
-			member.IsSiteReachable(node.GetSite()) && member.GetDownDuration(id) > e.downTimeout
+			member.IsSiteReachable(node.GetSite()) && member.GetDownDuration(id) > e.downTimeout && (!e.requiresRefusal || e.isRefusing(ctx, id))
 	}
 	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
@@ -70,4 +75,12 @@ func (e *writerExpiry) getCurrentWriter(ctx context.Context, id rpc.NodeID) (wri
 		return 0, false
 	}
 	return list.Writers[e.shardID], true
+}
+
+func (e *writerExpiry) isRefusing(ctx context.Context, id rpc.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
+	defer cancel()
+	transport := e.objects.Member.GetTransport()
+	_, err := getWritersMethod.Call(ctx, transport, id, &rpc.Empty{})
+	return err != nil && ctx.Err() == nil && transport.IsRefusing(id)
 }

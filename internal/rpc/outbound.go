@@ -5,9 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -132,7 +134,8 @@ func (c *outboundConnection) readResponses(stream *stream) error {
 func (c *outboundConnection) failCalls(cause error) {
 	peer := c.peer.identity.Load()
 	err := Errorf(Unreachable, "node %s at %s is unreachable: %s", peer.Name, peer.Address, cause.Error())
-	c.peer.failure.Store(&connectionFailure{err: err, class: c.class, time: time.Now()})
+	isRefusal := errors.Is(cause, syscall.ECONNREFUSED) || errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, io.EOF)
+	c.peer.failure.Store(&connectionFailure{err: err, class: c.class, time: time.Now(), isRefusal: isRefusal})
 	c.slot.Store(nil)
 	c.mutex.Lock()
 	calls := c.calls

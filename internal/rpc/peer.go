@@ -33,6 +33,8 @@ type connectionFailure struct {
 	err   error
 	class Class
 	time  time.Time
+	// isRefusal is set if the other end refused or closed the connection, and not for a timeout.
+	isRefusal bool
 }
 
 func (p *peerState) getConnection(class Class) (*outboundConnection, error) {

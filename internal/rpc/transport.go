@@ -176,6 +176,16 @@ func (t *Transport) IsSuspect(id NodeID) bool {
 	return state != nil && state.isSuspect()
 }
 
+// IsRefusing reports whether the last connection to the node was refused or closed by the other end, as when its process has ended.
+func (t *Transport) IsRefusing(id NodeID) bool {
+	state := t.getPeerState(id)
+	if state == nil {
+		return false
+	}
+	failure := state.failure.Load()
+	return failure != nil && failure.isRefusal
+}
+
 // Connect opens the connection of this class in the background, if it is not open.
 func (t *Transport) Connect(id NodeID, class Class) {
 	_, _ = t.getConnection(id, class) // IsSuspect reports a failure.
