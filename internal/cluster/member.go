@@ -57,6 +57,9 @@ type Member struct {
 	router          *consensus.Router
 	logger          *slog.Logger
 
+	// updatedRow is self after SetTaskResources.
+	updatedRow atomic.Pointer[clusterpb.Node]
+
 	view atomic.Pointer[view]
 	// updateMutex serializes the replacements of view.
 	updateMutex sync.Mutex

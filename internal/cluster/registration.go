@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -39,7 +40,17 @@ func (m *Member) isRowCurrent() bool {
 	}
 	row := proto.CloneOf(clusterMap.GetNode(m.id))
 	row.State, row.Cordoned = m.self.State, m.self.Cordoned
-	return proto.Equal(row, m.self)
+	return proto.Equal(row, m.getOwnRow())
+}
+
+func (m *Member) getOwnRow() *clusterpb.Node { return cmp.Or(m.updatedRow.Load(), m.self) }
+
+// SetTaskResources replaces those of MemberConfig, and registers the node again.
+func (m *Member) SetTaskResources(millicores, memoryBytes, diskBytes uint64) {
+	row := proto.CloneOf(m.self)
+	row.TaskMillicores, row.TaskMemoryBytes, row.TaskDiskBytes = millicores, memoryBytes, diskBytes
+	m.updatedRow.Store(row)
+	m.changed.broadcast()
 }
 
 // runRegistration keeps the node's row equal to its configuration, until the control group refuses that.
@@ -49,9 +60,10 @@ func (m *Member) runRegistration() {
 		m.announceIdentity(true)
 	})
 	for m.ctx.Err() == nil {
+		ownRow := m.getOwnRow()
 		_, err := m.RefreshMap(m.ctx)
 		if err == nil && !m.isRowCurrent() {
-			_, err = m.propose(m.ctx, &clusterpb.Command{Operation: &clusterpb.Command_RegisterNode{RegisterNode: m.self}})
+			_, err = m.propose(m.ctx, &clusterpb.Command{Operation: &clusterpb.Command_RegisterNode{RegisterNode: ownRow}})
 		}
 		switch code := rpc.GetCode(err); {
 		case code == rpc.Conflict || code == rpc.Invalid || code == rpc.Denied:
@@ -62,7 +74,7 @@ func (m *Member) runRegistration() {
 			wait.Pause(m.ctx, retryInterval)
 		default:
 			markRegistered()
-			if m.changed.waitUntil(m.ctx, func() bool { return !m.isRowCurrent() }) {
+			if m.changed.waitUntil(m.ctx, func() bool { return !m.isRowCurrent() }) && ownRow == m.getOwnRow() {
 				m.logger.Warn("the node's row has changed: it was removed, or a recovery has brought an earlier one back", "row", m.GetMap().GetNode(m.id))
 				wait.Pause(m.ctx, reregistrationInterval)
 			}

@@ -170,11 +170,11 @@ func (n *Node) collectGarbageBacklog(w metricWriter) {
 
 func (n *Node) collectJobs(w metricWriter) {
 	if n.Store != nil && !n.config.DisableTasks {
-		w.writeFlag("mobula_sandbox_available", "1 if this node can build task sandboxes.", n.Sandboxes != nil)
+		w.writeFlag("mobula_sandbox_available", "1 if this node can build task sandboxes.", n.taskAgent.Load() != nil)
 	}
-	if n.taskAgent != nil {
+	if taskAgent := n.taskAgent.Load(); taskAgent != nil {
 		var status clusterpb.NodeStatus
-		n.taskAgent.FillStatus(&status)
+		taskAgent.FillStatus(&status)
 		w.writeGauge("mobula_tasks_running", "Tasks that run on this node.", float64(status.RunningTaskCount))
 		w.writeGauge("mobula_tasks_queued", "Tasks that wait on this node.", float64(status.QueuedTaskCount))
 	}

@@ -57,9 +57,11 @@ type Node struct {
 	taskResources agent.Resources
 	registry      *prometheus.Registry
 	metadataRole  atomic.Pointer[metadataRole]
-	taskAgent     *agent.Agent
+	taskAgent     atomic.Pointer[agent.Agent]
 	jobScheduler  *scheduler.Scheduler
 	countUploads  func() int
+	// stopTaskRetries is nil unless the set-up of tasks failed at the start.
+	stopTaskRetries func()
 	// isStopping is set when Close begins.
 	isStopping atomic.Bool
 
@@ -78,7 +80,7 @@ func Start(config Config) (*Node, error) {
 	steps := []func() error{
 		n.openDataDirectory, n.checkAdvertiseAddress, n.openListeners, n.openStore, n.openSandboxes, n.createMember,
 		n.createObjectService, n.startMetadata, n.startStorage, n.startMaintenance,
-		n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler, n.startMetrics,
+		n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler, n.startMetrics, n.startTaskRetries,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -92,6 +94,9 @@ func Start(config Config) (*Node, error) {
 func (n *Node) Close() (err error) {
 	n.closeOnce.Do(func() {
 		n.isStopping.Store(true)
+		if n.stopTaskRetries != nil {
+			n.stopTaskRetries()
+		}
 		for _, closer := range slices.Backward(n.closers) {
 			err = errors.Join(err, closer())
 		}

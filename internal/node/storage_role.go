@@ -38,6 +38,17 @@ func (n *Node) openSandboxes() error {
 		n.taskResources = agent.Resources{Millicores: 4000, MemoryBytes: 16 << 30, DiskBytes: 1 << 40}
 		return nil
 	}
+	if err := n.prepareSandboxes(); err != nil {
+		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)
+	}
+	return nil
+}
+
+// prepareSandboxes sets Sandboxes and taskResources, unless they are set.
+func (n *Node) prepareSandboxes() error {
+	if n.Sandboxes != nil || n.config.TaskSimulator != nil {
+		return nil
+	}
 	privatePaths := []string{n.config.ConfigDirectory, n.config.DataDirectory}
 	if n.config.HTTPKeyFile != "" {
 		privatePaths = append(privatePaths, n.config.HTTPKeyFile)
@@ -48,20 +59,23 @@ func (n *Node) openSandboxes() error {
 		SpareCount: spareSandboxCount,
 	})
 	if err != nil {
-		n.logger.Error("this node cannot build a sandbox: it stores objects and runs no task", "error", err)
-		return nil
+		return err
+	}
+	resources, err := agent.DetectResources(n.config.DataDirectory)
+	if err != nil {
+		manager.Close()
+		return err
 	}
 	if device := findUnprioritizedDisk("/sys", n.config.DataDirectory); device != "" {
 		n.logger.Warn("tasks' disk I/O does not yield to requests, because the disk's scheduler is neither bfq nor mq-deadline", "disk", device)
 	}
-	n.Sandboxes = manager
+	n.Sandboxes, n.taskResources = manager, resources
 	n.addTaskCloser(manager.Close)
-	n.taskResources, err = agent.DetectResources(n.config.DataDirectory)
 	n.taskResources.MemoryBytes = cmp.Or(n.config.TaskMemoryBytes, n.taskResources.MemoryBytes/uint64(max(1, n.config.NodesPerMachine)))
 	if n.config.TaskSlots > 0 {
 		n.taskResources.Millicores = uint64(n.config.TaskSlots) * 1000
 	}
-	return err
+	return nil
 }
 
 func (n *Node) startStorage() error {
@@ -73,12 +87,19 @@ func (n *Node) startStorage() error {
 		usage := n.Store.GetUsage()
 		// Placement takes a capacity of 0 for unknown, and this store's usage is known.
 		status.CapacityBytes, status.FreeBytes, status.CopyCount = max(usage.CapacityBytes, 1), usage.FreeBytes, usage.CopyCount
-		status.LacksSandbox = !n.config.DisableTasks && n.taskResources.Millicores == 0
+		status.LacksSandbox = !n.config.DisableTasks && n.taskAgent.Load() == nil
 	})
 	if n.Sandboxes == nil && n.config.TaskSimulator == nil {
 		return nil
 	}
-	n.reportPrograms()
+	if err := n.startTaskAgent(); err != nil {
+		n.logger.Error("this node stores objects and runs no task", "error", err)
+		n.Member.SetTaskResources(0, 0, 0)
+	}
+	return nil
+}
+
+func (n *Node) startTaskAgent() error {
 	taskAgent, err := agent.New(agent.Config{
 		Objects: n.Objects, Store: n.Store, Sandboxes: n.Sandboxes, Simulator: n.config.TaskSimulator, Logger: n.logger,
 		Resources: n.taskResources, NodesPerMachine: n.config.NodesPerMachine, Directory: n.getDataPath(agentDirectoryName),
@@ -86,7 +107,8 @@ func (n *Node) startStorage() error {
 	if err != nil {
 		return fmt.Errorf("start the task agent: %w", err)
 	}
-	n.taskAgent = taskAgent
+	n.reportPrograms()
+	n.taskAgent.Store(taskAgent)
 	n.addTaskCloser(taskAgent.Close)
 	return nil
 }

@@ -79,17 +79,18 @@ func NewManager(config Config) (*Manager, error) {
 		m.Close()
 		return nil, fmt.Errorf("prepare sandbox directory %s: %w", config.Directory, err)
 	}
+	var cgroupErr error
 	if !config.DisableCgroups {
-		var err error
-		if m.cgroups, err = newCgroupTree(); err != nil {
-			config.Logger.Info("cgroups are unavailable, so a watchdog enforces task limits", "cause", err)
-		}
+		m.cgroups, cgroupErr = newCgroupTree()
 	}
 	if err := m.runTrialTask(); err != nil {
 		m.Close()
 		return nil, fmt.Errorf("cannot build a task sandbox: %w; it needs Linux 5.14 or later with overlayfs, bash, and user namespaces "+
 			"(sysctl user.max_user_namespaces above 0, kernel.unprivileged_userns_clone=1, "+
 			"kernel.apparmor_restrict_unprivileged_userns=0; in a container, no seccomp profile and an unmasked /proc)", err)
+	}
+	if cgroupErr != nil {
+		config.Logger.Info("cgroups are unavailable, so a watchdog enforces task limits", "cause", cgroupErr)
 	}
 	// Closing the trial sandbox has prepared the first spare.
 	for range config.SpareCount - 1 {
