@@ -1,9 +1,11 @@
 package cluster
 
 // A retry of a request that changes the map begins with an empty command, whose ID is the invocation ID and the
-// attempt's number. Its row among the retained outcomes voids the commands of the earlier attempts.
+// attempt's number. Its row among the retained outcomes voids the commands of the earlier attempts. The command that
+// makes the requested change retains its outcome under the invocation ID alone, and that outcome answers the other attempts.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,7 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/invocation"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
@@ -22,8 +26,77 @@ const (
 	signingTimePrefix = "t"
 )
 
+func encodeInvocationID(invocationID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(attemptIDPrefix), invocationID)
+}
+
 func encodeAttemptID(invocationID uint64, number uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(attemptIDPrefix), invocationID), number)
+	return binary.BigEndian.AppendUint32(encodeInvocationID(invocationID), number)
+}
+
+// isRequestedChange reports whether command is the last change of the map that a request with an invocation ID makes.
+func isRequestedChange(command *clusterpb.Command) bool {
+	switch command.Operation.(type) {
+	case *clusterpb.Command_CreateBucket, *clusterpb.Command_FinishBucketDeletion, *clusterpb.Command_SetCopiesPerSite,
+		*clusterpb.Command_SetVersioning, *clusterpb.Command_SetLifecycle, *clusterpb.Command_CreateUser, *clusterpb.Command_DeleteUser,
+		*clusterpb.Command_AddAccessKey, *clusterpb.Command_RevokeAccessKey, *clusterpb.Command_ChangeAccess, *clusterpb.Command_SetNodeCordon:
+	case *clusterpb.Command_SetNodeState:
+		// A removal drains the node first, and is final.
+		if command.GetSetNodeState().GetState() == clusterpb.NodeState_NODE_STATE_REMOVED {
+			return false
+		}
+	default:
+		return false
+	}
+	return command.InvocationId != 0 && command.FormatVersion >= format.Version3
+}
+
+// findEarlierOutcome returns the outcome of another attempt's change, or of an earlier delivery of command.
+func findEarlierOutcome(reader pebble.Reader, command *clusterpb.Command) (outcome []byte, exists bool, err error) {
+	if isRequestedChange(command) || command.InvocationId != 0 && (command.Operation == nil || command.GetBeginBucketDeletion() != 0) {
+		if outcome, exists, err = getValue(reader, encodeOutcomeKey(encodeInvocationID(command.InvocationId))); exists || err != nil {
+			return outcome, exists, err
+		}
+	}
+	return getValue(reader, encodeOutcomeKey(command.Id))
+}
+
+// recordChange is recordOutcome for a requested change that has written rows.
+func recordChange(batch *pebble.Batch, version uint64, command *clusterpb.Command, rows []*clusterpb.Row) ([]byte, error) {
+	outcome := &clusterpb.Outcome{IsApplied: true, AccessKeyId: cmp.Or(command.GetAddAccessKey(), command.GetCreateUser().GetAccessKey()).GetId()}
+	if len(rows) > 0 && rows[0].GetAccessKey() == nil && !rows[0].Deleted {
+		outcome.Row = rows[0]
+	}
+	encoded, err := outcome.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return encoded, recordOutcome(batch, version, encodeInvocationID(command.InvocationId), encoded)
+}
+
+// ConfirmEarlierChange reports whether an attempt of ctx's invocation has made its change, which is then durable in both sites.
+func (m *Member) ConfirmEarlierChange(ctx context.Context) (isApplied bool, err error) {
+	attempt := invocation.GetAttempt(ctx)
+	if attempt == nil || attempt.ID == 0 {
+		return false, nil
+	}
+	outcome, err := m.proposeForOutcome(ctx, &clusterpb.Command{Id: encodeAttemptID(attempt.ID, attempt.Number)})
+	if !outcome.GetIsApplied() {
+		return false, err
+	}
+	return true, m.execute(ctx, &clusterpb.Command{Id: encodeInvocationID(attempt.ID)})
+}
+
+// getCreatedKey returns the key that outcome names, with its secret. That is proposed, unless another attempt has created one.
+func (m *Member) getCreatedKey(outcome *clusterpb.Outcome, proposed *clusterpb.AccessKey, userID uint64) (*clusterpb.AccessKey, error) {
+	key := proposed
+	if id := outcome.AccessKeyId; id != "" && id != proposed.Id {
+		if key = m.GetMap().GetAccessKey(id); key == nil {
+			return nil, rpc.Errorf(rpc.NotReady, "an earlier attempt of the request created access key %q, which has been revoked since", id)
+		}
+	}
+	secret, err := m.OpenSecret(key)
+	return &clusterpb.AccessKey{Id: key.Id, Secret: secret, UserId: userID, CreatedUnixMs: key.CreatedUnixMs}, err
 }
 
 // FenceEarlierAttempts voids the future commands of the attempts before the one of ctx. It does nothing for a first attempt.

@@ -76,6 +76,9 @@ func getDurability(command *clusterpb.Command) consensus.Durability {
 	if isRevocation(command) {
 		return consensus.Majority
 	}
+	if slices.Equal(command.Id, encodeInvocationID(command.InvocationId)) {
+		return consensus.AllSites // See ConfirmEarlierChange.
+	}
 	switch command.Operation.(type) {
 	case nil, *clusterpb.Command_RegisterNode, *clusterpb.Command_SetReplicas, *clusterpb.Command_SetDataSites, *clusterpb.Command_ChangeTopology:
 		return consensus.Majority

@@ -16,6 +16,11 @@ import (
 
 // propose runs command and returns the first row that it wrote.
 func (m *Member) propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.Row, error) {
+	outcome, err := m.proposeForOutcome(ctx, command)
+	return outcome.GetRow(), err
+}
+
+func (m *Member) proposeForOutcome(ctx context.Context, command *clusterpb.Command) (*clusterpb.Outcome, error) {
 	if m.GetMap().version == 0 {
 		if _, err := m.RefreshMap(ctx); err != nil {
 			return nil, err
@@ -43,7 +48,7 @@ func (m *Member) propose(ctx context.Context, command *clusterpb.Command) (*clus
 	if code := rpc.Code(response.Outcome.GetCode()); code != rpc.OK {
 		return nil, rpc.Errorf(code, "%s", response.Outcome.Message)
 	}
-	return response.Outcome.GetRow(), nil
+	return response.Outcome, nil
 }
 
 // GetConfirmedEntry returns an entry of the control group that is durable in both sites,
@@ -65,6 +70,9 @@ func (m *Member) CreateBucket(ctx context.Context, name string, ownerID uint64) 
 // BeginBucketDeletion sets deleting and returns the bucket. It fails with Absent if id does not exist.
 func (m *Member) BeginBucketDeletion(ctx context.Context, id uint64) (*clusterpb.Bucket, error) {
 	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_BeginBucketDeletion{BeginBucketDeletion: id}})
+	if err == nil && row == nil {
+		return nil, rpc.Errorf(rpc.Absent, "another attempt of the request has deleted the bucket")
+	}
 	return row.GetBucket(), err
 }
 
@@ -95,12 +103,13 @@ func generateAccessKey(userID uint64) *clusterpb.AccessKey {
 // CreateUser creates a user with one access key. It fails with Conflict if the name is taken.
 func (m *Member) CreateUser(ctx context.Context, name string, administrator bool) (*clusterpb.User, *clusterpb.AccessKey, error) {
 	request := &clusterpb.CreateUser{User: &clusterpb.User{Name: name, Administrator: administrator}, AccessKey: generateAccessKey(0)}
-	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_CreateUser{CreateUser: request}})
+	outcome, err := m.proposeForOutcome(ctx, &clusterpb.Command{Operation: &clusterpb.Command_CreateUser{CreateUser: request}})
 	if err != nil {
 		return nil, nil, err
 	}
-	user := row.GetUser()
-	return user, &clusterpb.AccessKey{Id: request.AccessKey.Id, Secret: request.AccessKey.Secret, UserId: user.Id, CreatedUnixMs: request.AccessKey.CreatedUnixMs}, nil
+	user := outcome.Row.GetUser()
+	key, err := m.getCreatedKey(outcome, request.AccessKey, user.GetId())
+	return user, key, err
 }
 
 // DeleteUser deletes a user and their access keys. It fails with Conflict if the user
@@ -112,10 +121,11 @@ func (m *Member) DeleteUser(ctx context.Context, id uint64) error {
 // AddAccessKey creates another access key for a user.
 func (m *Member) AddAccessKey(ctx context.Context, userID uint64) (*clusterpb.AccessKey, error) {
 	key := generateAccessKey(userID)
-	if err := m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_AddAccessKey{AddAccessKey: key}}); err != nil {
+	outcome, err := m.proposeForOutcome(ctx, &clusterpb.Command{Operation: &clusterpb.Command_AddAccessKey{AddAccessKey: key}})
+	if err != nil {
 		return nil, err
 	}
-	return key, nil
+	return m.getCreatedKey(outcome, key, userID)
 }
 
 // RevokeAccessKey fails with Conflict for the last access key of any administrator.

@@ -147,7 +147,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	if err := format.CheckVersion("a control command", commandVersion); err != nil {
 		return nil, err
 	}
-	if outcome, exists, err := getValue(batch, encodeOutcomeKey(command.Id)); err != nil || exists {
+	if outcome, exists, err := findEarlierOutcome(batch, command); err != nil || exists {
 		return outcome, err
 	}
 	if isVoid, err := hasLaterAttempt(batch, command); err != nil {
@@ -184,6 +184,9 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	}
 	if commandVersion >= format.Version3 {
 		rows = omitLifecycleRules(rows)
+	}
+	if rejection == nil && isRequestedChange(command) {
+		return recordChange(batch, version, command, rows)
 	}
 	outcome, err := encodeOutcome(rows, rejection)
 	if err != nil {

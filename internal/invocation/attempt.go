@@ -146,3 +146,8 @@ func (p *prolongation) renewDeadline() {
 		time.AfterFunc(renewalInterval, p.renewDeadline)
 	}
 }
+
+// MayDependOnState reports whether an HTTP status can refuse an attempt although an earlier one was applied.
+func MayDependOnState(status int) bool {
+	return status == http.StatusNotFound || status == http.StatusConflict
+}

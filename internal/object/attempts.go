@@ -48,6 +48,13 @@ func (s *Service) FenceControlAttempts(ctx context.Context) error {
 	return s.Member.FenceEarlierAttempts(ctx)
 }
 
+// ConfirmEarlierChange is cluster.Member.ConfirmEarlierChange with the service's timeout.
+func (s *Service) ConfirmEarlierChange(ctx context.Context) (isApplied bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	return s.Member.ConfirmEarlierChange(ctx)
+}
+
 // KeepAdmitted lets the attempt of ctx, a write of key, outlast the lifetime of a fence. ctx must end with the attempt.
 func (s *Service) KeepAdmitted(ctx context.Context, bucket *clusterpb.Bucket, key string) *time.Timer {
 	return time.AfterFunc(metadata.AdmissionInterval, func() {

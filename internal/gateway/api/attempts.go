@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,10 +21,22 @@ func (r *route) changesMap() bool {
 // beginAttempt puts the call's attempt in its context, and voids the earlier attempts of its invocation.
 func (h *handler) beginAttempt(c *call) error {
 	attempt := new(invocation.Attempt)
-	c.Request = c.WithContext(attempt.Begin(c.Request, time.Now(), c.user.Name, c.Method, c.URL.Path))
+	c.Request = c.WithContext(attempt.Begin(c.Request, time.Now(), c.user.Name, c.Method, c.URL.Path, c.URL.RawQuery))
 	// The removal of a node scans its copies first.
 	if err := attempt.Prolong(); err != nil {
 		return err
 	}
 	return h.objects.FenceControlAttempts(c.Context())
+}
+
+// confirmRefusal replaces a refusal with success if another attempt has made the change, such as the deletion of the user that is now absent.
+func (h *handler) confirmRefusal(c *call, r *route, refusal error) error {
+	if status, _ := classifyError(refusal); !r.changesMap() || r.replyType != nil || !invocation.MayDependOnState(status) {
+		return refusal
+	}
+	if isApplied, err := h.objects.ConfirmEarlierChange(c.Context()); !isApplied || err != nil {
+		return cmp.Or(err, refusal)
+	}
+	c.response.WriteHeader(http.StatusNoContent)
+	return nil
 }

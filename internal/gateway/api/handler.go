@@ -128,6 +128,9 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 				err = route.serve(c)
 			}
 			if err != nil {
+				err = h.confirmRefusal(c, &route, err)
+			}
+			if err != nil {
 				h.writeError(c, err)
 			}
 		})

@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -16,6 +18,24 @@ func (e *exchange) changesMap(selected *operation) bool {
 	return e.key == "" && selected.subresource != "delete"
 }
 
+// runMapChange answers with success if the cause of a refusal may be the change of another attempt.
+func (e *exchange) runMapChange(selected *operation) error {
+	if err := e.objects.FenceControlAttempts(e.ctx); err != nil {
+		return err
+	}
+	refusal := e.runOnCurrentBucket(selected)
+	if refusal == nil || !invocation.MayDependOnState(classifyError(refusal).Status) {
+		return refusal
+	}
+	if isApplied, err := e.objects.ConfirmEarlierChange(e.ctx); !isApplied || err != nil {
+		return cmp.Or(err, refusal)
+	}
+	if selected.method == http.MethodDelete {
+		return e.answerNoContent(nil)
+	}
+	return nil
+}
+
 // runAttempt runs selected. Once it has answered a retry of a write with success or a 4xx, no earlier attempt takes effect.
 func (e *exchange) runAttempt(selected *operation) error {
 	if selected.method == http.MethodGet || selected.method == http.MethodHead {
@@ -26,10 +46,7 @@ func (e *exchange) runAttempt(selected *operation) error {
 		signer.AccessKeyID, e.bucketName, selected.name, e.query.Get("uploadId"), e.query.Get("partNumber"))
 	e.attempt.IsPresigned = e.query.Get("X-Amz-Signature") != ""
 	if e.changesMap(selected) {
-		if err := e.objects.FenceControlAttempts(e.ctx); err != nil {
-			return err
-		}
-		return e.runOnCurrentBucket(selected)
+		return e.runMapChange(selected)
 	}
 	err := e.runOnCurrentBucket(selected)
 	if e.admissionTimer != nil {

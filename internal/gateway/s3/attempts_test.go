@@ -132,7 +132,7 @@ func testAbandonedBucketAttempts(t *testing.T, f *fixture) {
 	suspension := f.newCall("PUT", "?versioning", strings.Replace(enableVersioning, "Enabled", "Suspended", 1))
 	suspension.requireAttempt(2, 200)
 	f.requireStatus(200, "PUT", "?versioning", enableVersioning)
-	suspension.requireAttempt(1, 503)
+	suspension.requireAttempt(1, 200)
 	require.Contains(t, f.requireStatus(200, "GET", "?versioning", "").body, "Enabled")
 
 	write, deletion := f.newCall("PUT", "-new/key", "data"), f.newCall("DELETE", "-new", "")
@@ -215,4 +215,30 @@ func testLateAttemptsInARecreatedBucket(_ *testing.T, f *fixture) {
 		deletion.sendAttempt(3)
 		f.requireObject(fmt.Sprint(index), []byte("new"))
 	}
+}
+
+func testResentMapChanges(t *testing.T, f *fixture) {
+	creation, deletion := f.newCall("PUT", "-new", ""), f.newCall("DELETE", "-new", "")
+	suspension := f.newCall("PUT", "?versioning", strings.Replace(enableVersioning, "Enabled", "Suspended", 1))
+	creation.requireAttempt(1, 200)
+	creation.requireAttempt(2, 200)
+	deletion.requireAttempt(1, 204)
+	deletion.requireAttempt(1, 204)
+	suspension.requireAttempt(1, 200)
+	f.requireStatus(200, "PUT", "-new", "")
+	f.requireStatus(200, "PUT", "?versioning", enableVersioning)
+	for number := 1; number <= 2; number++ {
+		deletion.requireAttempt(number, 204)
+		suspension.requireAttempt(number, 200)
+	}
+	f.requireStatus(200, "PUT", "-new/key", "data")
+	require.Contains(t, f.requireStatus(200, "GET", "?versioning", "").body, "Enabled")
+
+	f.bucket = new("_mobula")
+	addition := f.newCall("POST", "/v1/keys", "", "X-Amz-Mobula-Addressing", "path")
+	credentials := addition.requireAttempt(1, 200).body
+	require.Equal(t, credentials, addition.requireAttempt(2, 200).body)
+	revocation := f.newCall("DELETE", "/v1/keys/"+regexp.MustCompile(`"access_key": ?"(\w+)`).FindStringSubmatch(credentials)[1], "", "X-Amz-Mobula-Addressing", "path")
+	revocation.requireAttempt(1, 204)
+	revocation.requireAttempt(2, 204)
 }

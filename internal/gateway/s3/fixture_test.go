@@ -240,6 +240,7 @@ func TestAPI(t *testing.T) {
 		"applied attempts":       testRetryFindsEarlierAttempt,
 		"resent writes":          testResendAfterAnotherWrite,
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
+		"resent map changes":     testResentMapChanges,
 		"damaged retries":        testRetryAfterDamagedBody,
 		"conditional retries":    testConditionalRetryAfterAnotherWrite,
 		"one create-only winner": testOneCreateOnlyWinner,
