@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -30,4 +31,21 @@ func TestPinnedVersionsOfADeletedBucketStayCharged(t *testing.T) {
 	byOwner, err := f.east.GetUsageByOwner(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, len("data"), byOwner[f.bucket.OwnerId].GetTotalBytes())
+}
+
+func TestWriteThatFitsIsNotRefusedPermanently(t *testing.T) {
+	f := newStagingFixture(t)
+	quota := &clusterpb.Quota{UserId: f.bucket.OwnerId, StorageBytes: new(int64(8))}
+	require.NoError(t, f.east.Member.ChangeAccess(t.Context(), &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_SetQuota{SetQuota: quota}}))
+	reservation, err := f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 4)
+	require.NoError(t, err)
+	require.NoError(t, f.putObject(t.Context(), "key", "data", nil))
+	require.NoError(t, f.east.RefreshUsage(t.Context()))
+	_, err = f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 4)
+	require.True(t, rpc.IsTransient(err), "error: %v", err)
+	_, err = f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 5)
+	require.ErrorIs(t, err, object.ErrQuotaExceeded)
+	f.east.ReleaseQuota(reservation)
+	_, err = f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 4)
+	require.NoError(t, err)
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/retry"
+	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -20,6 +22,8 @@ const (
 	usagePollInterval = time.Second
 	// maxUsageAge is the greatest age of counters that admit a write.
 	maxUsageAge = 5 * time.Second
+	// reservationTimeout bounds the wait of a write that fits only without the writes in progress.
+	reservationTimeout = 3 * time.Second
 )
 
 // ErrQuotaExceeded means that a write would exceed the storage quota of its bucket's owner.
@@ -147,9 +151,10 @@ type QuotaReservation struct {
 	size    int64
 }
 
-// ReserveQuota reserves size bytes of a bucket owner's quota, or fails with ErrQuotaExceeded.
+// ReserveQuota reserves size bytes of a bucket owner's quota. It fails with ErrQuotaExceeded only if the stored bytes alone leave no room.
 func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) (QuotaReservation, error) {
-	for isFresh := false; ; isFresh = true {
+	var backoff retry.Backoff
+	for isFresh, startTime := false, time.Now(); ; isFresh = true {
 		clusterMap := s.Member.GetMap()
 		limit, isLimited := clusterMap.GetStorageQuota(ownerID)
 		if !isLimited || size <= 0 {
@@ -157,7 +162,7 @@ func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) 
 		}
 		t := s.usage
 		t.mutex.Lock()
-		usedBytes := t.getUsedBytes(ownerID)
+		usedBytes, storedBytes := t.getUsedBytes(ownerID), t.storedBytes[ownerID]
 		isAdmitted := size <= limit-usedBytes && (isFresh || time.Since(t.readAt) <= maxUsageAge)
 		if isAdmitted {
 			t.reservedBytes[ownerID] += size
@@ -166,8 +171,12 @@ func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) 
 		if isAdmitted {
 			return QuotaReservation{ownerID, size}, nil
 		}
-		if isFresh {
-			return QuotaReservation{}, fmt.Errorf("%w: the write has %s, and %s", ErrQuotaExceeded, humanize.IBytes(uint64(size)), DescribeStorageQuota(clusterMap, ownerID, usedBytes))
+		if isFresh && size > limit-storedBytes {
+			return QuotaReservation{}, fmt.Errorf("%w: the write has %s, and %s", ErrQuotaExceeded, humanize.IBytes(uint64(size)), DescribeStorageQuota(clusterMap, ownerID, storedBytes))
+		}
+		// The other writes may fail, or be in the counters already.
+		if isFresh && (time.Since(startTime) > reservationTimeout || backoff.Wait(ctx) != nil) {
+			return QuotaReservation{}, rpc.Errorf(rpc.NotReady, "writes in progress have reserved the rest of the storage quota of %s", clusterMap.GetUser(ownerID).GetName())
 		}
 		// The quota may have been raised, or objects deleted, just now.
 		if _, err := s.RefreshMap(ctx); err != nil {
