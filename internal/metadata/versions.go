@@ -47,13 +47,26 @@ func newVersionQuery(bucket *metadatapb.BucketRef, options ListOptions, afterOrd
 // ListVersions is ListObjects for all versions and delete markers, each key's newest first.
 // If afterOrdinal is positive, the page starts with the versions of options.StartAfter that have a smaller ordinal.
 func (c *Client) ListVersions(ctx context.Context, bucket *metadatapb.BucketRef, options ListOptions, afterOrdinal uint64) (*Listing, error) {
+	return readVersionPage(ctx, c.newVersionMerger(bucket, options, afterOrdinal), options.Limit)
+}
+
+func (c *Client) newVersionMerger(bucket *metadatapb.BucketRef, options ListOptions, afterOrdinal uint64) *merger[*metadatapb.Object] {
 	compareVersions := func(first, second *metadatapb.Object) int {
 		return cmp.Or(cmp.Compare(first.Key, second.Key), cmp.Compare(second.Ordinal, first.Ordinal))
 	}
-	merger := newMerger(c, newVersionQuery(bucket, options, afterOrdinal, false), (*metadatapb.Answer).GetObjects, compareVersions)
-	entries, truncated, err := readTruncatedPage(ctx, merger, options.Limit)
+	return newMerger(c, newVersionQuery(bucket, options, afterOrdinal, false), (*metadatapb.Answer).GetObjects, compareVersions)
+}
+
+func readVersionPage(ctx context.Context, versions *merger[*metadatapb.Object], limit int) (*Listing, error) {
+	entries, truncated, err := readTruncatedPage(ctx, versions, limit)
 	if err != nil {
 		return nil, err
+	}
+	// A version that was promoted between two reads of its shard keeps the role that it had in the first.
+	for index := 1; index < len(entries); index++ {
+		if newer, version := entries[index-1], entries[index]; version.Key == newer.Key && version.IsCurrent() {
+			version.NoncurrentUnixMs = max(newer.ModifiedUnixMs, 1)
+		}
 	}
 	return newListing(entries, truncated), nil
 }
