@@ -48,6 +48,8 @@ type assembly struct {
 	isStored map[int64]bool
 	// end is that of the last slot that was ever taken.
 	end int64
+	// isFinished is set once a completion has made the file a plain copy of size end.
+	isFinished bool
 	// referenceCount counts the uploads and the part copies. path is removed with the last of them.
 	writerCount, referenceCount int
 }
@@ -198,8 +200,8 @@ type misplacedRun struct {
 }
 
 // sealAssembly returns the assembly that holds all sources but those of runs, or nil.
-// It closes that, so the caller is its only writer. The sources' references keep its file.
-func (p *composition) sealAssembly() (a *assembly, runs []misplacedRun) {
+// It closes that, so the caller is its only writer unless it is finished. The sources' references keep its file.
+func (p *composition) sealAssembly() (a *assembly, runs []misplacedRun, isFinished bool) {
 	t := p.store.assemblies
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -220,20 +222,37 @@ func (p *composition) sealAssembly() (a *assembly, runs []misplacedRun) {
 		}
 		offset += source.size
 	}
+	if a != nil && a.isFinished && a.end == p.size {
+		return a, runs, true
+	}
 	if a == nil || t.open[a.key] != a || a.writerCount > 0 || a.end > p.size || misplacedSize > maxMisplacedSize {
-		return nil, nil
+		return nil, nil, false
 	}
 	t.closeAssembly(a)
-	return a, runs
+	return a, runs, false
 }
 
 // publishAssembly completes the sources' assembly and links it as plain copy k, or returns errNotAssembled.
 func (p *composition) publishAssembly(ctx context.Context, k key) error {
 	s := p.store
-	a, runs := p.sealAssembly()
+	a, runs, isFinished := p.sealAssembly()
 	if a == nil {
 		return errNotAssembled
 	}
+	if isFinished {
+		for _, run := range runs {
+			if err := s.fillRun(ctx, a, nil, run); err != nil {
+				return err
+			}
+		}
+	} else if err := p.finishAssembly(ctx, a, runs); err != nil {
+		return err
+	}
+	return s.publishLargeCopy(k, p.size, false, p.label, func(path string) error { return transferBlockFile(s.fs.Link, a.path, path) })
+}
+
+func (p *composition) finishAssembly(ctx context.Context, a *assembly, runs []misplacedRun) error {
+	s := p.store
 	writer, err := s.openBlockWriter(a.path)
 	if err != nil {
 		return err
@@ -247,12 +266,15 @@ func (p *composition) publishAssembly(ctx context.Context, k key) error {
 	if err := errors.Join(writer.finish(p.size, p.checksum), makeReadOnly(writer.data), writer.syncFiles()); err != nil {
 		return err
 	}
-	return s.publishLargeCopy(k, p.size, false, p.label, func(path string) error { return transferBlockFile(s.fs.Link, a.path, path) })
+	s.assemblies.mutex.Lock()
+	defer s.assemblies.mutex.Unlock()
+	a.isFinished, a.end = true, p.size
+	return nil
 }
 
-// fillRun writes run to a sealed assembly. A stored slot, that of a part which was sent again, must have the same bytes already.
+// fillRun writes run to a sealed assembly, or only compares it if writer is nil. A stored slot, that of a part which was sent again, must have the same bytes already.
 func (s *Store) fillRun(ctx context.Context, a *assembly, writer *blockWriter, run misplacedRun) error {
-	if s.space.checkFreeBytes(run.end-run.offset) != nil {
+	if writer != nil && s.space.checkFreeBytes(run.end-run.offset) != nil {
 		return errNotAssembled
 	}
 	buffer, storedBuffer := chunkBuffers.Get().(*chunkBuffer), chunkBuffers.Get().(*chunkBuffer)
@@ -264,7 +286,7 @@ func (s *Store) fillRun(ctx context.Context, a *assembly, writer *blockWriter, r
 		if _, err := io.ReadFull(reader, chunk); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
-		if !a.isStored[offset-offset%a.key.partSize] {
+		if writer != nil && !a.isStored[offset-offset%a.key.partSize] {
 			if err := writer.writeChunk(chunk, offset); err != nil {
 				return err
 			}

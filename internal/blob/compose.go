@@ -28,8 +28,10 @@ type composition struct {
 	// sources hold references to large copies. The data of small copies is not retained.
 	sources          []openCopy
 	size, packedSize int64
-	checksum         uint64
-	label            []byte
+	// duplicatedSize is that of a single source that is no part, and so outlives the composition.
+	duplicatedSize int64
+	checksum       uint64
+	label          []byte
 }
 
 // compose creates copy id from the assembly of its sources, or else from hard links to the large ones and a copy of the small ones.
@@ -52,6 +54,9 @@ func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blob
 		return err
 	}
 	if p.size > p.packedSize {
+		if err := s.space.checkCapacity(p.duplicatedSize); err != nil {
+			return err
+		}
 		if err := p.verifySources(ctx); err != nil {
 			return err
 		}
@@ -77,6 +82,9 @@ func (p *composition) addSource(ctx context.Context, id *blobpb.WriteID) error {
 	if err != nil || o.size == 0 {
 		return err
 	}
+	if p.duplicatedSize = 0; len(p.sources) == 0 && !hasPartLabel(o) {
+		p.duplicatedSize = o.size
+	}
 	o.data, o.label = nil, nil
 	p.sources = append(p.sources, o)
 	p.size += o.size
@@ -85,6 +93,12 @@ func (p *composition) addSource(ctx context.Context, id *blobpb.WriteID) error {
 		p.packedSize += o.size
 	}
 	return nil
+}
+
+func hasPartLabel(o openCopy) bool {
+	var label blobpb.Label
+	encoded, err := o.readLabel()
+	return err == nil && label.UnmarshalVT(encoded) == nil && label.UploadId != ""
 }
 
 // verifySources reads the large sources, because linking them reads no byte. It continues

@@ -93,3 +93,11 @@ func (s *Store) GetUsage() Usage {
 	defer s.mutex.RUnlock()
 	return Usage{uint64(s.space.getCapacityBytes()), uint64(s.space.getFreeBytes()), uint64(s.index.count)}
 }
+
+// checkCapacity precedes a hard link of size bytes. That takes no space now, but repair writes each copy in full.
+func (p *space) checkCapacity(size int64) error {
+	if freeBytes := max(0, min(p.limitBytes, p.diskBytes.Load()-p.getReserveBytes())-p.usedBytes.Load()); size > freeBytes {
+		return rpc.Errorf(rpc.NoSpace, "out of space: the copy needs %d bytes and %d of the capacity are unused", size, freeBytes)
+	}
+	return nil
+}

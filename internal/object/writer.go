@@ -67,12 +67,14 @@ func (s *Service) NewWriter(ctx context.Context, bucket *clusterpb.Bucket, key s
 	return w
 }
 
-// NewPartWriter returns a Writer that places its blob beside the upload's other parts. size is exact, or -1.
+// NewPartWriter returns a Writer that places its blob beside the upload's other parts, if it fits there. size is exact, or -1.
 func (s *Service) NewPartWriter(ctx context.Context, bucket *clusterpb.Bucket, upload *metadatapb.Upload, number uint32, size int64) *Writer {
 	w := s.NewWriter(ctx, bucket, upload.Key, WriteOptions{SizeHint: size})
 	w.copies.part = blob.Part{UploadID: upload.Id, Number: number}
 	for _, node := range upload.Nodes {
-		w.preferred = append(w.preferred, rpc.NodeID(node))
+		if status := s.Member.GetNodeStatus(rpc.NodeID(node)); status.GetCapacityBytes() == 0 || status.FreeBytes >= uint64(max(size, blob.MaxSmallSize)) {
+			w.preferred = append(w.preferred, rpc.NodeID(node))
+		}
 	}
 	return w
 }
