@@ -97,7 +97,7 @@ var historyMutants = []Mutant{
 		Name: "no-result-condition",
 		Edits: []Edit{
 			{"internal/metadata/shard/results.go", "if w.committed.contains(result.Ordinal) {", "if false {"},
-			{"internal/job/scheduler/stages.go", "finished[string(row.Task)] = struct{}{}", ""},
+			{"internal/job/scheduler/stages.go", "finished.addKey(row.Task)", ""},
 		},
 		Checks: exactlyOnceChecks, Faults: []string{"kill-scheduler"},
 	},
