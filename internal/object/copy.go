@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -20,6 +22,16 @@ type CopyRequest struct {
 	// Prepare checks the source version and returns the attributes of the new object.
 	Prepare   func(source *metadatapb.Object) (*metadatapb.Attributes, error)
 	Condition *metadatapb.Condition
+}
+
+// DeriveCondition returns the condition of the commit. A copy onto its own key fails with metadata.ErrPartChanged if source has been replaced.
+func (r CopyRequest) DeriveCondition(source *metadatapb.Object) *metadatapb.Condition {
+	if r.SourceBucket.Id != r.Bucket.Id || r.SourceKey != r.Key || r.SourceVersionID != "" {
+		return r.Condition
+	}
+	condition := &metadatapb.Condition{SourceBlobId: source.Blob.GetId()}
+	proto.Merge(condition, r.Condition)
+	return condition
 }
 
 // CopyObject makes a new blob on the source's nodes. The new object keeps the source's ETag.
@@ -56,6 +68,6 @@ func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *
 	}
 	return commitComposed(ctx, &copies, stored, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
 		object.VersionId = ref.DeriveVersionID(stored.Id)
-		return object, s.Metadata.PutObject(ctx, copies.ticket, ref, object, request.Condition)
+		return object, s.Metadata.PutObject(ctx, copies.ticket, ref, object, request.DeriveCondition(source))
 	})
 }

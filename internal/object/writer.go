@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -135,6 +136,10 @@ func (w *Writer) extendBuffer(count int) {
 		return
 	}
 	if w.large == nil {
+		// The last bytes may wait in the socket for as long as the streams are slow.
+		if w.err = invocation.GetAttempt(w.ctx).Prolong(); w.err != nil {
+			return
+		}
 		if w.large, w.err = w.copies.startLargeStore(w.ctx, w.sizeHint, w.preferred); w.err != nil {
 			return
 		}

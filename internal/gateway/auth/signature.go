@@ -97,7 +97,17 @@ func (c *claim) matchesRequest(request *http.Request, query Query, key *signingK
 	if c.matchesCanonicalRequest(AppendEscapedPath(prefix, request.URL.Path), request, query, key) {
 		return true
 	}
-	return c.matchesCanonicalRequest(append(prefix, request.URL.EscapedPath()...), request, query, key)
+	if c.matchesCanonicalRequest(append(prefix, request.URL.EscapedPath()...), request, query, key) {
+		return true
+	}
+	// botocore signs a tab in a header as a space, and other clients keep it.
+	folded, hasTab := request.Clone(request.Context()), false
+	for _, values := range folded.Header {
+		for index, value := range values {
+			values[index], hasTab = strings.ReplaceAll(value, "\t", " "), hasTab || strings.Contains(value, "\t")
+		}
+	}
+	return hasTab && c.matchesRequest(folded, query, key)
 }
 
 // matchesCanonicalRequest completes the canonical request whose method and path are in text, and checks its signature.

@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const enableVersioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
@@ -241,4 +244,26 @@ func testResentMapChanges(t *testing.T, f *fixture) {
 	revocation := f.newCall("DELETE", "/v1/keys/"+regexp.MustCompile(`"access_key": ?"(\w+)`).FindStringSubmatch(credentials)[1], "", "X-Amz-Mobula-Addressing", "path")
 	revocation.requireAttempt(1, 204)
 	revocation.requireAttempt(2, 204)
+}
+
+func testHeaderWithATab(t *testing.T, f *fixture) {
+	for _, signed := range []string{"@RG ID:1", "@RG\tID:1"} {
+		request := f.newSignedRequest("PUT", "/key", "data", "X-Amz-Meta-Group", signed)
+		request.Header.Set("X-Amz-Meta-Group", "@RG\tID:1")
+		require.Equal(t, 200, f.sendRequest(request).status)
+	}
+}
+
+func TestKnownBugDelayedWriteWithoutAnInvocationID(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 1}))
+	delayed := f.newSignedRequest("PUT", "/key", "first")
+	f.requireStatus(200, "PUT", "/key", "first")
+	f.putObject("key", []byte("later"))
+	f.sendRequest(delayed)
+	var violation error
+	if content := f.requireStatus(200, "GET", "/key", "").body; content != "later" {
+		violation = fmt.Errorf("the delayed request replaced a confirmed write with %q", content)
+	}
+	testenv.ExpectBug(t, "K1", violation)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // maxRehashedCopyBytes is the largest object that S3 copies in one request.
@@ -132,6 +133,8 @@ func (o *copyOptions) deriveAttributes(source *metadatapb.Object) *metadatapb.At
 	return attributes
 }
 
+const maxSelfCopyAttempts = 5
+
 func (e *exchange) copyObject() error {
 	options, err := e.parseCopyOptions()
 	if err != nil {
@@ -147,10 +150,15 @@ func (e *exchange) copyObject() error {
 	}
 	var version *metadatapb.Object
 	err = e.runWithKeepAlive(func() (err error) {
-		if version, err = e.copyOnStorageNodes(source, options); errors.Is(err, errChecksumRequiresRead) {
-			version, err = e.copyThroughGateway(source, options)
+		for range maxSelfCopyAttempts {
+			if version, err = e.copyOnStorageNodes(source, options); errors.Is(err, errChecksumRequiresRead) {
+				version, err = e.copyThroughGateway(source, options)
+			}
+			if !errors.Is(err, metadata.ErrPartChanged) {
+				return err
+			}
 		}
-		return err
+		return rpc.Errorf(rpc.NotReady, "key %q was replaced during each of %d attempts to copy it onto itself", e.key, maxSelfCopyAttempts)
 	})
 	if err != nil {
 		return source.convertError(err)
@@ -200,7 +208,8 @@ func (e *exchange) copyThroughGateway(source *copySource, options copyOptions) (
 	if attributes.Checksum, err = transferBytes(writer, reader, length, options.chooseAlgorithm(version)); err != nil {
 		return nil, err
 	}
-	return writer.CommitObject(attributes, options.condition)
+	request := object.CopyRequest{SourceBucket: source.bucket, SourceKey: source.key, SourceVersionID: source.versionID, Bucket: e.bucket, Key: e.key, Condition: options.condition}
+	return writer.CommitObject(attributes, request.DeriveCondition(version))
 }
 
 // openCopySource checks the source's conditions, and opens rangeText, or the whole object if it is empty.

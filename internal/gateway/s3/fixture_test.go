@@ -241,6 +241,7 @@ func TestAPI(t *testing.T) {
 		"resent writes":          testResendAfterAnotherWrite,
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"resent map changes":     testResentMapChanges,
+		"header with a tab":      testHeaderWithATab,
 		"damaged retries":        testRetryAfterDamagedBody,
 		"conditional retries":    testConditionalRetryAfterAnotherWrite,
 		"one create-only winner": testOneCreateOnlyWinner,

@@ -617,6 +617,8 @@ type Condition struct {
 	JobEpoch uint64 `protobuf:"varint,5,opt,name=job_epoch,json=jobEpoch,proto3" json:"job_epoch,omitempty"`
 	// If set, the shard applies one PutObject of the job with this ID, and rejects the others with CODE_RESULT_EXISTS.
 	PublicationId string `protobuf:"bytes,90,opt,name=publication_id,json=publicationId,proto3" json:"publication_id,omitempty"`
+	// A copy onto its own key fails with CODE_PART_CHANGED unless this blob is still current.
+	SourceBlobId  *blobpb.WriteID `protobuf:"bytes,70,opt,name=source_blob_id,json=sourceBlobId,proto3" json:"source_blob_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *Condition) GetPublicationId() string {
 		return x.PublicationId
 	}
 	return ""
+}
+
+func (x *Condition) GetSourceBlobId() *blobpb.WriteID {
+	if x != nil {
+		return x.SourceBlobId
+	}
+	return nil
 }
 
 // Upload is an open multipart upload. It lives in the shard of its key.
@@ -1468,14 +1477,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xc5\x01\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x81\x02\n" +
 	"\tCondition\x12$\n" +
 	"\x0emust_not_exist\x18\x01 \x01(\bR\fmustNotExist\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12#\n" +
 	"\rexcluded_etag\x18\x03 \x01(\tR\fexcludedEtag\x12\x15\n" +
 	"\x06job_id\x18\x04 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tjob_epoch\x18\x05 \x01(\x04R\bjobEpoch\x12%\n" +
-	"\x0epublication_id\x18Z \x01(\tR\rpublicationId\"\xa5\x01\n" +
+	"\x0epublication_id\x18Z \x01(\tR\rpublicationId\x12:\n" +
+	"\x0esource_blob_id\x18F \x01(\v2\x14.mobula.blob.WriteIDR\fsourceBlobId\"\xa5\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -1588,20 +1598,21 @@ var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
 	19, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
 	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
 	6,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
-	4,  // 9: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	19, // 10: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
-	2,  // 11: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
-	0,  // 12: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	0,  // 13: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	5,  // 14: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	18, // 15: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 16: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	15, // 17: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 9: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
+	4,  // 10: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
+	19, // 11: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	2,  // 12: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
+	0,  // 13: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
+	0,  // 14: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	5,  // 15: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	18, // 16: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 17: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	15, // 18: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }

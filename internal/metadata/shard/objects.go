@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -36,6 +37,9 @@ func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metad
 	}
 	if rejection := m.checkPublication(condition); rejection != nil {
 		return rejection
+	}
+	if id := condition.GetSourceBlobId(); id != nil && !blobpb.IsSameWrite(current.GetBlob().GetId(), id) {
+		return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
 	}
 	etag := condition.GetEtag()
 	if current == nil {

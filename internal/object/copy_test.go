@@ -1,0 +1,27 @@
+package object_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+func TestCopyOntoItsOwnKeyKeepsAConcurrentWrite(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	// The pin keeps the source's bytes from being collected.
+	_, err := f.east.Metadata.PinSnapshot(t.Context(), metadata.SnapshotRequest{ID: "snapshot", Selectors: []*metadatapb.Selector{{Bucket: f.ref}}})
+	require.NoError(t, err)
+	_, err = f.east.CopyObject(t.Context(), object.CopyRequest{
+		SourceBucket: f.bucket, SourceKey: "key", Bucket: f.bucket, Key: "key",
+		Prepare: func(*metadatapb.Object) (*metadatapb.Attributes, error) {
+			return nil, f.putObject(t.Context(), "key", "new", nil)
+		},
+	})
+	f.requireContent(f.west, "key", "new")
+	require.ErrorIs(t, err, metadata.ErrPartChanged)
+}
