@@ -8,4 +8,4 @@
 
 **Fix.** That of [K2](k2-retries-applied-twice.md): a part stores a fence, which turns the refusal into its result.
 
-**Test.** `TestAPI/abandoned_parts` covers the fences of parts; no test combines them with a quota.
+**Test.** `TestAPI/resend_at_the_quota`.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestShardTimeVoidsLateProposalAndAdmitsLongAttempt(t *testing.T) {
@@ -42,4 +44,23 @@ func TestShardTimeVoidsLateProposalAndAdmitsLongAttempt(t *testing.T) {
 	f.east.shards[0].clock.recordTime(-time.Hour.Milliseconds())
 	require.NoError(t, f.east.PutObject(ctx, ticket, testBucket, object, nil))
 	require.EqualValues(t, 1, f.getSize("key"))
+}
+
+func TestKnownBugDeadlineIsLateAfterALeaderRestart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, 0)
+	// A restarted leader continues from its last entry, while the client's estimate has advanced.
+	f.east.shards[0].clock.recordTime(time.Hour.Milliseconds())
+	deadlineMs, err := f.east.convertToShardTime(f.ctx, 0, time.Now().Add(-time.Second))
+	require.NoError(t, err)
+	ticket, object := openObject(f.east, "key", 1)
+	defer ticket.Close()
+	outcome, _ := f.east.sendMutation(f.ctx, ticket, &metadatapb.Mutation{
+		Bucket: testBucket, Attempt: &metadatapb.Attempt{DeadlineMs: deadlineMs}, Operation: &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object}},
+	}, batched)
+	var violation error
+	if outcome.GetCode() != metadatapb.Code_CODE_LATE && f.getSize("key") == 1 {
+		violation = errors.New("a write was applied after its deadline")
+	}
+	testenv.ExpectBug(t, "K3", violation)
 }

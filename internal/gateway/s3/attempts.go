@@ -8,6 +8,7 @@ import (
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 )
 
 // authorizationCodes are the refusals that fence nothing, because the caller may not write.
@@ -52,8 +53,8 @@ func (e *exchange) runAttempt(selected *operation) error {
 	if e.admissionTimer != nil {
 		e.admissionTimer.Stop()
 	}
-	// A proxy repeats a request with its number. A copy is the write whose source may be gone by then.
-	if err != nil && (e.attempt.IsRetry() || e.attempt.ID != 0 && selected.copies) {
+	// A proxy repeats a request with its number. By then a copy's source may be gone, and a write's own bytes may fill the quota.
+	if err != nil && (e.attempt.IsRetry() || e.attempt.ID != 0 && (selected.copies || errors.Is(err, object.ErrQuotaExceeded))) {
 		if failure := classifyError(err); failure.Status/100 == 4 && !authorizationCodes[failure.Code] {
 			if fenceErr := e.objects.RefuseAttempts(e.ctx, e.bucket, e.key); fenceErr != nil {
 				err = fenceErr

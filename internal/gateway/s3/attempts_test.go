@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
@@ -266,4 +267,17 @@ func TestKnownBugDelayedWriteWithoutAnInvocationID(t *testing.T) {
 		violation = fmt.Errorf("the delayed request replaced a confirmed write with %q", content)
 	}
 	testenv.ExpectBug(t, "K1", violation)
+}
+
+func testResendUnderAFullQuota(t *testing.T, f *fixture) {
+	member := f.GetGateway("east").Objects.Member
+	quota := &clusterpb.Quota{UserId: member.GetMap().GetBucket(*f.bucket).OwnerId, StorageBytes: new(int64(8))}
+	require.NoError(t, member.ChangeAccess(f.ctx, &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_SetQuota{SetQuota: quota}}))
+	uploadID := regexp.MustCompile(`<UploadId>(\w+)`).FindStringSubmatch(f.requireStatus(200, "POST", "/key?uploads", "").body)[1]
+	write, part := f.newCall("PUT", "/key", "data"), f.newCall("PUT", "/key?partNumber=1&uploadId="+uploadID, "data")
+	for _, number := range []int{1, 1, 2} {
+		write.requireAttempt(number, 200)
+		part.requireAttempt(number, 200)
+	}
+	f.newCall("PUT", "/other", "data").requireAttempt(1, 403)
 }

@@ -242,6 +242,7 @@ func TestAPI(t *testing.T) {
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"resent map changes":     testResentMapChanges,
 		"header with a tab":      testHeaderWithATab,
+		"resend at the quota":    testResendUnderAFullQuota,
 		"damaged retries":        testRetryAfterDamagedBody,
 		"conditional retries":    testConditionalRetryAfterAnotherWrite,
 		"one create-only winner": testOneCreateOnlyWinner,
