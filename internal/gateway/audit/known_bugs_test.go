@@ -1,0 +1,48 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/gateway/audit/auditpb"
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+// checkRecordExists returns an error if the log has no record of key in the bucket "runs".
+func checkRecordExists(t *testing.T, l *Log, key string) error {
+	matches, err := l.FindRecords(t.Context(), &auditpb.Query{Bucket: "runs", Key: key, Limit: 1})
+	require.NoError(t, err)
+	if len(matches.Records) == 0 {
+		return fmt.Errorf("the log has no record of key %q", key)
+	}
+	return nil
+}
+
+func TestKnownBugFullAuditBufferDropsRecords(t *testing.T) {
+	l := openLog(t, t.TempDir(), DefaultCapacityBytes)
+	record := &auditpb.Record{Operation: "DeleteObject", Bucket: "other", Key: strings.Repeat("k", 1024)}
+	l.fileMutex.Lock() // A flush holds it while the disk stalls.
+	for range maxBufferBytes / len(record.Key) {
+		l.Append(record, false)
+	}
+	l.Append(&auditpb.Record{Operation: "DeleteObject", Bucket: "runs", Key: "deleted"}, false)
+	l.fileMutex.Unlock()
+	testenv.ExpectBug(t, "K37", checkRecordExists(t, l, "deleted"))
+}
+
+func TestKnownBugUserEvictsAnotherUsersAuditRecords(t *testing.T) {
+	l := openLog(t, t.TempDir(), 32<<10)
+	l.Append(&auditpb.Record{User: "bob", Operation: "DeleteObject", Bucket: "runs", Key: "deleted"}, false)
+	require.NoError(t, checkRecordExists(t, l, "deleted"))
+	for index := range 5000 {
+		record := newWrite(index)
+		record.Operation = "DeleteObject"
+		if l.Append(record, false); index%100 == 0 {
+			require.NoError(t, l.flush())
+		}
+	}
+	testenv.ExpectBug(t, "K37", checkRecordExists(t, l, "deleted"))
+}
