@@ -108,7 +108,7 @@ func (p *composition) verifySources(ctx context.Context) error {
 	group.SetLimit(maxConcurrentVerifications)
 	for _, source := range p.sources {
 		if source.large != nil {
-			group.Go(func() error { return source.large.verifyRange(ctx, 0, source.size) })
+			group.Go(func() error { return source.large.verifyOnDisk(ctx) })
 		}
 	}
 	return group.Wait()

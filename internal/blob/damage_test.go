@@ -236,3 +236,16 @@ func (f *countedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	return f.File.ReadAt(buffer, offset)
 }
+
+func TestComposeVerifiesSourcesPastThePageCache(t *testing.T) {
+	t.Parallel()
+	var cachedReadCount atomic.Int32
+	store, m := openTestStore(t, Config{FS: cachedReadCounter{vfs.Default, &cachedReadCount}, Directory: t.TempDir()}, manualTuning), newModel()
+	require.NoError(t, m.putCopy(store, 1, 2*chunkSize+5))
+	loaded, err := store.OpenStream(makeID(1))
+	require.NoError(t, err)
+	defer loaded.Close()
+	cachedReadCount.Store(0)
+	require.NoError(t, m.composeCopy(store, 2, 1))
+	require.LessOrEqual(t, cachedReadCount.Load(), int32(1), "only the label may be read from the cache")
+}

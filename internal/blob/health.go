@@ -40,7 +40,15 @@ func (s *Store) checkDisk() error {
 			return err
 		}
 	}
-	file, err := s.fs.OpenReadWrite(s.healthPath, vfs.WriteCategoryUnspecified)
+	if s.checkHealthFile(s.healthPath) == nil {
+		return nil
+	}
+	// The damage may be limited to the first file's inode or block.
+	return s.checkHealthFile(s.healthPath + ".2")
+}
+
+func (s *Store) checkHealthFile(path string) error {
+	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -51,7 +59,7 @@ func (s *Store) checkDisk() error {
 	if err := cmp.Or(err, file.Close()); err != nil {
 		return err
 	}
-	if file, err = s.uncachedFS.Open(s.healthPath); err != nil {
+	if file, err = s.uncachedFS.Open(path); err != nil {
 		return err
 	}
 	defer file.Close()
@@ -59,7 +67,7 @@ func (s *Store) checkDisk() error {
 	if err := readFull(file, actual, 0); err != nil || bytes.Equal(actual, written) {
 		return err
 	}
-	return fmt.Errorf("%s does not hold the bytes that were written", s.healthPath)
+	return fmt.Errorf("%s does not hold the bytes that were written", path)
 }
 
 // monitorDisk is one background pass. A lack of space, memory or descriptors is no failure of the disk.

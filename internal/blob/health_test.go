@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -67,4 +68,19 @@ func TestComposeFailsOnAFrozenFileSystem(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	requireCode(t, rpc.NotReady, c.client.Compose(ctx, c.east.id, makeID(2), makeIDs(1), checksum.Compute(data), nil))
+}
+
+func TestDamagedHealthFileIsNoDiskFailure(t *testing.T) {
+	t.Parallel()
+	store := openTestStore(t, Config{Directory: t.TempDir(), FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if filepath.Base(operation.Path) == healthFileName {
+			return syscall.EUCLEAN
+		}
+		return nil
+	}))}, manualTuning)
+	for range 2 {
+		store.monitorDisk()
+	}
+	_, err := store.GetDiskFailure()
+	require.NoError(t, err)
 }
