@@ -103,7 +103,8 @@ func testVirtualHosts(t *testing.T, f *fixture) {
 	_, err := newFixture(t, f.Cluster).east.CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: aws.String("store")})
 	require.NoError(t, err)
 	for index, domain := range []string{"localhost", "store.example.test"} {
-		virtual, pathStyle := newClient(f.WestURL, domain, false), newClient(f.startTLSGateway(domain), domain, true)
+		endpoint := f.startTLSGateway(domain)
+		virtual, pathStyle := newClient(endpoint, domain, false), newClient(endpoint, domain, true)
 		for key, client := range map[string]*awss3.Client{"virtual/" + domain: virtual, "path/" + domain: pathStyle} {
 			require.NoError(t, putObject(client, f.bucket, key))
 			f.requireObject(key, []byte(key))
@@ -113,7 +114,7 @@ func testVirtualHosts(t *testing.T, f *fixture) {
 		requireCode(t, "NoSuchBucket", err)
 		_, err = virtual.CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: created})
 		require.NoError(t, err)
-		require.NoError(t, putObject(newClient(f.EastURL, domain, false), created, "key"))
+		require.NoError(t, putObject(virtual, created, "key"))
 		buckets, err := virtual.ListBuckets(f.ctx, &awss3.ListBucketsInput{})
 		require.NoError(t, err)
 		require.Len(t, buckets.Buckets, index+2)

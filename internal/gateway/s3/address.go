@@ -1,18 +1,14 @@
 package s3
 
 import (
-	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
-
-	"github.com/mobula-store/mobula/internal/cluster"
-	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 )
 
 // SetDomains declares the endpoint's DNS names, so that exactly BUCKET.DOMAIN is a virtual-hosted request.
-// Without any, the addressing style is inferred. Call it before the first request.
+// Call it before the first request.
 func (h *Handler) SetDomains(domains []string) {
 	h.domains = nil
 	for _, domain := range domains {
@@ -29,10 +25,8 @@ func (e *exchange) resolveAddress() error {
 	if e.query.IsVersion2() || declaresPathStyle(e.request) {
 		bucket = "" // Signature Version 2 does not cover the host.
 	} else if !certain {
-		var err error
-		if bucket, err = e.inferHostBucket(host, firstSegment); err != nil {
-			return err
-		}
+		// Bucket names may have dots, so any number of the host's labels may be the bucket.
+		return newUnknownDomainError(host)
 	}
 	if bucket != "" {
 		e.bucketName, e.key = bucket, path
@@ -84,60 +78,7 @@ func matchDomain(host string, domains []string) (bucket string, certain bool) {
 	return "", false
 }
 
-// inferHostBucket decides the addressing style for a host in an unknown domain. The host names a bucket
-// if it starts with one that the caller owns, so nobody can redirect other users' requests by creating a bucket.
-// Any other host may name a mistyped or foreign bucket, so its path is never read as a bucket and a key.
-func (e *exchange) inferHostBucket(host, firstSegment string) (string, error) {
-	if len(e.domains) > 0 {
-		return "", newUnknownDomainError(host)
-	}
-	clusterMap := e.objects.Member.GetMap()
-	isOwned := func(bucket *clusterpb.Bucket) bool { return bucket.OwnerId == e.user.Id }
-	bucket := findHostBucket(clusterMap, host, isOwned)
-	if bucket == "" {
-		var err error
-		if clusterMap, err = e.objects.RefreshMap(e.ctx); err != nil {
-			return "", err
-		}
-		bucket = findHostBucket(clusterMap, host, isOwned)
-	}
-	isUsable := func(bucket *clusterpb.Bucket) bool { return e.isAllowed(clusterMap, bucket, "", accessAnyGrant) }
-	if bucket != "" {
-		if other := clusterMap.GetBucket(firstSegment); other != nil && isUsable(other) {
-			return "", newAmbiguityError(host, bucket, firstSegment)
-		}
-		return bucket, nil
-	}
-	if firstSegment != "" {
-		return "", newUnknownDomainError(host)
-	}
-	if !e.isListBuckets() {
-		bucket, _, _ = strings.Cut(host, ".")
-	}
-	return bucket, nil
-}
-
 func newUnknownDomainError(host string) error {
 	return newBadRequest("InvalidRequest", "the address is ambiguous: host %q may name the gateway or a bucket; "+
 		"use the gateway's IP address, or start the gateway with --http-domain for each of its DNS names", host)
-}
-
-func newAmbiguityError(host, hostBucket, pathBucket string) error {
-	return newBadRequest("InvalidRequest", "the address is ambiguous: host %q names bucket %q and the path names bucket %.80q; "+
-		"use the gateway's IP address, or start the gateway with --http-domain", host, hostBucket, pathBucket)
-}
-
-// findHostBucket returns the longest sequence of leading labels that names a selected bucket.
-func findHostBucket(clusterMap *cluster.Map, host string, isSelected func(*clusterpb.Bucket) bool) string {
-	for end := strings.LastIndexByte(host, '.'); end > 0; end = strings.LastIndexByte(host[:end], '.') {
-		if bucket := clusterMap.GetBucket(host[:end]); bucket != nil && isSelected(bucket) {
-			return bucket.Name
-		}
-	}
-	return ""
-}
-
-// isListBuckets reports whether the method and query are valid for the only operation without a bucket.
-func (e *exchange) isListBuckets() bool {
-	return e.request.Method == http.MethodGet && listBucketsOperation.findUnknownParameter(e.query) == ""
 }

@@ -204,6 +204,7 @@ func TestAPI(t *testing.T) {
 		"S3 is never the API":    testS3RequestsNeverCallTheAPI,
 		"names in API paths":     testNamesStayOnePathSegment,
 		"shared bucket's host":   testSharedBucketInUnknownDomain,
+		"dotted bucket host":     testDottedBucketInUnknownDomain,
 		"copy source encoding":   testCopySourceEncoding,
 		"failed condition":       testFailedConditionIsNamed,
 		"composite copy":         testCopyOfCompositeChecksum,

@@ -39,7 +39,7 @@ func (f *fixture) newHostClient(credentials aws.Credentials, host string, pathSt
 }
 
 func testReservedKeys(t *testing.T, f *fixture) {
-	for _, domain := range []string{"localhost", "gateway.example.test"} {
+	for _, domain := range []string{"localhost", "s3.localhost"} {
 		virtual := f.newHostClient(f.credentials, domain, false)
 		for _, key := range []string{"_mobula/v1/grants", "_mobula/v1/a/../jobs", "_mobula/health", "_mobula/ready", "_mobula/console/", "_mobula"} {
 			signed, err := awss3.NewPresignClient(virtual).PresignPutObject(f.ctx, &awss3.PutObjectInput{Bucket: f.bucket, Key: &key})
@@ -127,4 +127,14 @@ func testCopySourceEncoding(_ *testing.T, f *fixture) {
 		f.requireStatus(http.StatusOK, "PUT", "/copy", "", "X-Amz-Copy-Source", *f.bucket+"/"+source)
 		f.requireObject("copy", []byte(expected))
 	}
+}
+
+// The bucket "NAME.old" does not exist, and its host starts with the caller's bucket NAME.
+func testDottedBucketInUnknownDomain(t *testing.T, f *fixture) {
+	f.putObject("key", []byte("kept"))
+	for _, request := range [][2]string{{"DELETE", "/key"}, {"PUT", "/key"}, {"GET", "/key"}, {"GET", "/"}} {
+		reply := f.sendRequest(f.newHostRequest(f.credentials, request[0], *f.bucket+".old.example.test", request[1], nil))
+		require.Contains(t, reply.body, "--http-domain", request)
+	}
+	f.requireObject("key", []byte("kept"))
 }
