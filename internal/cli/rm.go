@@ -66,7 +66,7 @@ func (r *remover) deleteNames(names []objectName) error {
 			err = r.client.DeleteObject(r.ctx, name.bucket, name.key)
 		}
 		if err == nil && r.recursive {
-			_, err = r.deletePrefix(name.asPrefix(), func(string) bool { return true })
+			err = r.deletePrefix(name.asPrefix(), func(string) bool { return true })
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
@@ -91,38 +91,59 @@ func (r *remover) rejectGlob(name objectName) error {
 	return fmt.Errorf("%s does not exist, and nothing was deleted; to delete what it matches as a glob, add --glob", escapeText(name.String()))
 }
 
+// deleteMatches resolves every pattern first, because a deletion would change what a later one means, or leave it no match.
 func (r *remover) deleteMatches(patterns []objectName) error {
 	var unmatched []error
+	var deletions []func() error
 	for _, pattern := range patterns {
-		text := pattern.key
+		text, keys := pattern.key, bucketKeys{r.invocation, pattern.bucket, listObjects}
 		if !glob.IsPattern(text) {
 			text = glob.Escape(text)
 		}
-		selections, err := glob.Resolve(text, bucketKeys{r.invocation, pattern.bucket, listObjects})
+		selections, err := glob.Resolve(text, keys)
 		if err != nil {
 			return prefixError(pattern.String(), err)
 		}
 		for _, selection := range selections {
-			deletedCount, err := r.deletePrefix(objectName{pattern.bucket, selection.Prefix}, func(key string) bool {
-				if r.recursive {
-					return findMatch(selection, key) != ""
-				}
-				// An alternative that is a prefix needs -r.
-				return !strings.HasSuffix("/"+selection.Text, "/") && !strings.HasSuffix(key, "/") && selection.Matches(key)
-			})
-			if err != nil {
+			if hasMatch, err := r.hasMatch(keys, selection); err != nil {
 				return prefixError(pattern.String(), err)
-			}
-			if deletedCount == 0 {
+			} else if !hasMatch {
 				unmatched = append(unmatched, newNoMatchError(pattern.bucket, selection))
+				continue
 			}
+			deletions = append(deletions, func() error {
+				isSelected := func(key string) bool { return r.isSelected(selection, key) }
+				return prefixError(pattern.String(), r.deletePrefix(objectName{pattern.bucket, selection.Prefix}, isSelected))
+			})
+		}
+	}
+	for _, deleteKeys := range deletions {
+		if err := deleteKeys(); err != nil {
+			return err
 		}
 	}
 	return errors.Join(unmatched...)
 }
 
+func (r *remover) hasMatch(keys bucketKeys, selection glob.Selection) (bool, error) {
+	for key, err := range keys.ListKeys(selection.Prefix) {
+		if err != nil || r.isSelected(selection, key) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (r *remover) isSelected(selection glob.Selection, key string) bool {
+	if r.recursive {
+		return findMatch(selection, key) != ""
+	}
+	// An alternative that is a prefix needs -r.
+	return !strings.HasSuffix("/"+selection.Text, "/") && !strings.HasSuffix(key, "/") && selection.Matches(key)
+}
+
 // deletePrefix deletes the selected keys that start with prefix. It lists the next page while earlier pages are being deleted.
-func (r *remover) deletePrefix(prefix objectName, isSelected func(key string) bool) (deletedCount int, _ error) {
+func (r *remover) deletePrefix(prefix objectName, isSelected func(key string) bool) error {
 	group, ctx := errgroup.WithContext(r.ctx)
 	group.SetLimit(deleteConcurrency)
 	for token := ""; ; {
@@ -133,13 +154,12 @@ func (r *remover) deletePrefix(prefix objectName, isSelected func(key string) bo
 				keys = append(keys, entry.Key)
 			}
 		}
-		deletedCount += len(keys)
 		group.Go(func() error {
 			defer r.progress.addProgress(int64(len(keys)))
 			return r.client.DeleteObjects(ctx, prefix.bucket, keys)
 		})
 		if token = nextToken; token == "" {
-			return deletedCount, cmp.Or(group.Wait(), err)
+			return cmp.Or(group.Wait(), err)
 		}
 	}
 }
