@@ -79,6 +79,12 @@ func testS3RequestsNeverCallTheAPI(t *testing.T, f *fixture) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusBadRequest, f.sendRequest(request).status)
 
+	for _, userAgent := range []string{"rclone/v1.60.1", "htslib/1.21 libcurl/8.14.1"} {
+		request = f.newHostRequest(administrator, "DELETE", "127.0.0.1", path, nil)
+		request.Header.Set("User-Agent", userAgent)
+		require.Contains(t, f.sendRequest(request).body, "InvalidBucketName", userAgent)
+	}
+
 	// Whoever holds a signed S3 request cannot add the declaration.
 	request = f.newHostRequest(administrator, "DELETE", "absent.localhost", path, nil)
 	request.Header.Set(api.AddressingHeader, api.PathStyle)
