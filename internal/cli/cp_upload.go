@@ -15,11 +15,6 @@ import (
 	"github.com/mobula-store/mobula/client"
 )
 
-func (c *copier) uploadStream(source io.Reader, to objectName) error {
-	_, err := c.client.UploadStream(c.ctx, to.bucket, to.key, source, client.UploadOptions{OnProgress: c.progress.addProgress})
-	return err
-}
-
 func (c *copier) uploadPath(path string, to objectName) error {
 	info, err := os.Stat(path)
 	switch {
