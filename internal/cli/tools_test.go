@@ -54,6 +54,7 @@ func TestToolsAndAssets(t *testing.T) {
 			"\ufeffA\n": "byte order mark", "A\n\ufeffC\n": "byte order mark", strings.Repeat("A\n", 100_000) + "C\r\n": "CRLF", "A\rC\r": "carriage returns",
 			"\xff\xfeA\x00\n\x00": "UTF-16", "\x00A\x00\n": "UTF-16", "caf\xe9\r\n": "CRLF", "A\nC": "", "\x1f\x8b\x08\x00\r\n": "", "": "",
 		} {
+			requireSuccess(t, "rm", "s3://tools/patterns")
 			putObject(t, "s3://tools/patterns", content)
 			for _, asset := range []string{"s3://tools/patterns", writeTree(t, map[string]string{"patterns": content}) + "/patterns"} {
 				_, stderr := runCommand(t, exitSuccess, "", "run", "--dry-run", "--asset", asset, "s3://tools/input")
