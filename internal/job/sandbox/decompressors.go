@@ -69,17 +69,21 @@ func bypassMonitor(path string) string {
 }
 
 // killUnmonitoredDecompressors ends those whose monitor a signal has killed before it could pass that on.
-func (e *execution) killUnmonitoredDecompressors() {
+// A monitor ends before its child in no other way. One that has executed its program in place, as for a compressor, sets no variable.
+func killUnmonitoredDecompressors() {
 	names, _ := listProcesses()
 	for _, name := range names {
-		if path, _ := os.Readlink("/proc/" + name + "/exe"); !strings.HasPrefix(path, originalRootPath+"/") {
+		directory := "/proc/" + name
+		if path, _ := os.Readlink(directory + "/exe"); !strings.HasPrefix(path, originalRootPath+"/") {
 			continue
 		}
-		pid, _ := strconv.Atoi(name)
-		isStage := slices.ContainsFunc(e.processes, func(child process) bool { return child.pid == pid }) ||
-			slices.ContainsFunc(e.pool.stages, func(stage *persistentStage) bool { return stage.pid == pid })
-		if !isStage && parseField(new(procBuffer).read("/proc/"+name+"/status"), "\nPPid:") == 1 {
-			_ = unix.Kill(pid, unix.SIGKILL)
+		environment, _ := os.ReadFile(directory + "/environ")
+		parentPID := parseField(new(procBuffer).read(directory+"/status"), "\nPPid:")
+		for assignment := range strings.SplitSeq(string(environment), "\x00") {
+			if monitorPID, ok := strings.CutPrefix(assignment, shell.MonitorVariable+"="); ok && parentPID > 0 && monitorPID != strconv.FormatInt(parentPID, 10) {
+				pid, _ := strconv.Atoi(name)
+				_ = unix.Kill(pid, unix.SIGKILL)
+			}
 		}
 	}
 }

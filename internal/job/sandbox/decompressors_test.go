@@ -127,3 +127,15 @@ func TestUnwritableRecordFailsTheTask(t *testing.T) {
 	s.requireFailure("umask 777; echo $(false)", api.NonZeroExit, "false")
 	s.requireFailure("ulimit -f 0; echo $(false)", api.NonZeroExit, "record")
 }
+
+func TestCompressorThatOutlivesItsScriptFinishes(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	// The first gzip reads its input only after the watchdog has ended the decompressor whose monitor was killed.
+	const setup = "mkfifo input p q; seq 100000 | gzip >a.gz; "
+	const waitForCheck = "; exec 3>input; gzip -dc a.gz 4>q 1<>p & exec 4<q; read -r line <p; kill -9 $!; cat <&4; "
+	for _, script := range []string{"bash -c 'gzip <input &'", "bash -c ': > >(gzip <input)'"} {
+		s.requireOutput(setup+"{ "+script+waitForCheck+"echo a >&3; } | zcat", "a\n")
+	}
+	s.requireOutput(setup+"bash -c 'zcat <input &'"+waitForCheck+"echo a | gzip >&3", "a\n")
+}

@@ -193,7 +193,7 @@ func (e *execution) enforceLimits() (err error) {
 		signalAll(unix.SIGKILL)
 	}
 	if e.hasNewProcesses {
-		e.killUnmonitoredDecompressors()
+		killUnmonitoredDecompressors()
 	}
 	e.writeLog()
 	if err == nil && len(e.stdout) > 0 && !e.isProvisional && time.Since(e.watchdog.start) > maxOutputDelay {

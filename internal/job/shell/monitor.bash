@@ -23,7 +23,7 @@ stdin_name=stdin
 shopt -s lastpipe
 exec {output}>&1 {errors}>&2 2>/dev/null
 trap 'kill $(jobs -p)' EXIT
-exec -a "$name" @PROGRAM@ "$@" 2>&1 >&$output {output}>&- {errors}>&- | while end=$'\n'; IFS= read -r line || { end=; [[ $line ]]; }; do
+@MONITOR_VARIABLE@=$$ exec -a "$name" @PROGRAM@ "$@" 2>&1 >&$output {output}>&- {errors}>&- | while end=$'\n'; IFS= read -r line || { end=; [[ $line ]]; }; do
   trap '' PIPE
   printf %s "$line$end" >&$errors
   has_messages=1
