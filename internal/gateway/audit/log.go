@@ -175,6 +175,9 @@ func (l *Log) writeFrame(s *stream, records []byte) error {
 	if s.fileBytes += int64(count); err != nil && s.fileBytes == 0 {
 		_ = os.Remove(s.file.Name()) // A full disk must not collect an empty file for each attempt.
 	}
+	if err == nil && s.name == l.changes.name {
+		err = s.file.Sync()
+	}
 	return err
 }
 

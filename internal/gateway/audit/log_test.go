@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -93,4 +94,14 @@ func BenchmarkAppend(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(countDirectoryBytes(b, l))/float64(b.N), "disk-B/op")
+}
+
+// A pipe accepts the frame and refuses the sync.
+func TestEveryFlushOfChangesIsSynced(t *testing.T) {
+	l := openLog(t, t.TempDir(), DefaultCapacityBytes)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	require.ErrorIs(t, l.writeFrame(&stream{name: l.changes.name, file: writer}, []byte("records")), syscall.EINVAL)
 }
