@@ -6,6 +6,6 @@
 
 **Cause.** The first completion had closed the upload's file and made it read-only. The second listed its parts for a rewrite, which cannot free a read-only file as it advances.
 
-**Fix.** A completion with the same bytes links the finished file again. A second completion with other parts still needs space for the rewrite.
+**Fix.** A completion with the same bytes links the finished file again. The file becomes read-only only when a task opens it, so the rewrite for a second completion with other parts frees it as it advances.
 
-**Test.** `TestRepeatedCompletionLinksTheAssembly`.
+**Test.** `TestRepeatedCompletionLinksTheAssembly` and `TestConsolidationFreesTheAssemblyAsItAdvances`.

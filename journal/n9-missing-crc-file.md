@@ -6,9 +6,9 @@
 
 **Cause.** Recovery took every incomplete group of files for an interrupted commit. Of two copies with one ID, it also removed the older without reading either.
 
-**Fix.** Such a copy is indexed as corrupt, and only the orphan sweep deletes it. If no source is intact, repair stores the copy again from its own data file,
+**Fix.** Such a copy is indexed as corrupt, and only the orphan sweep deletes it. If no source is intact, repair stores the copy again from its own data file, or from the parts in its manifest,
 provided that this matches the record's CRC-64. Of two copies with one ID, one is removed only after the other has been verified.
 
 **Cost.** The data file of an interrupted commit or deletion stays until the next sweep.
 
-**Test.** `TestCopyWithoutValidCRCsIsRestoredFromItsOwnData`, `TestDamagedDataIsNotRestoredFromItself`, `TestRecoveryKeepsTheIntactOneOfTwoLargeCopies`.
+**Test.** `TestCopyWithoutValidCRCsIsRestoredFromItsOwnData`, `TestComposedCopyWithoutValidCRCsIsRestoredFromItsOwnData`, `TestDamagedDataIsNotRestoredFromItself`, `TestRecoveryKeepsTheIntactOneOfTwoLargeCopies`.

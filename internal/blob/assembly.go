@@ -263,7 +263,8 @@ func (p *composition) finishAssembly(ctx context.Context, a *assembly, runs []mi
 			return err
 		}
 	}
-	if err := errors.Join(writer.finish(p.size, p.checksum), makeReadOnly(writer.data), writer.syncFiles()); err != nil {
+	// The file stays writable until OpenFile, so that the rewrite for a completion with other parts can free it.
+	if err := errors.Join(writer.finish(p.size, p.checksum), writer.syncFiles()); err != nil {
 		return err
 	}
 	s.assemblies.mutex.Lock()

@@ -204,7 +204,8 @@ func TestConsolidationFreesTheAssemblyAsItAdvances(t *testing.T) {
 	if err := punchHole(probe, 0, blockSize); err != nil {
 		t.Skipf("the file system cannot punch holes: %v", err)
 	}
-	for name, keptSequence := range map[string]int{"only user": 0, "a part remains": 1, "another completion remains": 101} {
+	const failedName, openedName = "a completion has failed", "a task has opened a completion"
+	for name, keptSequence := range map[string]int{"only user": 0, "a part remains": 1, "another completion remains": 101, failedName: 0, openedName: 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			store, m := openTestStore(t, Config{Directory: t.TempDir()}, manualTuning), newModel()
@@ -212,6 +213,16 @@ func TestConsolidationFreesTheAssemblyAsItAdvances(t *testing.T) {
 			assembly, err := os.Open(store.assemblies.open[assemblyKey{"upload", testPartSize}].path + dataSuffix)
 			require.NoError(t, err)
 			defer assembly.Close()
+			if name == failedName || name == openedName {
+				require.NoError(t, m.composeCopy(store, 102, 1, 2, 3, 4, 5))
+				require.True(t, isPlainCopy(t, store, 102))
+				if name == openedName {
+					file, err := store.OpenFile(t.Context(), makeID(102))
+					require.NoError(t, err)
+					require.NoError(t, file.Close())
+				}
+				require.NoError(t, m.deleteCopies(store, 102))
+			}
 			require.NoError(t, m.deleteCopies(store, slices.DeleteFunc([]int{1, 2, 3, 4, 5, 101}, func(sequence int) bool { return sequence == keptSequence })...))
 			c, err := store.openLargeCopy(makeKey(makeID(100)))
 			require.NoError(t, err)
@@ -221,7 +232,7 @@ func TestConsolidationFreesTheAssemblyAsItAdvances(t *testing.T) {
 			}
 			c.release()
 			expected := bytes.Clone(m.contents[100])
-			if keptSequence == 0 {
+			if keptSequence == 0 && name != openedName {
 				clear(expected[:5*chunkSize])
 			}
 			actual, err := io.ReadAll(io.LimitReader(assembly, int64(len(expected))))

@@ -170,15 +170,20 @@ func (c *largeCopy) freeConsumedPrefix(part int64) {
 	}
 }
 
+// sealFile makes a data file of the copy read-only.
+func (c *largeCopy) sealFile(path string) error {
+	file, err := c.store.fs.Open(path)
+	if err != nil {
+		return c.store.recordCorruption(c.entry, classifyReadError(path, err))
+	}
+	return errors.Join(makeReadOnly(file), file.Close())
+}
+
 // publishOutput gives the complete outputPart the name of a plain copy.
 func (c *largeCopy) publishOutput() error {
 	s, directory := c.store, c.path+partsSuffix
 	output := s.getPartPath(directory, outputPart)
-	file, err := s.fs.Open(output + dataSuffix)
-	if err != nil {
-		return s.recordCorruption(c.entry, classifyReadError(output+dataSuffix, err))
-	}
-	if err := errors.Join(makeReadOnly(file), file.Close()); err != nil {
+	if err := c.sealFile(output + dataSuffix); err != nil {
 		return err
 	}
 	s.removeBlockFile(c.path) // An earlier attempt may have left links.

@@ -70,6 +70,21 @@ func TestCopyWithoutValidCRCsIsRestoredFromItsOwnData(t *testing.T) {
 	}
 }
 
+func TestComposedCopyWithoutValidCRCsIsRestoredFromItsOwnData(t *testing.T) {
+	t.Parallel()
+	c, m := newTestCluster(t, vfs.NewMem(), manualTuning), newModel()
+	store := c.east.store
+	require.NoError(t, errors.Join(m.putCopy(store, 1, 2*chunkSize+1), m.putCopy(store, 2, 7), m.putCopy(store, 3, 9),
+		m.composeCopy(store, 100, 2, 1, 3), m.deleteCopies(store, 1, 2, 3)))
+	require.False(t, isPlainCopy(t, store, 100))
+	for _, path := range listFiles(store.fs, store.largeDirectory, crcSuffix) {
+		flipBit(t, store.fs, path, blockFileHeaderSize)
+	}
+	requireCode(t, rpc.Corrupt, store.CheckCopy(t.Context(), makeID(100), true))
+	require.NoError(t, c.client.Replicate(t.Context(), c.east.id, makeID(100), describeBlob(100, m.contents[100], c.east)))
+	requireStored(t, store, 100, m.contents[100])
+}
+
 func TestDamagedDataIsNotRestoredFromItself(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{1000, 2 * chunkSize} {

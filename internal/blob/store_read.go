@@ -202,6 +202,12 @@ func (s *Store) OpenFile(ctx context.Context, id *blobpb.WriteID) (*File, error)
 			return nil, err
 		}
 	}
+	if inode := statInode(s.fs, c.path+dataSuffix); inode != nil && inode.Mode&0o200 != 0 {
+		if err := c.sealFile(c.path + dataSuffix); err != nil {
+			c.release()
+			return nil, classifyWriteError(err)
+		}
+	}
 	return &File{Path: c.path + dataSuffix, large: c}, nil
 }
 

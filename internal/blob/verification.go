@@ -6,6 +6,8 @@ import (
 	"context"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 )
 
@@ -58,19 +60,40 @@ func (s *Store) restoreFromOwnData(id *blobpb.WriteID, size int64, sum uint64) b
 	if err != nil || e.getSize() != size {
 		return false
 	}
-	var path string
-	var offset int64
 	var label []byte
+	var ranges []io.Reader
+	addRange := func(path string, offset, length int64) {
+		ranges = append(ranges, io.NewSectionReader(pathReader{s.fs, path}, offset, length))
+	}
+	switch path := s.getLargePath(e); {
+	case !e.isLarge():
+		addRange(g.path+segmentSuffix, e.getOffset()+e.getHeaderSize(), size)
+	case e.isComposed():
+		list, _, err := s.readManifest(s.fs, path+partsSuffix, size)
+		if err != nil {
+			return false
+		}
+		for _, x := range list {
+			addRange(s.getPartPath(path+partsSuffix, x.part)+dataSuffix, x.offset, x.length)
+		}
+	default:
+		addRange(path+dataSuffix, 0, size)
+	}
 	if e.isLarge() {
-		path = s.getLargePath(e) + dataSuffix
 		label, _ = s.readLabelFile(s.getLargePath(e)) // The bytes matter more than their label.
-	} else {
-		path, offset = g.path+segmentSuffix, e.getOffset()+e.getHeaderSize()
 	}
-	file, err := s.fs.Open(path)
-	if err != nil {
-		return false
+	return s.storeStream(id, io.MultiReader(ranges...), size, sum, label) == nil
+}
+
+// pathReader reads a file without holding a descriptor, of which a composed copy could need thousands.
+type pathReader struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func (r pathReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := readPathAt(r.fileSystem, r.path, buffer, offset); err != nil {
+		return 0, err
 	}
-	defer file.Close()
-	return s.storeStream(id, io.NewSectionReader(file, offset, size), size, sum, label) == nil
+	return len(buffer), nil
 }
