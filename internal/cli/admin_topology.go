@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -104,7 +105,33 @@ func newAdminBucketCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return prefixError(in.arguments[0], in.client.SetBucketSettings(in.ctx, name.bucket, settings))
+		if err := in.client.SetBucketSettings(in.ctx, name.bucket, settings); err != nil {
+			return prefixError(in.arguments[0], err)
+		}
+		if settings.CopiesPerSite > 1 {
+			warnOfSmallSites(in, int(settings.CopiesPerSite))
+		}
+		return nil
 	})
 	return newGroupCommand("bucket", "Change a bucket's settings", command)
+}
+
+// warnOfSmallSites names the sites that have no storage node to spare. The setting is applied, so a failure is only a warning.
+func warnOfSmallSites(in *invocation, copiesPerSite int) {
+	status, err := in.client.GetClusterStatus(in.ctx)
+	if err != nil {
+		fmt.Fprintln(in.stderr, "warning: the sites' storage nodes could not be counted:", escapeText(err.Error()))
+		return
+	}
+	nodeCounts := map[string]int{}
+	for _, node := range status.Nodes {
+		if node.State == "active" && slices.Contains(node.Roles, "storage") {
+			nodeCounts[node.Site]++
+		}
+	}
+	for _, site := range status.Sites {
+		if count := nodeCounts[site.Name]; !site.Witness && site.State != "removed" && count <= copiesPerSite {
+			fmt.Fprintf(in.stderr, "warning: site %s has %d active storage nodes, and the bucket's writes fail while fewer than %d are live\n", escapeText(site.Name), count, copiesPerSite)
+		}
+	}
 }

@@ -102,7 +102,9 @@ func TestDeadNodesAreRemovedOnlyByForce(t *testing.T) {
 func TestBucketKeepsTwoCopiesPerSite(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 2})
 	finishPut := f.startSlowPut("across-the-fence", harness.GenerateBytes(-1, 24<<20))
-	f.runAdmin("bucket", "set", "s3://"+topologyBucket, "--copies-per-site", "2")
+	output, err := f.NewCommand(east, harness.Binary, "admin", "bucket", "set", "s3://"+topologyBucket, "--copies-per-site", "2").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "warning: site east has 2 active storage nodes")
 	finishPut()
 	status, err := f.West.StatObject(t.Context(), topologyBucket, "across-the-fence")
 	require.NoError(t, err)
