@@ -7,5 +7,6 @@
 **Cause.** The restarted node may have lost the copy, so the write may have been confirmed.
 
 **Fix.** Since [K4](k4-unverified-write-replaced-confirmed.md), no existing key is affected. A new key still blocks its listings: an abort could lose a confirmed write, and a finalization could list an object that never existed.
+The nodes that answer see the same in both histories: a copy that never arrived, and one that was confirmed and lost with a rolled-back disk. Only a PUT that waits for its copies before its record avoids that, at a second round trip between the sites for every new key.
 
 **Test.** `TestKnownBugUndecidableWriteBlocksListings`.

@@ -75,12 +75,13 @@ func recordChange(batch *pebble.Batch, version uint64, command *clusterpb.Comman
 }
 
 // ConfirmEarlierChange reports whether an attempt of ctx's invocation has made its change, which is then durable in both sites.
+// Otherwise it voids the future commands of ctx's attempt and of its duplicates: its row sorts after that of their number.
 func (m *Member) ConfirmEarlierChange(ctx context.Context) (isApplied bool, err error) {
 	attempt := invocation.GetAttempt(ctx)
 	if attempt == nil || attempt.ID == 0 {
 		return false, nil
 	}
-	outcome, err := m.proposeForOutcome(ctx, &clusterpb.Command{Id: encodeAttemptID(attempt.ID, attempt.Number)})
+	outcome, err := m.proposeForOutcome(ctx, &clusterpb.Command{Id: append(encodeAttemptID(attempt.ID, attempt.Number), 0)})
 	if !outcome.GetIsApplied() {
 		return false, err
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"math"
 	"net"
 	"slices"
@@ -229,6 +230,9 @@ func (c *chooser) isEligible(index int32) bool {
 
 func (c *chooser) hasSpace(node *target) bool { return node.freeBytes >= max(c.request.Size, 1) }
 
+// ErrTooFewStorageNodes is the cause of a SiteUnreachable error if the site answers, but cannot keep each copy on a node of its own.
+var ErrTooFewStorageNodes = errors.New("too few storage nodes")
+
 func (c *chooser) explainFailure(site copysetSite) error {
 	liveCount := 0
 	for _, index := range site.nodes {
@@ -239,6 +243,10 @@ func (c *chooser) explainFailure(site copysetSite) error {
 		if node.live {
 			liveCount++
 		}
+	}
+	if liveCount > 0 && liveCount < c.request.CopiesPerSite {
+		return rpc.Errorf(rpc.SiteUnreachable, "%w: the write needs %d copies in site %q, where %d of %d are live",
+			ErrTooFewStorageNodes, c.request.CopiesPerSite, site.name, liveCount, len(site.nodes))
 	}
 	return rpc.Errorf(rpc.SiteUnreachable, "site %q is unreachable: no storage node can take the copy (%d of %d are live)", site.name, liveCount, len(site.nodes))
 }

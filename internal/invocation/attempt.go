@@ -30,6 +30,9 @@ const (
 	renewalInterval = time.Second
 )
 
+// ErrClientClosed reports that the client has closed at least its direction of the connection.
+var ErrClientClosed = rpc.Errorf(rpc.Unreachable, "the client has closed the connection")
+
 // Attempt is one HTTP request of a write.
 type Attempt struct {
 	// ID is a hash of the invocation ID and its scope, or zero if the client sent none.
@@ -42,6 +45,11 @@ type Attempt struct {
 	IsPresigned bool
 	// AdmittedMs is a shard time at which the key's shard had no fence against the attempt, or zero.
 	AdmittedMs atomic.Int64
+	// HeaderHash is zero unless a resend would lack this attempt's ID. A resend has the same hash. See IdentifyByHeaders.
+	HeaderHash uint64
+	// These are set with HeaderHash. RetriesUnavailable means that the program is known to retry after a 503. BegunAt is a local time.
+	IsCopy, RetriesUnavailable bool
+	BegunAt                    time.Time
 
 	// connection is nil if the server has not recorded it.
 	connection syscall.RawConn
@@ -63,18 +71,34 @@ type attemptKey struct{}
 // belong to one invocation only if their scopes, which include the access key, are equal.
 func (a *Attempt) Begin(request *http.Request, signedAt time.Time, scope ...string) context.Context {
 	ctx := request.Context()
-	a.ctx = ctx
+	a.ctx, a.SignedAt = ctx, signedAt
 	a.connection, _ = ctx.Value(connectionKey{}).(syscall.RawConn)
 	if values := request.Header[idHeader]; len(values) > 0 && values[0] != "" {
-		a.ID, a.Number, a.SignedAt = hashID(values[0], scope), parseNumber(request.Header.Get(numberHeader)), signedAt
+		a.ID, a.Number = hashID(values[0], scope), parseNumber(request.Header.Get(numberHeader))
 	}
 	return context.WithValue(ctx, attemptKey{}, a)
+}
+
+// IdentifyByHeaders follows Begin for an S3 request with a signing time of its own. It sets HeaderHash if the client sends
+// no invocation ID, or allows its SDK one attempt: rclone resends uploads above the SDK, each time under a new ID.
+func (a *Attempt) IdentifyByHeaders(request *http.Request, scope ...string) {
+	if a.ID == 0 || strings.HasSuffix(request.Header.Get(numberHeader), "max=1") {
+		source := request.Header.Get("X-Amz-Copy-Source")
+		a.HeaderHash, a.IsCopy, a.BegunAt = hashID(request.UserAgent()+"\n"+source, scope), source != "", time.Now()
+		// s5cmd identifies itself as version 1 of the AWS SDK for Go.
+		a.RetriesUnavailable = strings.HasPrefix(request.UserAgent(), "rclone/") || strings.HasPrefix(request.UserAgent(), "aws-sdk-go/1.")
+	}
 }
 
 // GetAttempt returns ctx's attempt, or nil.
 func GetAttempt(ctx context.Context) *Attempt {
 	attempt, _ := ctx.Value(attemptKey{}).(*Attempt)
 	return attempt
+}
+
+// WithoutAttempt returns a context for the changes that a request must make although its attempt is void.
+func WithoutAttempt(ctx context.Context) context.Context {
+	return context.WithValue(ctx, attemptKey{}, nil)
 }
 
 func hashID(id string, scope []string) uint64 {
@@ -113,7 +137,7 @@ func (a *Attempt) CheckClient() (deadline time.Time, err error) {
 	}
 	switch {
 	case !isOpen:
-		return now, rpc.Errorf(rpc.Unreachable, "the client has closed the connection")
+		return now, ErrClientClosed
 	case prolonged != nil && now.Before(*prolonged):
 		return *prolonged, nil
 	case prolonged != nil:

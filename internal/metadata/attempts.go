@@ -45,12 +45,18 @@ func (c *Client) attachAttempt(ctx context.Context, shardID uint32, mutation *me
 			return err
 		}
 	}
-	deadlineMs, err := c.convertToShardTime(ctx, shardID, deadline)
+	clock, err := c.getShardClock(ctx, shardID)
 	if err != nil {
 		return err
 	}
 	mutation.Attempt = encodeAttempt(attempt)
-	mutation.Attempt.DeadlineMs = deadlineMs
+	mutation.Attempt.ClockId, mutation.Attempt.DeadlineMs = clock.clockID, clock.convertTime(deadline)
+	if attempt.HeaderHash != 0 {
+		mutation.Attempt.Unidentified = &metadatapb.UnidentifiedRequest{
+			HeaderHash: attempt.HeaderHash, SignedUnixS: attempt.SignedAt.Unix(), BegunMs: clock.convertTime(attempt.BegunAt),
+			IsCopy: attempt.IsCopy, RetriesUnavailable: attempt.RetriesUnavailable,
+		}
+	}
 	return nil
 }
 

@@ -1,17 +1,16 @@
 package metadata
 
 import (
-	"errors"
 	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestShardTimeVoidsLateProposalAndAdmitsLongAttempt(t *testing.T) {
@@ -41,26 +40,44 @@ func TestShardTimeVoidsLateProposalAndAdmitsLongAttempt(t *testing.T) {
 	require.Equal(t, metadatapb.Code_CODE_LATE, findOutcome(reply, 0).GetCode())
 
 	// A client whose estimate is an hour behind is corrected by the refusal, and proposes again.
-	f.east.shards[0].clock.recordTime(-time.Hour.Milliseconds())
+	clock := &f.east.shards[0].clock
+	clock.Store(newClockEstimate(clock.Load().clockID, -time.Hour.Milliseconds()))
 	require.NoError(t, f.east.PutObject(ctx, ticket, testBucket, object, nil))
 	require.EqualValues(t, 1, f.getSize("key"))
 }
 
-func TestKnownBugDeadlineIsLateAfterALeaderRestart(t *testing.T) {
+func TestDeadlineIsVoidAfterALeaderRestart(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, 0)
-	// A restarted leader continues from its last entry, while the client's estimate has advanced.
-	f.east.shards[0].clock.recordTime(time.Hour.Milliseconds())
-	deadlineMs, err := f.east.convertToShardTime(f.ctx, 0, time.Now().Add(-time.Second))
-	require.NoError(t, err)
-	ticket, object := openObject(f.east, "key", 1)
+	f.putObject("key", 1)
+	ctx := new(invocation.Attempt).Begin(httptest.NewRequestWithContext(f.ctx, "PUT", "/", nil), time.Now())
+	ticket, object := openObject(f.east, "key", 2)
 	defer ticket.Close()
-	outcome, _ := f.east.sendMutation(f.ctx, ticket, &metadatapb.Mutation{
-		Bucket: testBucket, Attempt: &metadatapb.Attempt{DeadlineMs: deadlineMs}, Operation: &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object}},
-	}, batched)
-	var violation error
-	if outcome.GetCode() != metadatapb.Code_CODE_LATE && f.getSize("key") == 1 {
-		violation = errors.New("a write was applied after its deadline")
+	mutation := &metadatapb.Mutation{Bucket: testBucket, Operation: &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object}}}
+	require.NoError(t, f.east.attachAttempt(ctx, 0, mutation))
+	// The replicas continue from their last entry, while the client's estimate has advanced by the downtime.
+	mutation.Attempt.DeadlineMs += time.Hour.Milliseconds()
+	nodes := f.ListNodes(clusterpb.Role_ROLE_METADATA)
+	for _, node := range nodes {
+		f.KillNode(node.Name)
 	}
-	testenv.ExpectBug(t, "K3", violation)
+	for _, node := range nodes {
+		f.RestartNode(node.Name)
+	}
+	f.waitUntil("the shard confirms writes", func() bool {
+		_, err := putObject(f.ctx, f.west, "key", 3, nil)
+		return err == nil
+	})
+	var outcome *metadatapb.Outcome
+	f.waitUntil("the shard answers", func() bool {
+		var err error
+		outcome, err = f.east.sendMutation(f.ctx, ticket, mutation, batched)
+		return err == nil || outcome != nil
+	})
+	require.Equal(t, metadatapb.Code_CODE_LATE, outcome.GetCode())
+	require.EqualValues(t, 3, f.getSize("key"))
+
+	// A client that still waits gets a new deadline.
+	require.NoError(t, f.east.PutObject(ctx, ticket, testBucket, object, nil))
+	require.EqualValues(t, 2, f.getSize("key"))
 }

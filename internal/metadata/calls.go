@@ -99,7 +99,7 @@ func (c *Client) finishProposal(request *metadatapb.ProposeRequest, response *me
 		return nil, fmt.Errorf("decode the reply of shard %d: %w", request.Shard, err)
 	}
 	state.writer.recordReply(command, reply)
-	state.clock.recordTime(response.TimeMs)
+	state.clock.Store(newClockEstimate(response.ClockId, response.TimeMs))
 	c.RecordConfirmedEntry(request.Shard, response.ConfirmedTerm, response.ConfirmedNonce, response.ConfirmedIndex)
 	return reply, nil
 }

@@ -65,7 +65,7 @@ type shardClient struct {
 	mutations   batcher[[]byte, *metadatapb.Reply]
 	lookups     batcher[*metadatapb.NamedKey, *metadatapb.Answer]
 	resolutions resolutionQueue
-	clock       shardClock
+	clock       atomic.Pointer[clockEstimate]
 	confirmed   consensus.ConfirmedEntry
 	// reporting is set while the progress reporter has a command in flight.
 	reporting atomic.Bool

@@ -60,7 +60,7 @@ type Server struct {
 type replicaMachine struct {
 	*shard.Machine
 	confirmations
-	clock shardClock
+	clocks replicaClocks
 }
 
 type replica struct {
@@ -131,7 +131,7 @@ func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 }
 
 func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
-	groupID, machine := cluster.GetShardGroup(shardID), &replicaMachine{Machine: shard.NewMachine(shardID)}
+	groupID, machine := cluster.GetShardGroup(shardID), newReplicaMachine(shardID)
 	group, err := s.host.StartGroup(consensus.GroupConfig{
 		ID:                 groupID,
 		InitialVoters:      s.member.GetMap().GetInitialVoters(groupID),
@@ -207,7 +207,8 @@ func (r *replica) startProposal(request *metadatapb.ProposeRequest, reply func(*
 		return err
 	}
 	return r.group.StartProposal(encoded, durability, func(result []byte, err error) {
-		response := &metadatapb.ProposeResponse{Reply: result, LeaseHolder: uint32(r.group.GetStatus().LeaseHolder), TimeMs: r.machine.readClock()}
+		response := r.newResponse()
+		response.Reply = result
 		response.ConfirmedTerm, response.ConfirmedNonce, response.ConfirmedIndex = r.group.GetConfirmedEntry()
 		reply(response, err)
 	})

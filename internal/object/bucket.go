@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -71,12 +72,16 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket *clusterpb.Bucket) er
 
 // refuseDeletion returns ErrBucketNotEmpty once no deletion that has begun, such as that of an earlier attempt, can finish.
 func (s *Service) refuseDeletion(ctx context.Context, id uint64) error {
+	// This keeps a duplicate of the request from beginning a deletion after the refresh.
+	if isApplied, err := s.Member.ConfirmEarlierChange(ctx); isApplied || err != nil {
+		return err
+	}
 	clusterMap, err := s.Member.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
 	if current := clusterMap.GetBucketByID(id); current.GetDeleting() {
-		if err := s.Member.CancelBucketDeletion(ctx, id, current.Generation); err != nil {
+		if err := s.Member.CancelBucketDeletion(invocation.WithoutAttempt(ctx), id, current.Generation); err != nil {
 			return err
 		}
 	}

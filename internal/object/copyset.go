@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -37,6 +38,17 @@ type copySet struct {
 
 func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string) copySet {
 	return copySet{service: s, bucket: bucket, key: key, ticket: s.Metadata.OpenTicket(s.Metadata.ComputeShard(bucket.Id, key))}
+}
+
+// predictVersionID holds unless the bucket's versioning changes or another attempt is applied.
+func (c *copySet) predictVersionID() string {
+	return metadatapb.NewBucketRef(c.bucket).DeriveVersionID(c.ticket.ID)
+}
+
+func (c *copySet) announceVersion(announce func(versionID string)) {
+	if announce != nil {
+		announce(c.predictVersionID())
+	}
 }
 
 // getLabel returns the same encoded blobpb.Label for all copies. Its first call must not be concurrent.

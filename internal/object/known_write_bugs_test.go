@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
@@ -27,6 +28,10 @@ func TestKnownBugTwoCopiesOnTwoNodesStopWrites(t *testing.T) {
 	f := newStagingFixture(t)
 	require.NoError(t, f.east.Member.SetCopiesPerSite(t.Context(), f.bucket.Id, 2))
 	require.NoError(t, f.putObject(t.Context(), "before", "data", nil))
+	stoppedID := f.GetNode(eastStore).Objects.Member.GetTransport().Self().ID
 	f.KillNode(eastStore)
-	testenv.ExpectBug(t, "N69", f.putObject(t.Context(), "after", "data", nil))
+	require.Eventually(t, func() bool { return !f.east.Member.IsStoreLive(stoppedID) }, time.Minute, 10*time.Millisecond)
+	err := f.putObject(t.Context(), "after", "data", nil)
+	testenv.ExpectBug(t, "N69", err)
+	require.ErrorIs(t, err, cluster.ErrTooFewStorageNodes)
 }

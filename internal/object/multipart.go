@@ -65,6 +65,8 @@ type CompleteRequest struct {
 	// the object and its attributes. It may run more than once. Its error is returned unchanged.
 	SelectParts func(upload *metadatapb.Upload, stored []*metadatapb.Part) ([]*metadatapb.Part, *metadatapb.Attributes, error)
 	Condition   *metadatapb.Condition
+	// AnnounceVersion is as in CopyRequest.
+	AnnounceVersion func(versionID string)
 }
 
 // CompleteUpload commits the object. If the upload is already complete it returns the object of that
@@ -110,6 +112,7 @@ func (s *Service) completeParts(ctx context.Context, request CompleteRequest, pa
 	}
 	copies := s.openCopySet(request.Bucket, request.Key)
 	defer copies.close()
+	copies.announceVersion(request.AnnounceVersion)
 	stored, err := copies.composeBlob(ctx, sources)
 	if err != nil {
 		return nil, err

@@ -80,6 +80,9 @@ func (s *Service) NewPartWriter(ctx context.Context, bucket *clusterpb.Bucket, u
 	return w
 }
 
+// PredictVersionID returns the version ID that CommitObject is expected to give the object.
+func (w *Writer) PredictVersionID() string { return w.copies.predictVersionID() }
+
 // Write appends data to the blob.
 func (w *Writer) Write(data []byte) (written int, err error) {
 	for written < len(data) {
@@ -137,7 +140,9 @@ func (w *Writer) extendBuffer(count int) {
 	}
 	if w.large == nil {
 		// The last bytes may wait in the socket for as long as the streams are slow.
-		if w.err = invocation.GetAttempt(w.ctx).Prolong(); w.err != nil {
+		// A close is reported by the body, if that is truncated, or else by the commit.
+		if err := invocation.GetAttempt(w.ctx).Prolong(); err != nil && !errors.Is(err, invocation.ErrClientClosed) {
+			w.err = err
 			return
 		}
 		if w.large, w.err = w.copies.startLargeStore(w.ctx, w.sizeHint, w.preferred); w.err != nil {

@@ -43,9 +43,11 @@ func (e *exchange) runAttempt(selected *operation) error {
 		return e.runOnCurrentBucket(selected)
 	}
 	signer := &e.body.payload.Signer
-	e.ctx = e.attempt.Begin(e.request, signer.SignedAt,
-		signer.AccessKeyID, e.bucketName, selected.name, e.query.Get("uploadId"), e.query.Get("partNumber"))
-	e.attempt.IsPresigned = e.query.Get("X-Amz-Signature") != ""
+	scope := []string{signer.AccessKeyID, e.bucketName, selected.name, e.query.Get("uploadId"), e.query.Get("partNumber")}
+	e.ctx = e.attempt.Begin(e.request, signer.SignedAt, scope...)
+	if e.attempt.IsPresigned = e.query.Get("X-Amz-Signature") != "" || e.query.IsVersion2(); !e.attempt.IsPresigned {
+		e.attempt.IdentifyByHeaders(e.request, scope...)
+	}
 	if e.changesMap(selected) {
 		return e.runMapChange(selected)
 	}
@@ -53,8 +55,7 @@ func (e *exchange) runAttempt(selected *operation) error {
 	if e.admissionTimer != nil {
 		e.admissionTimer.Stop()
 	}
-	// A proxy repeats a request with its number. By then a copy's source may be gone, and a write's own bytes may fill the quota.
-	if err != nil && (e.attempt.IsRetry() || e.attempt.ID != 0 && (selected.copies || errors.Is(err, object.ErrQuotaExceeded))) {
+	if err != nil && (e.attempt.IsRetry() || e.attempt.ID != 0 && mayRefuseFromState(selected, err)) {
 		if failure := classifyError(err); failure.Status/100 == 4 && !authorizationCodes[failure.Code] {
 			if fenceErr := e.objects.RefuseAttempts(e.ctx, e.bucket, e.key); fenceErr != nil {
 				err = fenceErr
@@ -66,13 +67,19 @@ func (e *exchange) runAttempt(selected *operation) error {
 		case !selected.copies:
 			e.answerPut(version)
 		case e.query.Get("uploadId") == "":
-			e.answerCopy(version)
+			return e.answerCopy(version)
 		default:
 			e.answerPartCopy(&metadatapb.Part{Md5: version.Md5, ModifiedUnixMs: version.ModifiedUnixMs, Checksum: version.Attributes.GetChecksum()})
 		}
 		return nil
 	}
 	return err
+}
+
+// mayRefuseFromState reports whether err may be the gateway's own refusal, for a cause that can differ for a proxy's duplicate of the
+// request, which has the same number. The refusals of a shard have their fences, and the others follow from the request alone.
+func mayRefuseFromState(selected *operation, err error) bool {
+	return selected.copies || selected.name == "CompleteMultipartUpload" || errors.Is(err, object.ErrQuotaExceeded) || errors.Is(err, object.ErrNoSuchBucket)
 }
 
 // keepAdmitted precedes the part of a write that takes time in proportion to its size.

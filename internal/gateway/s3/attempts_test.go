@@ -6,7 +6,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -148,6 +150,36 @@ func testAbandonedBucketAttempts(t *testing.T, f *fixture) {
 	require.Contains(t, f.requireStatus(http.StatusNotFound, "GET", "-new/key", "").body, "NoSuchKey")
 }
 
+// A load balancer's duplicate has the number of its original, which is delayed here.
+func testOriginalOfARefusedDuplicate(_ *testing.T, f *fixture) {
+	f.putObject("key", []byte("first"))
+	upload := "/key?uploadId=" + regexp.MustCompile(`<UploadId>(\w+)`).FindStringSubmatch(f.requireStatus(200, "POST", "/key?uploads", "").body)[1]
+	document := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + computeETag([]byte("part")) + "</ETag></Part></CompleteMultipartUpload>"
+	var originals []*http.Request
+	for status, refused := range map[int]*call{404: f.newCall("PUT", "-new/key", "data"), 409: f.newCall("DELETE", "", ""), 400: f.newCall("POST", upload, document)} {
+		originals = append(originals, refused.signAttempt(1))
+		refused.requireAttempt(1, status)
+	}
+	f.requireStatus(200, "PUT", "-new", "")
+	f.requireStatus(204, "DELETE", "/key", "")
+	f.requireStatus(200, "PUT", upload+"&partNumber=1", "part")
+	for _, original := range originals {
+		assert.Equal(f.t, 503, f.sendRequest(original).status, original.Method)
+	}
+	f.requireAbsent("key")
+	f.requireStatus(404, "GET", "-new/key", "")
+}
+
+// The entries of one key share a fence, so they must have the same outcome.
+func testBatchDeletionOfOneKeyTwice(t *testing.T, f *fixture) {
+	const plain, conditional = "<Object><Key>key</Key></Object>", "<Object><Key>key</Key><ETag>other</ETag></Object>"
+	f.putObject("key", []byte("data"))
+	require.Contains(t, f.newCall("POST", "?delete", "<Delete>"+conditional+plain+"</Delete>").requireAttempt(1, 400).body, "different ETags")
+	f.requireObject("key", []byte("data"))
+	require.Equal(t, 2, strings.Count(f.newCall("POST", "?delete", "<Delete>"+plain+plain+"</Delete>").requireAttempt(1, 200).body, "<Deleted>"))
+	f.requireAbsent("key")
+}
+
 // A 412 would make the client of a compare-and-swap apply its change a second time.
 func testConditionalRetryAfterAnotherWrite(t *testing.T, f *fixture) {
 	f.putObject("counter", []byte("0"))
@@ -255,16 +287,82 @@ func testHeaderWithATab(t *testing.T, f *fixture) {
 	}
 }
 
-func TestKnownBugDelayedWriteWithoutAnInvocationID(t *testing.T) {
+// s5cmd and curl send no ID, and rclone sends a new one with each attempt of an upload.
+func testDelayedRequestsWithoutAStableID(t *testing.T, f *fixture) {
+	for index, test := range []struct {
+		method, path, body string
+		headers            []string
+	}{
+		{method: "PUT", path: "/key", body: "first"},
+		{method: "PUT", path: "/key", body: strings.Repeat("streamed", 1<<18)},
+		{method: "PUT", path: "/key", body: "rclone", headers: []string{"amz-sdk-request", "attempt=1; max=1"}},
+		{method: "PUT", path: "/key", headers: []string{"X-Amz-Copy-Source", *f.bucket + "/source"}},
+		{method: "PUT", path: "/key?tagging", body: "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"},
+		{method: "DELETE", path: "/key"},
+		{method: "POST", path: "?delete", body: "<Delete><Object><Key>key</Key></Object></Delete>"},
+	} {
+		sendRequest := func(age time.Duration) int {
+			f.putObject("source", fmt.Append(nil, age))
+			request := f.newRequestSignedAt(time.Now().Add(-age), test.method, test.path, test.body, test.headers...)
+			if request.Header.Get("amz-sdk-request") != "" {
+				request.Header.Set("amz-sdk-invocation-id", age.String())
+			}
+			return f.sendRequest(request).status
+		}
+		require.Equal(t, 2, sendRequest(0)/100, index)
+		f.putObject("key", []byte("later"))
+		require.Equal(t, 503, sendRequest(10*time.Minute), index)
+		require.Nil(t, f.requireObject("key", []byte("later")).TagCount)
+	}
+
+	for _, program := range []string{"rclone/v1.73.3", "aws-sdk-go/1.44.298 (go1.23.4; linux; amd64) S3Manager"} {
+		signedAt := time.Now()
+		for _, expected := range []int{200, 503} {
+			require.Equal(t, expected, f.sendRequest(f.newRequestSignedAt(signedAt, "PUT", "/key", "same second", "User-Agent", program)).status, program)
+			f.putObject("key", []byte("later"))
+		}
+	}
+
+	// The PUT of an absent key is staged.
+	f.requireStatus(200, "PUT", "/deleted", "first")
+	f.requireStatus(204, "DELETE", "/deleted", "")
+	require.Equal(t, 503, f.sendRequest(f.newRequestSignedAt(time.Now().Add(-10*time.Minute), "PUT", "/deleted", "first")).status)
+	f.requireAbsent("deleted")
+
+	upload := "/key?uploadId=" + regexp.MustCompile(`<UploadId>(\w+)`).FindStringSubmatch(f.requireStatus(200, "POST", "/key?uploads", "").body)[1]
+	f.requireStatus(200, "PUT", upload+"&partNumber=1", "first")
+	f.requireStatus(200, "PUT", upload+"&partNumber=1", "later")
+	require.Equal(t, 503, f.sendRequest(f.newRequestSignedAt(time.Now().Add(-10*time.Minute), "PUT", upload+"&partNumber=1", "first")).status)
+
+	document := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + computeETag([]byte("later")) + "</ETag></Part></CompleteMultipartUpload>"
+	f.requireStatus(412, "POST", upload, document, "If-None-Match", "*")
+	f.requireStatus(204, "DELETE", "/key", "", "User-Agent", "another client")
+	require.Equal(t, 503, f.sendRequest(f.newRequestSignedAt(time.Now().Add(-10*time.Minute), "POST", upload, document, "If-None-Match", "*")).status)
+	f.requireAbsent("key")
+}
+
+func testSkewedClocksWithoutAnID(t *testing.T, f *fixture) {
+	sendPut := func(skew time.Duration, body string) int {
+		return f.sendRequest(f.newRequestSignedAt(time.Now().Add(skew), "PUT", "/key", body)).status
+	}
+	require.Equal(t, 200, sendPut(10*time.Minute, "ahead"))
+	require.Equal(t, 200, sendPut(-10*time.Minute, "ahead"))
+	require.Equal(t, 200, sendPut(-10*time.Minute, "behind"))
+	require.Equal(t, 503, sendPut(-10*time.Minute, "ahead"))
+	require.Eventually(t, func() bool { return sendPut(-10*time.Minute, "ahead") == 200 }, time.Minute, 300*time.Millisecond)
+	f.requireObject("key", []byte("ahead"))
+}
+
+func TestKnownBugResendWithoutAnInvocationIDAppliesAgain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 1}))
-	delayed := f.newSignedRequest("PUT", "/key", "first")
-	f.requireStatus(200, "PUT", "/key", "first")
+	// The reply to this request is lost.
+	require.Equal(t, 200, f.sendRequest(f.newRequestSignedAt(time.Now().Add(-time.Minute), "PUT", "/key", "first")).status)
 	f.putObject("key", []byte("later"))
-	f.sendRequest(delayed)
+	f.sendRequest(f.newSignedRequest("PUT", "/key", "first"))
 	var violation error
 	if content := f.requireStatus(200, "GET", "/key", "").body; content != "later" {
-		violation = fmt.Errorf("the delayed request replaced a confirmed write with %q", content)
+		violation = fmt.Errorf("the resend replaced a confirmed write with %q", content)
 	}
 	testenv.ExpectBug(t, "K1", violation)
 }

@@ -70,9 +70,9 @@ func (e *exchange) completeMultipartUpload() error {
 		return err
 	}
 	var version *metadatapb.Object
-	err = e.runWithKeepAlive(func() (err error) {
+	err = e.runWithKeepAlive(true, func() (err error) {
 		version, err = e.objects.CompleteUpload(e.ctx, object.CompleteRequest{
-			Bucket: e.bucket, Key: e.key, UploadID: id, SelectParts: request.selectParts, Condition: condition})
+			Bucket: e.bucket, Key: e.key, UploadID: id, SelectParts: request.selectParts, Condition: condition, AnnounceVersion: e.announceVersion})
 		return err
 	})
 	if err != nil {
@@ -80,6 +80,9 @@ func (e *exchange) completeMultipartUpload() error {
 	}
 	if !bytes.Equal(version.Md5, expectedMD5) || int(version.PartCount) != len(request.Parts) {
 		return fmt.Errorf("%w: it was completed with a different list of parts", metadata.ErrNoSuchUpload)
+	}
+	if err := e.checkAnnouncedVersion(version); err != nil {
+		return err
 	}
 	e.setNewVersionHeader(version)
 	result := e.newUploadDocument("CompleteMultipartUploadResult")

@@ -149,7 +149,7 @@ func (e *exchange) copyObject() error {
 		return newBadRequest("InvalidRequest", "copying an object to itself requires x-amz-metadata-directive: REPLACE")
 	}
 	var version *metadatapb.Object
-	err = e.runWithKeepAlive(func() (err error) {
+	err = e.runWithKeepAlive(true, func() (err error) {
 		for range maxSelfCopyAttempts {
 			if version, err = e.copyOnStorageNodes(source, options); errors.Is(err, errChecksumRequiresRead) {
 				version, err = e.copyThroughGateway(source, options)
@@ -164,22 +164,26 @@ func (e *exchange) copyObject() error {
 		return source.convertError(err)
 	}
 	e.setVersionHeader(sourceVersionIDHeader, source.bucket, source.version)
-	e.answerCopy(version)
-	return nil
+	return e.answerCopy(version)
 }
 
-func (e *exchange) answerCopy(version *metadatapb.Object) {
+func (e *exchange) answerCopy(version *metadatapb.Object) error {
+	if err := e.checkAnnouncedVersion(version); err != nil {
+		return err
+	}
 	e.setNewVersionHeader(version)
 	result := newDocument("CopyObjectResult")
 	result.addTime("LastModified", truncateToSecond(version.ModifiedUnixMs))
 	result.addETag(version.Md5, version.PartCount)
 	result.addObjectChecksum(version)
 	e.writeDocument(http.StatusOK, result)
+	return nil
 }
 
 func (e *exchange) copyOnStorageNodes(source *copySource, options copyOptions) (*metadatapb.Object, error) {
 	return e.objects.CopyObject(e.ctx, object.CopyRequest{
 		SourceBucket: source.bucket, SourceKey: source.key, SourceVersionID: source.versionID, Bucket: e.bucket, Key: e.key, Condition: options.condition,
+		AnnounceVersion: e.announceVersion,
 		Prepare: func(version *metadatapb.Object) (*metadatapb.Attributes, error) {
 			if err := e.checkSourceConditions(source, version); err != nil {
 				return nil, err
@@ -204,6 +208,7 @@ func (e *exchange) copyThroughGateway(source *copySource, options copyOptions) (
 	}
 	writer := e.objects.NewWriter(e.ctx, e.bucket, e.key, object.WriteOptions{SizeHint: length})
 	defer writer.Close()
+	e.announceVersion(writer.PredictVersionID())
 	attributes := options.deriveAttributes(version)
 	if attributes.Checksum, err = transferBytes(writer, reader, length, options.chooseAlgorithm(version)); err != nil {
 		return nil, err

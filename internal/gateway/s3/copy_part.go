@@ -39,7 +39,7 @@ func (e *exchange) uploadPartCopy() error {
 		return err
 	}
 	var part *metadatapb.Part
-	err = e.runWithKeepAlive(func() error {
+	err = e.runWithKeepAlive(false, func() error {
 		_, reader, length, err := e.openCopySource(source, e.getHeader("X-Amz-Copy-Source-Range"))
 		if err != nil {
 			return err

@@ -78,6 +78,23 @@ func (entry *deleteEntry) parseCondition() (*metadatapb.Condition, error) {
 	return parseETagCondition(*entry.ETag)
 }
 
+// checkRepeatedEntries requires one condition for each version, because the entries that name it share a fence, and so an outcome.
+func checkRepeatedEntries(entries []deleteEntry) error {
+	etags := map[[2]string]string{}
+	for _, entry := range entries {
+		condition, err := entry.parseCondition()
+		if err != nil {
+			continue // The entry gets its own error.
+		}
+		target, etag := [2]string{entry.Key, entry.VersionID}, condition.GetEtag()
+		if previous, isRepeated := etags[target]; isRepeated && previous != etag {
+			return newBadRequest("InvalidArgument", "the request names key %.1024q twice with different ETags, %.80q and %.80q; nothing was deleted", entry.Key, previous, etag)
+		}
+		etags[target] = etag
+	}
+	return nil
+}
+
 // deleteObjects deletes all keys at once, so that the metadata client sends one batch to each shard.
 func (e *exchange) deleteObjects() error {
 	var request deleteRequest
@@ -86,6 +103,9 @@ func (e *exchange) deleteObjects() error {
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeys {
 		return newBadRequest("MalformedXML", "the request names %d keys; expected 1 to %d", count, maxDeleteKeys)
+	}
+	if err := checkRepeatedEntries(request.Objects); err != nil {
+		return err
 	}
 	if err := e.ticket.ReserveMemory(e.ctx, admission.Documents, int64(len(request.Objects))*deleteMemoryBytes); err != nil {
 		return err

@@ -173,7 +173,8 @@ func (e *exchange) writeDocument(status int, d *document) {
 
 // runWithKeepAlive calls work, which must not use the response. If work is slow, it sends status 200 and then
 // whitespace, as S3 does; the result or the error then follows in the body.
-func (e *exchange) runWithKeepAlive(work func() error) error {
+// If writesVersion is set, the status waits for announceVersion, which only reads of bounded duration precede.
+func (e *exchange) runWithKeepAlive(writesVersion bool, work func() error) error {
 	if err := e.attempt.Prolong(); err != nil {
 		return err
 	}
@@ -187,9 +188,16 @@ func (e *exchange) runWithKeepAlive(work func() error) error {
 				return
 			case <-time.After(delay):
 			}
-			text := " "
+			text, versionID := " ", e.expectedVersionID.Load()
+			if writesVersion && versionID == nil {
+				continue
+			}
 			if !e.keptAlive {
 				e.setHeader("Content-Type", "application/xml")
+				if writesVersion && *versionID != "" {
+					e.sentVersionID = *versionID
+					e.setHeader(versionIDHeader, *versionID)
+				}
 				e.keptAlive, text = true, xml.Header
 			}
 			// A failed write cancels the request's context, which ends work.

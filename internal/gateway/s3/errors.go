@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
@@ -65,7 +66,7 @@ func classifyError(err error) *auth.Error {
 	code := rpc.GetCode(err)
 	cause, unavailable := unavailabilityCauses[code]
 	switch {
-	case errors.Is(err, object.ErrNoIntactCopy):
+	case errors.Is(err, object.ErrNoIntactCopy), errors.Is(err, cluster.ErrTooFewStorageNodes):
 		return auth.Errorf(http.StatusServiceUnavailable, "ServiceUnavailable", "%v", err)
 	case code == rpc.Overloaded:
 		return auth.Errorf(http.StatusServiceUnavailable, "SlowDown", "%s: %v", cause, err)

@@ -139,6 +139,10 @@ func requireCode(t *testing.T, expected string, err error) {
 
 // newSignedRequest signs a request for path, which follows the bucket. headers alternates names and values.
 func (f *fixture) newSignedRequest(method, path, body string, headers ...string) *http.Request {
+	return f.newRequestSignedAt(time.Now(), method, path, body, headers...)
+}
+
+func (f *fixture) newRequestSignedAt(signedAt time.Time, method, path, body string, headers ...string) *http.Request {
 	request, err := http.NewRequest(method, f.EastURL+"/"+*f.bucket+path, strings.NewReader(body))
 	require.NoError(f.t, err)
 	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
@@ -146,7 +150,7 @@ func (f *fixture) newSignedRequest(method, path, body string, headers ...string)
 		request.Header.Set(headers[index], headers[index+1])
 	}
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	require.NoError(f.t, signer.SignHTTP(f.ctx, f.credentials, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "lab-1", time.Now()))
+	require.NoError(f.t, signer.SignHTTP(f.ctx, f.credentials, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "lab-1", signedAt))
 	return request
 }
 
@@ -240,6 +244,10 @@ func TestAPI(t *testing.T) {
 		"abandoned bucket calls": testAbandonedBucketAttempts,
 		"applied attempts":       testRetryFindsEarlierAttempt,
 		"resent writes":          testResendAfterAnotherWrite,
+		"delayed without an ID":  testDelayedRequestsWithoutAStableID,
+		"refused duplicates":     testOriginalOfARefusedDuplicate,
+		"one key twice":          testBatchDeletionOfOneKeyTwice,
+		"skewed clocks":          testSkewedClocksWithoutAnID,
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"resent map changes":     testResentMapChanges,
 		"header with a tab":      testHeaderWithATab,

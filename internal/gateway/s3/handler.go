@@ -15,6 +15,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -75,6 +76,9 @@ type exchange struct {
 	reservation object.QuotaReservation
 	// keptAlive means that status 200 and the XML declaration have been sent.
 	keptAlive bool
+	// expectedVersionID is set by slow work, for the headers that precede its result. sentVersionID is what they have named.
+	expectedVersionID atomic.Pointer[string]
+	sentVersionID     string
 
 	queryStorage [2]auth.Parameter
 	headerValues [8]string

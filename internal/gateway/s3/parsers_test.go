@@ -201,7 +201,7 @@ func TestSlowWorkSendsWhitespaceBeforeItsError(t *testing.T) {
 		e := &exchange{monitored: new(monitor.Request), Handler: &Handler{keepAliveDelay: time.Millisecond}, ctx: request.Context(), request: request, response: response}
 		e.ticket = admission.NewController().NewTicket(response)
 		e.attempt.Begin(request, time.Now())
-		e.writeError(e.runWithKeepAlive(func() error {
+		e.writeError(e.runWithKeepAlive(false, func() error {
 			<-release
 			return metadata.ErrPreconditionFailed
 		}))

@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
@@ -106,6 +107,17 @@ func (e *exchange) setNewVersionHeader(version *metadatapb.Object) {
 	if version.VersionId != "" {
 		e.setHeader(versionIDHeader, version.VersionId)
 	}
+}
+
+func (e *exchange) announceVersion(versionID string) { e.expectedVersionID.Store(&versionID) }
+
+// checkAnnouncedVersion fails if the headers that have been sent name another version than the one that was written.
+// A retry with the same invocation ID, or of the same completion, gets that version at once.
+func (e *exchange) checkAnnouncedVersion(version *metadatapb.Object) error {
+	if e.sentVersionID != "" && e.sentVersionID != version.VersionId {
+		return rpc.Errorf(rpc.NotReady, "the write has version ID %q instead of %q, which the reply's headers name; retry", version.FormatVersionID(), e.sentVersionID)
+	}
+	return nil
 }
 
 // describeDeleteMarker sets the headers for a request that has met a delete marker, and returns the error to report.

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"fmt"
 	"io"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,9 @@ import (
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/gateway/admission"
+	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/gateway/s3"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/object"
@@ -49,6 +53,36 @@ func (f *fixture) describeVersions() (entries []string) {
 		}
 	}
 	return entries
+}
+
+// A commit takes a round trip between the sites, so the keep-alive status precedes it.
+func TestSlowCopyAndCompletionNameTheirVersion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 1, RoundTrip: 100 * time.Millisecond}))
+	f.setVersioning(types.BucketVersioningStatusEnabled)
+	objects := f.GetGateway(clustertest.East).Objects
+	handler := s3.NewHandler(auth.NewAuthenticator(objects), objects, admission.NewController())
+	handler.SetKeepAliveDelay(time.Millisecond)
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	slow := f.newClient(server.URL)
+
+	completed, err := slow.CompleteMultipartUpload(f.ctx, f.uploadParts(awss3.CreateMultipartUploadInput{Key: aws.String("key")}, []byte("parts")))
+	require.NoError(t, err)
+	require.Equal(t, f.requireObject("key", []byte("parts")).VersionId, completed.VersionId)
+	for _, algorithm := range []types.ChecksumAlgorithm{"", types.ChecksumAlgorithmSha1} {
+		copied, err := slow.CopyObject(f.ctx, &awss3.CopyObjectInput{Bucket: f.bucket, Key: aws.String("copy"), CopySource: aws.String(*f.bucket + "/key"), ChecksumAlgorithm: algorithm})
+		require.NoError(t, err)
+		require.Equal(t, f.requireObject("copy", []byte("parts")).VersionId, copied.VersionId)
+	}
+
+	// The retry of an applied copy announces a version that it does not write.
+	retried := f.newCall("PUT", "/copy", "", "X-Amz-Copy-Source", *f.bucket+"/key")
+	expected := retried.requireAttempt(1, 200).header.Get(versionIDHeader)
+	f.EastURL = server.URL
+	if actual := retried.sendAttempt(2); !strings.Contains(actual.body, "<Error>") {
+		require.Equal(t, expected, actual.header.Get(versionIDHeader))
+	}
 }
 
 func testVersions(t *testing.T, f *fixture) {

@@ -328,7 +328,9 @@ type ClockReading struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The leader's wall clock.
-	UnixS         int64 `protobuf:"varint,2,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
+	UnixS int64 `protobuf:"varint,2,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
+	// Names the leader's clock, which ends with its process.
+	ClockId       uint64 `protobuf:"fixed64,3,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *ClockReading) GetUnixS() int64 {
 	return 0
 }
 
+func (x *ClockReading) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
 // Attempt is the HTTP request that a mutation comes from.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -387,9 +396,10 @@ type Attempt struct {
 	Number       uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	SignedUnixS  int64  `protobuf:"varint,4,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
 	AdmittedMs   int64  `protobuf:"varint,5,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
-	// As in invocation.Attempt, with or without an invocation ID.
-	SentUnixS     int64 `protobuf:"varint,6,opt,name=sent_unix_s,json=sentUnixS,proto3" json:"sent_unix_s,omitempty"`
-	IsResentAsNew bool  `protobuf:"varint,7,opt,name=is_resent_as_new,json=isResentAsNew,proto3" json:"is_resent_as_new,omitempty"`
+	// The ClockReading.clock_id that deadline_ms was derived from. The mutation is void under any other.
+	ClockId uint64 `protobuf:"fixed64,8,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	// Set if a resend of the request would not have the same invocation ID.
+	Unidentified  *UnidentifiedRequest `protobuf:"bytes,9,opt,name=unidentified,proto3" json:"unidentified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,16 +469,95 @@ func (x *Attempt) GetAdmittedMs() int64 {
 	return 0
 }
 
-func (x *Attempt) GetSentUnixS() int64 {
+func (x *Attempt) GetClockId() uint64 {
 	if x != nil {
-		return x.SentUnixS
+		return x.ClockId
 	}
 	return 0
 }
 
-func (x *Attempt) GetIsResentAsNew() bool {
+func (x *Attempt) GetUnidentified() *UnidentifiedRequest {
 	if x != nil {
-		return x.IsResentAsNew
+		return x.Unidentified
+	}
+	return nil
+}
+
+// UnidentifiedRequest is what tells a delayed request from a new one if no invocation ID does.
+type UnidentifiedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in invocation.Attempt.
+	HeaderHash  uint64 `protobuf:"fixed64,1,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	SignedUnixS int64  `protobuf:"varint,2,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
+	// The shard time at which the gateway began the request.
+	BegunMs            int64 `protobuf:"varint,3,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
+	IsCopy             bool  `protobuf:"varint,4,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	RetriesUnavailable bool  `protobuf:"varint,5,opt,name=retries_unavailable,json=retriesUnavailable,proto3" json:"retries_unavailable,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *UnidentifiedRequest) Reset() {
+	*x = UnidentifiedRequest{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnidentifiedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnidentifiedRequest) ProtoMessage() {}
+
+func (x *UnidentifiedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnidentifiedRequest.ProtoReflect.Descriptor instead.
+func (*UnidentifiedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnidentifiedRequest) GetHeaderHash() uint64 {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return 0
+}
+
+func (x *UnidentifiedRequest) GetSignedUnixS() int64 {
+	if x != nil {
+		return x.SignedUnixS
+	}
+	return 0
+}
+
+func (x *UnidentifiedRequest) GetBegunMs() int64 {
+	if x != nil {
+		return x.BegunMs
+	}
+	return 0
+}
+
+func (x *UnidentifiedRequest) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
+func (x *UnidentifiedRequest) GetRetriesUnavailable() bool {
+	if x != nil {
+		return x.RetriesUnavailable
 	}
 	return false
 }
@@ -484,7 +573,7 @@ type RefuseAttempts struct {
 
 func (x *RefuseAttempts) Reset() {
 	*x = RefuseAttempts{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +585,7 @@ func (x *RefuseAttempts) String() string {
 func (*RefuseAttempts) ProtoMessage() {}
 
 func (x *RefuseAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +598,7 @@ func (x *RefuseAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseAttempts.ProtoReflect.Descriptor instead.
 func (*RefuseAttempts) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RefuseAttempts) GetKey() string {
@@ -528,7 +617,7 @@ type AdmitAttempt struct {
 
 func (x *AdmitAttempt) Reset() {
 	*x = AdmitAttempt{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +629,7 @@ func (x *AdmitAttempt) String() string {
 func (*AdmitAttempt) ProtoMessage() {}
 
 func (x *AdmitAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +642,7 @@ func (x *AdmitAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitAttempt.ProtoReflect.Descriptor instead.
 func (*AdmitAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{5}
 }
 
 // Resolution decides a staged write. The first one in the log counts.
@@ -571,7 +660,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +672,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +685,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resolution) GetWriter() uint64 {
@@ -644,7 +733,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +745,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +758,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetRevision() uint64 {
@@ -745,7 +834,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +846,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +859,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetWriter() uint64 {
@@ -1242,7 +1331,7 @@ type PutObject struct {
 
 func (x *PutObject) Reset() {
 	*x = PutObject{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1343,7 @@ func (x *PutObject) String() string {
 func (*PutObject) ProtoMessage() {}
 
 func (x *PutObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1356,7 @@ func (x *PutObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObject.ProtoReflect.Descriptor instead.
 func (*PutObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutObject) GetObject() *Object {
@@ -1304,7 +1393,7 @@ type DeleteObject struct {
 
 func (x *DeleteObject) Reset() {
 	*x = DeleteObject{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1405,7 @@ func (x *DeleteObject) String() string {
 func (*DeleteObject) ProtoMessage() {}
 
 func (x *DeleteObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1418,7 @@ func (x *DeleteObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObject.ProtoReflect.Descriptor instead.
 func (*DeleteObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteObject) GetKey() string {
@@ -1374,7 +1463,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1475,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1488,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expiry) GetOrdinal() uint64 {
@@ -1433,7 +1522,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1534,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1547,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitResult) GetResult() *TaskResult {
@@ -1493,7 +1582,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1594,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1607,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResultBatch) GetJobId() string {
@@ -1591,7 +1680,7 @@ type NewResult struct {
 
 func (x *NewResult) Reset() {
 	*x = NewResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1692,7 @@ func (x *NewResult) String() string {
 func (*NewResult) ProtoMessage() {}
 
 func (x *NewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1705,7 @@ func (x *NewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewResult.ProtoReflect.Descriptor instead.
 func (*NewResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NewResult) GetTask() []byte {
@@ -1715,7 +1804,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1816,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1829,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetTags) GetKey() string {
@@ -1775,7 +1864,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1876,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1889,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -1828,7 +1917,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1929,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1942,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -1880,7 +1969,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1981,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1994,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UploadName) GetKey() string {
@@ -1932,7 +2021,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2033,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2046,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -1984,7 +2073,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2085,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2098,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -2038,7 +2127,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2139,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2152,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -2105,7 +2194,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2206,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2219,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -2166,7 +2255,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2267,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2280,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -2255,7 +2344,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2356,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2369,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -2318,7 +2407,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2419,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2432,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -2376,7 +2465,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2477,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2490,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -2422,7 +2511,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2523,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2536,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -2502,7 +2591,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2603,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2616,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -2627,7 +2716,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2728,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2741,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -2691,7 +2780,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2792,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2805,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -2760,8 +2849,9 @@ type ProposeResponse struct {
 	Reply []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	// As in Answer.
 	LeaseHolder uint32 `protobuf:"fixed32,2,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	// The replica's estimate of the shard's time.
-	TimeMs int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The replica's estimate of the shard's time, and the ClockReading.clock_id that it was derived from.
+	TimeMs  int64  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ClockId uint64 `protobuf:"fixed64,4,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	// An entry that is durable in both sites. Unless a majority was requested, it is not before the command's.
 	ConfirmedTerm  uint64 `protobuf:"varint,14,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
 	ConfirmedIndex uint64 `protobuf:"varint,15,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
@@ -2773,7 +2863,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2875,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2888,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -2818,6 +2908,13 @@ func (x *ProposeResponse) GetLeaseHolder() uint32 {
 func (x *ProposeResponse) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ProposeResponse) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
 	}
 	return 0
 }
@@ -2857,10 +2954,11 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\tmutations\x18\x06 \x03(\fR\tmutations\x12=\n" +
 	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\x12#\n" +
 	"\robsolete_rows\x18< \x03(\fR\fobsoleteRows\x123\n" +
-	"\x05clock\x18F \x01(\v2\x1d.mobula.metadata.ClockReadingR\x05clock\">\n" +
+	"\x05clock\x18F \x01(\v2\x1d.mobula.metadata.ClockReadingR\x05clock\"Y\n" +
 	"\fClockReading\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x15\n" +
-	"\x06unix_s\x18\x02 \x01(\x03R\x05unixS\"\xf5\x01\n" +
+	"\x06unix_s\x18\x02 \x01(\x03R\x05unixS\x12\x19\n" +
+	"\bclock_id\x18\x03 \x01(\x06R\aclockId\"\x9d\x02\n" +
 	"\aAttempt\x12\x1f\n" +
 	"\vdeadline_ms\x18\x01 \x01(\x03R\n" +
 	"deadlineMs\x12#\n" +
@@ -2868,9 +2966,16 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12\"\n" +
 	"\rsigned_unix_s\x18\x04 \x01(\x03R\vsignedUnixS\x12\x1f\n" +
 	"\vadmitted_ms\x18\x05 \x01(\x03R\n" +
-	"admittedMs\x12\x1e\n" +
-	"\vsent_unix_s\x18\x06 \x01(\x03R\tsentUnixS\x12'\n" +
-	"\x10is_resent_as_new\x18\a \x01(\bR\risResentAsNew\"\"\n" +
+	"admittedMs\x12\x19\n" +
+	"\bclock_id\x18\b \x01(\x06R\aclockId\x12H\n" +
+	"\funidentified\x18\t \x01(\v2$.mobula.metadata.UnidentifiedRequestR\funidentifiedJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbf\x01\n" +
+	"\x13UnidentifiedRequest\x12\x1f\n" +
+	"\vheader_hash\x18\x01 \x01(\x06R\n" +
+	"headerHash\x12\"\n" +
+	"\rsigned_unix_s\x18\x02 \x01(\x03R\vsignedUnixS\x12\x19\n" +
+	"\bbegun_ms\x18\x03 \x01(\x03R\abegunMs\x12\x17\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\x12/\n" +
+	"\x13retries_unavailable\x18\x05 \x01(\bR\x12retriesUnavailable\"\"\n" +
 	"\x0eRefuseAttempts\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x0e\n" +
 	"\fAdmitAttempt\"\x9f\x01\n" +
@@ -3053,11 +3158,12 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bmajority\x18\x03 \x01(\bR\bmajority\x12\x1d\n" +
 	"\n" +
 	"work_class\x18< \x01(\rR\tworkClass\x12\x1b\n" +
-	"\twork_cost\x18= \x01(\rR\bworkCost\"\xdc\x01\n" +
+	"\twork_cost\x18= \x01(\rR\bworkCost\"\xf7\x01\n" +
 	"\x0fProposeResponse\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12!\n" +
 	"\flease_holder\x18\x02 \x01(\aR\vleaseHolder\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12%\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x19\n" +
+	"\bclock_id\x18\x04 \x01(\x06R\aclockId\x12%\n" +
 	"\x0econfirmed_term\x18\x0e \x01(\x04R\rconfirmedTerm\x12'\n" +
 	"\x0fconfirmed_index\x18\x0f \x01(\x04R\x0econfirmedIndex\x12'\n" +
 	"\x0fconfirmed_nonce\x18\r \x01(\x06R\x0econfirmedNonce*k\n" +
@@ -3108,120 +3214,122 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
-	(Verdict)(0),            // 0: mobula.metadata.Verdict
-	(Code)(0),               // 1: mobula.metadata.Code
-	(*Command)(nil),         // 2: mobula.metadata.Command
-	(*ClockReading)(nil),    // 3: mobula.metadata.ClockReading
-	(*Attempt)(nil),         // 4: mobula.metadata.Attempt
-	(*RefuseAttempts)(nil),  // 5: mobula.metadata.RefuseAttempts
-	(*AdmitAttempt)(nil),    // 6: mobula.metadata.AdmitAttempt
-	(*Resolution)(nil),      // 7: mobula.metadata.Resolution
-	(*Progress)(nil),        // 8: mobula.metadata.Progress
-	(*Mutation)(nil),        // 9: mobula.metadata.Mutation
-	(*PutObject)(nil),       // 10: mobula.metadata.PutObject
-	(*DeleteObject)(nil),    // 11: mobula.metadata.DeleteObject
-	(*Expiry)(nil),          // 12: mobula.metadata.Expiry
-	(*CommitResult)(nil),    // 13: mobula.metadata.CommitResult
-	(*ResultBatch)(nil),     // 14: mobula.metadata.ResultBatch
-	(*NewResult)(nil),       // 15: mobula.metadata.NewResult
-	(*SetTags)(nil),         // 16: mobula.metadata.SetTags
-	(*FenceBucket)(nil),     // 17: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),    // 18: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),      // 19: mobula.metadata.UploadName
-	(*PutPart)(nil),         // 20: mobula.metadata.PutPart
-	(*PartVersion)(nil),     // 21: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),  // 22: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),      // 23: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),       // 24: mobula.metadata.BeginHold
-	(*EndHold)(nil),         // 25: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),      // 26: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),        // 27: mobula.metadata.CopyList
-	(*PhaseCount)(nil),      // 28: mobula.metadata.PhaseCount
-	(*Outcome)(nil),         // 29: mobula.metadata.Outcome
-	(*Reply)(nil),           // 30: mobula.metadata.Reply
-	(*ProposeRequest)(nil),  // 31: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil), // 32: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),     // 33: mobula.blob.Copy
-	(*BucketRef)(nil),       // 34: mobula.metadata.BucketRef
-	(*Upload)(nil),          // 35: mobula.metadata.Upload
-	(*Job)(nil),             // 36: mobula.metadata.Job
-	(*Object)(nil),          // 37: mobula.metadata.Object
-	(*Condition)(nil),       // 38: mobula.metadata.Condition
-	(*TaskResult)(nil),      // 39: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),    // 40: mobula.metadata.OutputNaming
-	(*Provenance)(nil),      // 41: mobula.metadata.Provenance
-	(*blobpb.Blob)(nil),     // 42: mobula.blob.Blob
-	(*blobpb.WriteID)(nil),  // 43: mobula.blob.WriteID
-	(*Pair)(nil),            // 44: mobula.metadata.Pair
-	(*Part)(nil),            // 45: mobula.metadata.Part
-	(*NamedKey)(nil),        // 46: mobula.metadata.NamedKey
-	(*Selector)(nil),        // 47: mobula.metadata.Selector
+	(Verdict)(0),                // 0: mobula.metadata.Verdict
+	(Code)(0),                   // 1: mobula.metadata.Code
+	(*Command)(nil),             // 2: mobula.metadata.Command
+	(*ClockReading)(nil),        // 3: mobula.metadata.ClockReading
+	(*Attempt)(nil),             // 4: mobula.metadata.Attempt
+	(*UnidentifiedRequest)(nil), // 5: mobula.metadata.UnidentifiedRequest
+	(*RefuseAttempts)(nil),      // 6: mobula.metadata.RefuseAttempts
+	(*AdmitAttempt)(nil),        // 7: mobula.metadata.AdmitAttempt
+	(*Resolution)(nil),          // 8: mobula.metadata.Resolution
+	(*Progress)(nil),            // 9: mobula.metadata.Progress
+	(*Mutation)(nil),            // 10: mobula.metadata.Mutation
+	(*PutObject)(nil),           // 11: mobula.metadata.PutObject
+	(*DeleteObject)(nil),        // 12: mobula.metadata.DeleteObject
+	(*Expiry)(nil),              // 13: mobula.metadata.Expiry
+	(*CommitResult)(nil),        // 14: mobula.metadata.CommitResult
+	(*ResultBatch)(nil),         // 15: mobula.metadata.ResultBatch
+	(*NewResult)(nil),           // 16: mobula.metadata.NewResult
+	(*SetTags)(nil),             // 17: mobula.metadata.SetTags
+	(*FenceBucket)(nil),         // 18: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),        // 19: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),          // 20: mobula.metadata.UploadName
+	(*PutPart)(nil),             // 21: mobula.metadata.PutPart
+	(*PartVersion)(nil),         // 22: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),      // 23: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),          // 24: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),           // 25: mobula.metadata.BeginHold
+	(*EndHold)(nil),             // 26: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),          // 27: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),            // 28: mobula.metadata.CopyList
+	(*PhaseCount)(nil),          // 29: mobula.metadata.PhaseCount
+	(*Outcome)(nil),             // 30: mobula.metadata.Outcome
+	(*Reply)(nil),               // 31: mobula.metadata.Reply
+	(*ProposeRequest)(nil),      // 32: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil),     // 33: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),         // 34: mobula.blob.Copy
+	(*BucketRef)(nil),           // 35: mobula.metadata.BucketRef
+	(*Upload)(nil),              // 36: mobula.metadata.Upload
+	(*Job)(nil),                 // 37: mobula.metadata.Job
+	(*Object)(nil),              // 38: mobula.metadata.Object
+	(*Condition)(nil),           // 39: mobula.metadata.Condition
+	(*TaskResult)(nil),          // 40: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),        // 41: mobula.metadata.OutputNaming
+	(*Provenance)(nil),          // 42: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),         // 43: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),      // 44: mobula.blob.WriteID
+	(*Pair)(nil),                // 45: mobula.metadata.Pair
+	(*Part)(nil),                // 46: mobula.metadata.Part
+	(*NamedKey)(nil),            // 47: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 48: mobula.metadata.Selector
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
-	8,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
-	7,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
+	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
+	8,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
-	0,  // 3: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	33, // 4: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	34, // 5: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
-	10, // 6: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
-	11, // 7: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
-	13, // 8: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	14, // 9: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
-	16, // 10: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	17, // 11: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	18, // 12: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	35, // 13: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	20, // 14: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	22, // 15: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	19, // 16: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	23, // 17: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	24, // 18: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	25, // 19: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	36, // 20: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	26, // 21: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	27, // 22: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	5,  // 23: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
-	6,  // 24: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
-	4,  // 25: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	37, // 26: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	38, // 27: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	38, // 28: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	12, // 29: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	39, // 30: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	37, // 31: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	40, // 32: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	41, // 33: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	42, // 34: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	43, // 35: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
-	8,  // 36: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	44, // 37: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	34, // 38: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	19, // 39: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	45, // 40: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	43, // 41: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	21, // 42: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	37, // 43: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	38, // 44: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	46, // 45: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	47, // 46: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	46, // 47: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	42, // 48: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	33, // 49: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	33, // 50: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 51: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	37, // 52: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	28, // 53: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 54: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	29, // 55: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 56: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	5,  // 3: mobula.metadata.Attempt.unidentified:type_name -> mobula.metadata.UnidentifiedRequest
+	0,  // 4: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
+	34, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	35, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	11, // 7: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
+	12, // 8: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
+	14, // 9: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
+	15, // 10: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
+	17, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	18, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	19, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	36, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	21, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	23, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	20, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	24, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	25, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	26, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	37, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	27, // 22: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	28, // 23: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	6,  // 24: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
+	7,  // 25: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
+	4,  // 26: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
+	38, // 27: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	39, // 28: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	39, // 29: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	13, // 30: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	40, // 31: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	38, // 32: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	41, // 33: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	42, // 34: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	43, // 35: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	44, // 36: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	9,  // 37: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
+	45, // 38: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	35, // 39: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	20, // 40: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	46, // 41: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	44, // 42: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	22, // 43: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	38, // 44: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	39, // 45: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	47, // 46: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	48, // 47: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	47, // 48: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	43, // 49: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	34, // 50: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	34, // 51: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 52: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	38, // 53: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	29, // 54: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 55: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	30, // 56: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 57: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -3230,7 +3338,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		return
 	}
 	file_internal_metadata_metadatapb_records_proto_init()
-	file_internal_metadata_metadatapb_command_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_metadata_metadatapb_command_proto_msgTypes[8].OneofWrappers = []any{
 		(*Mutation_PutObject)(nil),
 		(*Mutation_DeleteObject)(nil),
 		(*Mutation_CommitResult)(nil),
@@ -3265,7 +3373,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

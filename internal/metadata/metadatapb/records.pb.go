@@ -409,8 +409,6 @@ type Object struct {
 	PartRuns []*PartRun `protobuf:"bytes,8,rep,name=part_runs,json=partRuns,proto3" json:"part_runs,omitempty"`
 	// Set by the shard: Attempt.invocation_id of the PutObject or of the deletion that wrote the version.
 	InvocationId uint64 `protobuf:"fixed64,15,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
-	// Set by the shard: Attempt.sent_unix_s of the same request, or of the completion.
-	SentUnixS int64 `protobuf:"varint,14,opt,name=sent_unix_s,json=sentUnixS,proto3" json:"sent_unix_s,omitempty"`
 	// The shard sets the remaining fields, in versioned buckets only. version_id is empty for the null version.
 	VersionId string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// Orders a key's versions, and is never reused. Zero for a version that predates versioning and is still the only one.
@@ -512,13 +510,6 @@ func (x *Object) GetPartRuns() []*PartRun {
 func (x *Object) GetInvocationId() uint64 {
 	if x != nil {
 		return x.InvocationId
-	}
-	return 0
-}
-
-func (x *Object) GetSentUnixS() int64 {
-	if x != nil {
-		return x.SentUnixS
 	}
 	return 0
 }
@@ -1455,7 +1446,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x12;\n" +
 	"\n" +
 	"provenance\x18\x04 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\xf7\x03\n" +
+	"provenance\"\xd7\x03\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
@@ -1468,8 +1459,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"attributes\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x125\n" +
 	"\tpart_runs\x18\b \x03(\v2\x18.mobula.metadata.PartRunR\bpartRuns\x12#\n" +
-	"\rinvocation_id\x18\x0f \x01(\x06R\finvocationId\x12\x1e\n" +
-	"\vsent_unix_s\x18\x0e \x01(\x03R\tsentUnixS\x12\x1d\n" +
+	"\rinvocation_id\x18\x0f \x01(\x06R\finvocationId\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x14 \x01(\tR\tversionId\x12\x18\n" +
 	"\aordinal\x18\x15 \x01(\x04R\aordinal\x12#\n" +

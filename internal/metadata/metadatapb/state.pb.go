@@ -101,8 +101,11 @@ type Header struct {
 	LeaderUnixS int64 `protobuf:"varint,71,opt,name=leader_unix_s,json=leaderUnixS,proto3" json:"leader_unix_s,omitempty"`
 	// The latest Fence.signed_unix_s among the expired fences.
 	ExpiredSignedUnixS int64 `protobuf:"varint,72,opt,name=expired_signed_unix_s,json=expiredSignedUnixS,proto3" json:"expired_signed_unix_s,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The clock_id and time_ms of the last ClockReading.
+	ClockId        uint64 `protobuf:"fixed64,73,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ClockReadingMs int64  `protobuf:"varint,74,opt,name=clock_reading_ms,json=clockReadingMs,proto3" json:"clock_reading_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -191,6 +194,20 @@ func (x *Header) GetExpiredSignedUnixS() int64 {
 	return 0
 }
 
+func (x *Header) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Header) GetClockReadingMs() int64 {
+	if x != nil {
+		return x.ClockReadingMs
+	}
+	return 0
+}
+
 // ClockGap is a long interval between two set_clock commands.
 type ClockGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -255,7 +272,9 @@ type Fence struct {
 	// The shard time of the last of those attempts.
 	TimeMs int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The bucket in which outcome was decided.
-	BucketId      uint64 `protobuf:"varint,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId uint64 `protobuf:"varint,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// Set, instead of the above apart from time_ms, in the fence of a fingerprint.
+	Fingerprint   *FingerprintState `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +344,76 @@ func (x *Fence) GetBucketId() uint64 {
 	return 0
 }
 
+func (x *Fence) GetFingerprint() *FingerprintState {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+// FingerprintState describes the unidentified requests that have one fingerprint.
+type FingerprintState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest signing time among those that have executed, and the shard time at which the first with that time did.
+	SignedUnixS int64 `protobuf:"varint,1,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
+	ExecutedMs  int64 `protobuf:"varint,2,opt,name=executed_ms,json=executedMs,proto3" json:"executed_ms,omitempty"`
+	// The last one that was refused, until its retry executes.
+	Refused       *UnidentifiedRequest `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FingerprintState) Reset() {
+	*x = FingerprintState{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FingerprintState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FingerprintState) ProtoMessage() {}
+
+func (x *FingerprintState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FingerprintState.ProtoReflect.Descriptor instead.
+func (*FingerprintState) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FingerprintState) GetSignedUnixS() int64 {
+	if x != nil {
+		return x.SignedUnixS
+	}
+	return 0
+}
+
+func (x *FingerprintState) GetExecutedMs() int64 {
+	if x != nil {
+		return x.ExecutedMs
+	}
+	return 0
+}
+
+func (x *FingerprintState) GetRefused() *UnidentifiedRequest {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 // Writer is what a shard knows of one writer incarnation.
 type Writer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -341,7 +430,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +442,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +455,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Writer) GetId() uint64 {
@@ -434,7 +523,7 @@ type BucketState struct {
 
 func (x *BucketState) Reset() {
 	*x = BucketState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +535,7 @@ func (x *BucketState) String() string {
 func (*BucketState) ProtoMessage() {}
 
 func (x *BucketState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +548,7 @@ func (x *BucketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
 func (*BucketState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BucketState) GetId() uint64 {
@@ -574,7 +663,7 @@ type JobState struct {
 
 func (x *JobState) Reset() {
 	*x = JobState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +675,7 @@ func (x *JobState) String() string {
 func (*JobState) ProtoMessage() {}
 
 func (x *JobState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +688,7 @@ func (x *JobState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobState.ProtoReflect.Descriptor instead.
 func (*JobState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobState) GetOpen() bool {
@@ -644,7 +733,7 @@ type ResultRow struct {
 
 func (x *ResultRow) Reset() {
 	*x = ResultRow{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +745,7 @@ func (x *ResultRow) String() string {
 func (*ResultRow) ProtoMessage() {}
 
 func (x *ResultRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +758,7 @@ func (x *ResultRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRow.ProtoReflect.Descriptor instead.
 func (*ResultRow) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResultRow) GetNaming() *OutputNaming {
@@ -698,7 +787,7 @@ type ResultCursor struct {
 
 func (x *ResultCursor) Reset() {
 	*x = ResultCursor{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +799,7 @@ func (x *ResultCursor) String() string {
 func (*ResultCursor) ProtoMessage() {}
 
 func (x *ResultCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +812,7 @@ func (x *ResultCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCursor.ProtoReflect.Descriptor instead.
 func (*ResultCursor) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResultCursor) GetAfterTask() []byte {
@@ -752,7 +841,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +853,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +866,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyRange) GetBucketId() uint64 {
@@ -823,7 +912,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +924,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +937,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pin) GetSnapshotId() string {
@@ -943,7 +1032,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1044,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1057,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetainedVersion) GetBucketId() uint64 {
@@ -1011,7 +1100,7 @@ type SupersededVersion struct {
 
 func (x *SupersededVersion) Reset() {
 	*x = SupersededVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1112,7 @@ func (x *SupersededVersion) String() string {
 func (*SupersededVersion) ProtoMessage() {}
 
 func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1125,7 @@ func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
 func (*SupersededVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
@@ -1065,7 +1154,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1166,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1179,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -1127,7 +1216,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1228,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1241,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -1214,7 +1303,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1315,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1328,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -1253,7 +1342,7 @@ var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\xc7\x02\n" +
+	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\x8c\x03\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
@@ -1265,16 +1354,24 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12\x17\n" +
 	"\atime_ms\x18F \x01(\x03R\x06timeMs\x12\"\n" +
 	"\rleader_unix_s\x18G \x01(\x03R\vleaderUnixS\x121\n" +
-	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\"N\n" +
+	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\x12\x19\n" +
+	"\bclock_id\x18I \x01(\x06R\aclockId\x12(\n" +
+	"\x10clock_reading_ms\x18J \x01(\x03R\x0eclockReadingMs\"N\n" +
 	"\bClockGap\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
-	"\vend_unix_ms\x18\x02 \x01(\x03R\tendUnixMs\"\xad\x01\n" +
+	"\vend_unix_ms\x18\x02 \x01(\x03R\tendUnixMs\"\xf2\x01\n" +
 	"\x05Fence\x122\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x18.mobula.metadata.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\"\n" +
 	"\rsigned_unix_s\x18\x03 \x01(\x03R\vsignedUnixS\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1b\n" +
-	"\tbucket_id\x18\x05 \x01(\x04R\bbucketId\"\xaa\x01\n" +
+	"\tbucket_id\x18\x05 \x01(\x04R\bbucketId\x12C\n" +
+	"\vfingerprint\x18\x06 \x01(\v2!.mobula.metadata.FingerprintStateR\vfingerprint\"\x97\x01\n" +
+	"\x10FingerprintState\x12\"\n" +
+	"\rsigned_unix_s\x18\x01 \x01(\x03R\vsignedUnixS\x12\x1f\n" +
+	"\vexecuted_ms\x18\x02 \x01(\x03R\n" +
+	"executedMs\x12>\n" +
+	"\arefused\x18\x03 \x01(\v2$.mobula.metadata.UnidentifiedRequestR\arefused\"\xaa\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x12-\n" +
@@ -1374,52 +1471,56 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
-	(PinState)(0),             // 0: mobula.metadata.PinState
-	(*Header)(nil),            // 1: mobula.metadata.Header
-	(*ClockGap)(nil),          // 2: mobula.metadata.ClockGap
-	(*Fence)(nil),             // 3: mobula.metadata.Fence
-	(*Writer)(nil),            // 4: mobula.metadata.Writer
-	(*BucketState)(nil),       // 5: mobula.metadata.BucketState
-	(*JobState)(nil),          // 6: mobula.metadata.JobState
-	(*ResultRow)(nil),         // 7: mobula.metadata.ResultRow
-	(*ResultCursor)(nil),      // 8: mobula.metadata.ResultCursor
-	(*KeyRange)(nil),          // 9: mobula.metadata.KeyRange
-	(*Pin)(nil),               // 10: mobula.metadata.Pin
-	(*RetainedVersion)(nil),   // 11: mobula.metadata.RetainedVersion
-	(*SupersededVersion)(nil), // 12: mobula.metadata.SupersededVersion
-	(*RetainedList)(nil),      // 13: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),      // 14: mobula.metadata.PendingWrite
-	(*PendingList)(nil),       // 15: mobula.metadata.PendingList
-	(*Outcome)(nil),           // 16: mobula.metadata.Outcome
-	(*Progress)(nil),          // 17: mobula.metadata.Progress
-	(*PhaseCount)(nil),        // 18: mobula.metadata.PhaseCount
-	(*OutputNaming)(nil),      // 19: mobula.metadata.OutputNaming
-	(*Selector)(nil),          // 20: mobula.metadata.Selector
-	(*Object)(nil),            // 21: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),    // 22: mobula.blob.WriteID
-	(*Mutation)(nil),          // 23: mobula.metadata.Mutation
+	(PinState)(0),               // 0: mobula.metadata.PinState
+	(*Header)(nil),              // 1: mobula.metadata.Header
+	(*ClockGap)(nil),            // 2: mobula.metadata.ClockGap
+	(*Fence)(nil),               // 3: mobula.metadata.Fence
+	(*FingerprintState)(nil),    // 4: mobula.metadata.FingerprintState
+	(*Writer)(nil),              // 5: mobula.metadata.Writer
+	(*BucketState)(nil),         // 6: mobula.metadata.BucketState
+	(*JobState)(nil),            // 7: mobula.metadata.JobState
+	(*ResultRow)(nil),           // 8: mobula.metadata.ResultRow
+	(*ResultCursor)(nil),        // 9: mobula.metadata.ResultCursor
+	(*KeyRange)(nil),            // 10: mobula.metadata.KeyRange
+	(*Pin)(nil),                 // 11: mobula.metadata.Pin
+	(*RetainedVersion)(nil),     // 12: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil),   // 13: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),        // 14: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),        // 15: mobula.metadata.PendingWrite
+	(*PendingList)(nil),         // 16: mobula.metadata.PendingList
+	(*Outcome)(nil),             // 17: mobula.metadata.Outcome
+	(*UnidentifiedRequest)(nil), // 18: mobula.metadata.UnidentifiedRequest
+	(*Progress)(nil),            // 19: mobula.metadata.Progress
+	(*PhaseCount)(nil),          // 20: mobula.metadata.PhaseCount
+	(*OutputNaming)(nil),        // 21: mobula.metadata.OutputNaming
+	(*Selector)(nil),            // 22: mobula.metadata.Selector
+	(*Object)(nil),              // 23: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),      // 24: mobula.blob.WriteID
+	(*Mutation)(nil),            // 25: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	2,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
-	16, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
-	17, // 2: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	18, // 3: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	19, // 4: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
-	0,  // 5: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	20, // 6: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	9,  // 7: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	21, // 8: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	22, // 9: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	22, // 10: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	23, // 11: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	14, // 12: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	4,  // 2: mobula.metadata.Fence.fingerprint:type_name -> mobula.metadata.FingerprintState
+	18, // 3: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
+	19, // 4: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	20, // 5: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	21, // 6: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	0,  // 7: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	22, // 8: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	10, // 9: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	23, // 10: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	24, // 11: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	24, // 12: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	25, // 13: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	15, // 14: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1435,7 +1536,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

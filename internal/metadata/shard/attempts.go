@@ -37,6 +37,9 @@ const (
 // advanceClock applies a leader's clock reading. Shard time never decreases.
 func (m *Machine) advanceClock(reading *metadatapb.ClockReading) {
 	m.header.TimeMs, m.header.LeaderUnixS = max(m.header.TimeMs, reading.TimeMs), reading.UnixS
+	if reading.ClockId != 0 {
+		m.header.ClockId, m.header.ClockReadingMs = reading.ClockId, reading.TimeMs
+	}
 	m.putRow([]byte{tableHeader}, m.header)
 }
 
@@ -59,9 +62,10 @@ func newVoidOutcome(message string) *metadatapb.Outcome {
 	return &metadatapb.Outcome{Code: metadatapb.Code_CODE_ATTEMPT_VOID, Message: message}
 }
 
-// isLate reports whether mutation has reached the log after its deadline.
+// isLate reports whether mutation may have reached the log after its deadline. Entries of format version 2 name no clock.
 func (m *Machine) isLate(mutation *metadatapb.Mutation) bool {
-	return mutation.Attempt != nil && m.header.TimeMs > mutation.Attempt.DeadlineMs
+	attempt := mutation.Attempt
+	return attempt != nil && (m.header.TimeMs > attempt.DeadlineMs || attempt.ClockId != 0 && attempt.ClockId != m.header.ClockId)
 }
 
 // checkFences returns the answer to an attempt that must not execute.
@@ -105,6 +109,9 @@ func (m *Machine) recordSigningTime(mutation *metadatapb.Mutation) {
 
 // mayStageAttempt reports whether no other attempt of mutation's invocation has a fence, or will execute before mutation.
 func (m *Machine) mayStageAttempt(mutation *metadatapb.Mutation) bool {
+	if m.mayBeOvertaken(mutation) {
+		return false
+	}
 	invocationID := mutation.Attempt.GetInvocationId()
 	if invocationID == 0 {
 		return true
@@ -127,7 +134,7 @@ func (m *Machine) mayHaveLostFence(attempt *metadatapb.Attempt) bool {
 // executeAttempt is executeMutation, at most once for the attempts of an invocation. isExecuted is false if another has decided.
 func (m *Machine) executeAttempt(mutation *metadatapb.Mutation) (outcome *metadatapb.Outcome, isExecuted bool) {
 	if mutation.Attempt.GetInvocationId() == 0 || mutation.GetRefuseAttempts() != nil || mutation.GetAdmitAttempt() != nil {
-		return m.executeMutation(mutation), true
+		return m.executeUnlessOvertaken(mutation), true
 	}
 	outcome, isDecided := m.checkFences(mutation)
 	isRetry := mutation.Attempt.Number > 1
@@ -135,7 +142,7 @@ func (m *Machine) executeAttempt(mutation *metadatapb.Mutation) (outcome *metada
 		outcome, isDecided = m.findEarlierVersion(mutation)
 	}
 	if !isDecided {
-		outcome = m.executeMutation(mutation)
+		outcome = m.executeUnlessOvertaken(mutation)
 	}
 	if isRetry || !isDecided && m.needsFence(mutation, outcome) {
 		m.fenceOutcome(mutation, outcome)
@@ -295,8 +302,16 @@ func (m *Machine) putFence(key []byte, bucketID uint64, attempt *metadatapb.Atte
 	if m.HasVersion(format.Version3) {
 		fence.BucketId = bucketID
 	}
-	if previous := getRow[metadatapb.Fence](&m.rowReader, key); previous != nil {
+	previous := getRow[metadatapb.Fence](&m.rowReader, key)
+	if previous != nil {
 		fence.Number, fence.SignedUnixS = max(fence.Number, previous.Number), max(fence.SignedUnixS, previous.SignedUnixS)
+	}
+	m.replaceFence(key, previous, fence)
+}
+
+// replaceFence stores fence in place of previous, which may be nil.
+func (m *Machine) replaceFence(key []byte, previous, fence *metadatapb.Fence) {
+	if previous != nil {
 		m.deleteRow(makeFenceExpiryKey(key, previous))
 	}
 	m.putRow(key, fence)

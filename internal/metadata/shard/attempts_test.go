@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const (
@@ -60,6 +62,11 @@ func (f *attemptFixture) sendPut(attempt *metadatapb.Attempt, incarnations ...ui
 	mutation := newPut(f.sequence+1, "key")
 	mutation.GetPutObject().Incarnations = incarnations
 	return f.sendMutation(attempt, mutation).GetCode()
+}
+
+func (f *attemptFixture) sendDeletion(attempt *metadatapb.Attempt) metadatapb.Code {
+	deletion := &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: "key"}}
+	return f.sendMutation(attempt, &metadatapb.Mutation{Operation: deletion}).GetCode()
 }
 
 func (f *attemptFixture) resolveStaged(sequence uint64, verdict metadatapb.Verdict) {
@@ -203,6 +210,43 @@ func TestVersion2StagesAnOverwriteAndFencesNoVersion(t *testing.T) {
 	f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
 	require.EqualValues(t, 2, f.getCurrentSequence())
 	require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry))
+}
+
+func TestAbortKeepsThePredecessorOfAnOverwriteStagedByVersion2(t *testing.T) {
+	f := newFixtureOfVersion(t, format.Version2)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
+	f.version = FormatVersion
+	require.NoError(t, ResolveRestoredWrites(testShard, f.batch))
+	f.restartMachine()
+	require.Len(t, f.dumpRows(tablePending, tablePending), 1)
+	f.resolveStaged(2, metadatapb.Verdict_VERDICT_ABORT)
+	f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+	require.EqualValues(t, 1, f.getCurrentSequence())
+	require.Empty(t, f.dumpRows(tablePending, tablePending))
+	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+}
+
+func TestRetryOfADeletionFindsItsFence(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendDeletion(newAttempt(1)))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendDeletion(newAttempt(2)))
+	require.EqualValues(t, 2, f.getCurrentSequence())
+}
+
+func TestKnownBugRetryAfterTheFenceHasExpiredAppliesAgain(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1)))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+	retry := newAttempt(2)
+	retry.SignedUnixS += int64(2 * FenceLifetime / time.Second)
+	f.setClock(2*FenceLifetime, retry.SignedUnixS)
+	var violation error
+	if f.sendPut(retry); f.getCurrentSequence() != 2 {
+		violation = errors.New("the retry replaced a confirmed write")
+	}
+	testenv.ExpectBug(t, "K2", violation)
 }
 
 func TestRestoreFinalizesAStagedWrite(t *testing.T) {

@@ -46,6 +46,7 @@
 //	d number                       Mutation, deferred by a hold
 //	v slot                         PendingList: staged writes, and the mutations behind them
 //	F invocation target            Fence; without a target, that of a refusal
+//	F headers content              Fence of a fingerprint
 //	G time (key in F)              the fence's signing time: the order in which fences expire
 //	j job                          Job
 //	J job                          Job, once it has been removed
@@ -125,8 +126,9 @@ type Published struct {
 	Pending []*Pending
 	// CleanupRevision changes whenever FindObsoleteRows may find more.
 	CleanupRevision uint64
-	// TimeMs is the shard's time.
-	TimeMs int64
+	// TimeMs is the shard's time. ClockID and ClockReadingMs are those of the last reading, which may be behind it.
+	TimeMs, ClockReadingMs int64
+	ClockID                uint64
 	// IncompleteFilter, if not nil, needs FillKeyFilter.
 	IncompleteFilter *KeyFilter
 }
@@ -220,7 +222,7 @@ func (m *Machine) Publish(appliedIndex uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.published.AppliedIndex, m.published.CleanupRevision = appliedIndex, m.cleanupRevision
-	m.published.TimeMs = m.header.GetTimeMs()
+	m.published.TimeMs, m.published.ClockID, m.published.ClockReadingMs = m.header.GetTimeMs(), m.header.GetClockId(), m.header.GetClockReadingMs()
 	if m.published.IncompleteFilter != m.filters.next {
 		m.published.IncompleteFilter = m.filters.next
 		wait.Notify(m.FilterBegun)

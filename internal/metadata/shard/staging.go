@@ -141,6 +141,7 @@ func (m *Machine) advanceQueue(key objectKey) {
 		m.pending.dequeueWrite(write)
 		if m.index = write.Index; isStaged(write.Mutation) {
 			m.executeMutation(write.Mutation)
+			m.recordFingerprint(write.Mutation)
 		} else {
 			m.resumeMutation(write.Mutation)
 		}

@@ -21,6 +21,8 @@ var packageMutants = []Mutant{
 	{Name: "no-deadline", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.isLate(mutation) {", "if false {"}}},
 	{Name: "no-refusal-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "if refusal != nil && isRefused(attempt, refusal) {", "if false && refusal != nil {"}}},
 	{Name: "no-version-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "id != 0 && !version.DeleteMarker", "false && !version.DeleteMarker"}}},
+	{Name: "no-first-attempt-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "return !isSuccess || mutation.GetPutObject() == nil", "return false"}}},
+	{Name: "no-fingerprint-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/fingerprints.go", "if m.mayBeOvertaken(mutation) &&", "if false &&"}}},
 	{Name: "no-expired-fence-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "return attempt.SignedUnixS <= m.header", "return false && attempt.SignedUnixS <= m.header"}}},
 
 	{Name: "no-mark-collection", Tests: markTests, Edits: []Edit{{"internal/consensus/marks.go", "if !r.group.host.config.RequireMarks ||", "if true ||"}}},
