@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,15 @@ func TestRemoveResolvesEveryGlobBeforeItDeletes(t *testing.T) {
 	runLine(t, "rm --glob s3://runs/run[1]/* s3://runs/run[1]/*.tmp")
 	require.Equal(t, "run1/a.tmp\n", requireSuccess(t, "cat", "s3://runs/run1/a.tmp"))
 	runLine(t, "rm --glob s3://runs/{b*,*.tmp}")
+}
+
+func TestListAndRemoveRejectAmbiguousGlobs(t *testing.T) {
+	startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "a/run/s[1].fq", "a/run/s1.fq", "b/*.fq", "b/s1.fq")
+	for _, command := range []string{"ls", "rm --glob"} {
+		for _, pattern := range []string{"a/**/s[1].fq", "b/*.fq"} {
+			requireRefusal(t, command+" s3://runs/"+pattern, "ambiguous")
+		}
+	}
+	require.Equal(t, 4, strings.Count(runLine(t, "ls -r s3://runs/"), "\n"))
 }
