@@ -26,14 +26,14 @@ func getAttempt(ctx context.Context) *invocation.Attempt {
 	return new(invocation.Attempt)
 }
 
-// voidEarlierAttempts keeps the earlier attempts of ctx's submission from starting job id, unless one has. It returns the job's record.
+// voidEarlierAttempts keeps the earlier attempts of ctx's submission, and a proxy's duplicates of this one, from starting job id, unless one has. It returns the job's record.
 func (s *Service) voidEarlierAttempts(ctx context.Context, id string, requestDigest []byte) (*jobpb.Record, error) {
 	record, err := GetRecord(ctx, s.objects.Metadata, id)
 	if errors.Is(err, metadata.ErrNoSuchJob) {
 		record, err = &jobpb.Record{Plan: &jobpb.Plan{Id: id}, CleanedUp: true}, nil
 	}
 	attempt := getAttempt(ctx)
-	if err != nil || !attempt.IsRetry() {
+	if err != nil || attempt.ID == 0 {
 		return record, err
 	}
 	return UpdateRecord(ctx, s.objects.Metadata, record, func(record *jobpb.Record) error {

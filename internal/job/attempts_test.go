@@ -19,7 +19,8 @@ func TestRejectionVoidsEarlierAttemptsOfASubmission(t *testing.T) {
 		return f.jobs.SubmitJob(ctx, f.user, &api.SubmitRequest{Token: "token", Spec: f.newSpec(mapPhase("cat"))})
 	}
 	for _, invocationID := range []uint64{1, 2} {
-		_, err := submitAttempt(invocationID, 2)
+		// A proxy's duplicate has the number of its original.
+		_, err := submitAttempt(invocationID, uint32(invocationID))
 		require.ErrorContains(t, err, "matches no object")
 	}
 	f.putNumbers(1)

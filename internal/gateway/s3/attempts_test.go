@@ -170,14 +170,29 @@ func testOriginalOfARefusedDuplicate(_ *testing.T, f *fixture) {
 	f.requireStatus(404, "GET", "-new/key", "")
 }
 
-// The entries of one key share a fence, so they must have the same outcome.
 func testBatchDeletionOfOneKeyTwice(t *testing.T, f *fixture) {
-	const plain, conditional = "<Object><Key>key</Key></Object>", "<Object><Key>key</Key><ETag>other</ETag></Object>"
-	f.putObject("key", []byte("data"))
-	require.Contains(t, f.newCall("POST", "?delete", "<Delete>"+conditional+plain+"</Delete>").requireAttempt(1, 400).body, "different ETags")
-	f.requireObject("key", []byte("data"))
-	require.Equal(t, 2, strings.Count(f.newCall("POST", "?delete", "<Delete>"+plain+plain+"</Delete>").requireAttempt(1, 200).body, "<Deleted>"))
-	f.requireAbsent("key")
+	f.requireStatus(200, "PUT", "?versioning", enableVersioning)
+	formatEntry := func(content string) string {
+		return "<Object><Key>key</Key><ETag>" + computeETag([]byte(content)) + "</ETag></Object>"
+	}
+	for _, entries := range []string{formatEntry("other") + formatEntry("data"), formatEntry("data") + formatEntry("other")} {
+		f.putObject("key", []byte("data"))
+		deletion := f.newCall("POST", "?delete", "<Delete>"+entries+"</Delete>")
+		result := deletion.requireAttempt(2, 200).body
+		require.Equal(t, []int{1, 1}, []int{strings.Count(result, "<Deleted>"), strings.Count(result, "<Error>")}, result)
+		f.requireAbsent("key")
+		f.putObject("key", []byte("data"))
+		require.Equal(t, result, deletion.requireAttempt(1, 200).body)
+		f.requireObject("key", []byte("data"))
+	}
+}
+
+func testRetriedCopyHasNoWrongChecksum(t *testing.T, f *fixture) {
+	f.requireStatus(200, "PUT", "/source", "without a client's checksum")
+	retried := f.newCall("PUT", "/key", "", "X-Amz-Copy-Source", *f.bucket+"/source")
+	pattern := regexp.MustCompile(`<ChecksumCRC64NVME>[^<]+`)
+	expected := pattern.FindString(retried.requireAttempt(1, 200).body)
+	require.Contains(t, []string{expected, ""}, pattern.FindString(retried.requireAttempt(2, 200).body))
 }
 
 // A 412 would make the client of a compare-and-swap apply its change a second time.

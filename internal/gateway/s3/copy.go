@@ -175,7 +175,10 @@ func (e *exchange) answerCopy(version *metadatapb.Object) error {
 	result := newDocument("CopyObjectResult")
 	result.addTime("LastModified", truncateToSecond(version.ModifiedUnixMs))
 	result.addETag(version.Md5, version.PartCount)
-	result.addObjectChecksum(version)
+	// The outcome of another attempt has no blob, and so only a checksum that a client has chosen.
+	if version.Blob != nil || len(version.Attributes.GetChecksum().GetDigest()) > 0 {
+		result.addObjectChecksum(version)
+	}
 	e.writeDocument(http.StatusOK, result)
 	return nil
 }

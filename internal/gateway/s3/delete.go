@@ -78,23 +78,6 @@ func (entry *deleteEntry) parseCondition() (*metadatapb.Condition, error) {
 	return parseETagCondition(*entry.ETag)
 }
 
-// checkRepeatedEntries requires one condition for each version, because the entries that name it share a fence, and so an outcome.
-func checkRepeatedEntries(entries []deleteEntry) error {
-	etags := map[[2]string]string{}
-	for _, entry := range entries {
-		condition, err := entry.parseCondition()
-		if err != nil {
-			continue // The entry gets its own error.
-		}
-		target, etag := [2]string{entry.Key, entry.VersionID}, condition.GetEtag()
-		if previous, isRepeated := etags[target]; isRepeated && previous != etag {
-			return newBadRequest("InvalidArgument", "the request names key %.1024q twice with different ETags, %.80q and %.80q; nothing was deleted", entry.Key, previous, etag)
-		}
-		etags[target] = etag
-	}
-	return nil
-}
-
 // deleteObjects deletes all keys at once, so that the metadata client sends one batch to each shard.
 func (e *exchange) deleteObjects() error {
 	var request deleteRequest
@@ -104,9 +87,6 @@ func (e *exchange) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeys {
 		return newBadRequest("MalformedXML", "the request names %d keys; expected 1 to %d", count, maxDeleteKeys)
 	}
-	if err := checkRepeatedEntries(request.Objects); err != nil {
-		return err
-	}
 	if err := e.ticket.ReserveMemory(e.ctx, admission.Documents, int64(len(request.Objects))*deleteMemoryBytes); err != nil {
 		return err
 	}
@@ -115,6 +95,10 @@ func (e *exchange) deleteObjects() error {
 		return err
 	}
 	versions := make([]*metadatapb.Object, len(request.Objects))
+	entryCounts := map[[2]string]int{}
+	for _, entry := range request.Objects {
+		entryCounts[[2]string{entry.Key, entry.VersionID}]++
+	}
 	var deletions sync.WaitGroup
 	for index := range request.Objects {
 		if outcomes[index] != nil {
@@ -124,7 +108,9 @@ func (e *exchange) deleteObjects() error {
 		var condition *metadatapb.Condition
 		if condition, outcomes[index] = entry.parseCondition(); outcomes[index] == nil {
 			deletions.Go(func() {
-				versions[index], outcomes[index] = e.deleteVersion(&metadatapb.DeleteObject{Key: entry.Key, Condition: condition, VersionId: entry.VersionID})
+				versions[index], outcomes[index] = e.deleteVersion(&metadatapb.DeleteObject{
+					Key: entry.Key, Condition: condition, VersionId: entry.VersionID, IsRepeated: entryCounts[[2]string{entry.Key, entry.VersionID}] > 1,
+				})
 			})
 		}
 	}

@@ -247,6 +247,7 @@ func TestAPI(t *testing.T) {
 		"delayed without an ID":  testDelayedRequestsWithoutAStableID,
 		"refused duplicates":     testOriginalOfARefusedDuplicate,
 		"one key twice":          testBatchDeletionOfOneKeyTwice,
+		"retried copy":           testRetriedCopyHasNoWrongChecksum,
 		"skewed clocks":          testSkewedClocksWithoutAnID,
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"resent map changes":     testResentMapChanges,

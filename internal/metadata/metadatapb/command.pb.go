@@ -1385,8 +1385,10 @@ type DeleteObject struct {
 	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Condition *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
 	// If set, this version is deleted permanently, and condition applies to it.
-	VersionId     string  `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	Expiry        *Expiry `protobuf:"bytes,21,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	VersionId string  `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Expiry    *Expiry `protobuf:"bytes,21,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// The request names this key and version more than once, so each condition has a fence of its own.
+	IsRepeated    bool `protobuf:"varint,22,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,6 +1449,13 @@ func (x *DeleteObject) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *DeleteObject) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
 }
 
 // Expiry makes a lifecycle rule's deletion conditional on the version as the rule saw it.
@@ -3036,13 +3045,15 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\tPutObject\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12\"\n" +
-	"\fincarnations\x18\x14 \x03(\x06R\fincarnations\"\xaa\x01\n" +
+	"\fincarnations\x18\x14 \x03(\x06R\fincarnations\"\xcb\x01\n" +
 	"\fDeleteObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x14 \x01(\tR\tversionId\x12/\n" +
-	"\x06expiry\x18\x15 \x01(\v2\x17.mobula.metadata.ExpiryR\x06expiry\"\x86\x01\n" +
+	"\x06expiry\x18\x15 \x01(\v2\x17.mobula.metadata.ExpiryR\x06expiry\x12\x1f\n" +
+	"\vis_repeated\x18\x16 \x01(\bR\n" +
+	"isRepeated\"\x86\x01\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\x04R\aordinal\x12,\n" +
 	"\x12noncurrent_unix_ms\x18\x02 \x01(\x03R\x10noncurrentUnixMs\x124\n" +

@@ -46,7 +46,12 @@ func (m *Machine) advanceClock(reading *metadatapb.ClockReading) {
 // makeFenceKey names the fence of one target of an invocation. DeleteObjects has a target for each key and version ID.
 func makeFenceKey(mutation *metadatapb.Mutation) []byte {
 	key, _ := getChangedKey(mutation)
-	return makeTargetKey(mutation.Attempt.InvocationId, key.key, mutation.GetDeleteObject().GetVersionId())
+	deletion := mutation.GetDeleteObject()
+	target := deletion.GetVersionId()
+	if deletion.GetIsRepeated() {
+		target += stringTerminator + deletion.Condition.GetEtag()
+	}
+	return makeTargetKey(mutation.Attempt.InvocationId, key.key, target)
 }
 
 // makeTargetKey takes an empty key for a part. The invocation ID covers the operation, and the upload and part.
@@ -203,7 +208,7 @@ func (m *Machine) findEarlierVersion(mutation *metadatapb.Mutation) (outcome *me
 	case *metadatapb.Mutation_RefuseAttempts:
 		key = operation.RefuseAttempts.Key
 	case *metadatapb.Mutation_DeleteObject:
-		if key = operation.DeleteObject.Key; operation.DeleteObject.VersionId != "" {
+		if key = operation.DeleteObject.Key; operation.DeleteObject.VersionId != "" || operation.DeleteObject.IsRepeated {
 			return nil, false
 		}
 	default:
