@@ -21,14 +21,24 @@ leaves every failed decompressor to bash. The help now states this rule.
 The first monitor read the messages from a process substitution, and under load bash's `wait` once gave 255 for it. With a pipeline, 7,500 calls had the right status. But 2 of 1,500
 signals in a monitor's first 10 ms missed the decompressor, as SIGKILL always does, so the runner kills one that has lost its monitor.
 
-A script's status 141 now passes only if its output may have lost its reader. A script that ends in `zcat | head` under `pipefail` therefore fails, as it does
-in plain bash: nothing tells it from one that stopped there.
-
 Cost, in three alternating runs of 200 tasks on one core of a busy machine: `zcat | grep -c` in bash took 9.0, 9.5 and 7.2 ms against 6.6, 6.2 and 4.6. Direct
 pipelines did not change. A sandbox without a spare takes 0.4 to 2.2 ms longer. `bgzip` is no longer persistent, since it exits 0 on a file that ends after a
 block.
 
-Still open: status 141 of a script passes before a stage that may stop reading, such as awk, since the shell cannot see whether it did. Damage that a library or
-a user's own binary finds inside a script is not seen.
+**Status 141.** It passes only if the script's output has lost its reader. The first fix guessed that from the next stage's name, so a stopped script still
+passed before awk, and before `sort | head`. A subshell around a piped script now keeps the pipe open and looks. A reader that is gone by then, or within 1 s,
+has stopped by itself and needed nothing more. That alone failed every script that *ends* in `zcat | head` under `pipefail`, which version 2 ran correctly. So the
+text of an asset or of `bash -c` is parsed, and 141 passes if nothing before its last pipeline can stop reading.
 
-**Test.** `decompressors_test.go`, the scripts in `TestStagesAreEvaluatedSeparately`, and `TestKnownBugStoppedScriptPassesBeforeAnUnknownReader`.
+Cost: other scripts that end so still fail, such as one with an earlier `| awk`, or whose last statement is an `if`. A pipeline with such a script before its
+last stage needs bash or the interpreter.
+
+**Libraries.** `samtools view | wc -l` in a script gave a short count, and `samtools view -c` exits 0 on a BAM that ends after a block. The runner now looks
+for the messages of htslib, Python and Java in the task's stderr. It cannot tell who printed one, so it ignores them if the command tests any program.
+A monitor around these programs was rejected (reasoned): Python and Java have too many names and paths. Cost: a BAM from an old writer, without the EOF marker, fails.
+
+Still open: library damage whose message is redirected, unknown or ignored as above, and status 141 of a script that is called through a variable, or from
+`PATH` without `.sh`. Verifying each compressed input beside the task would cover the first, at twice the decompression of every script's task; it was not built.
+
+**Test.** `decompressors_test.go`, `TestStoppedScriptFailsBeforeAnyReader`, `TestScriptThatEndsInHeadPasses`, the scripts in `TestStagesAreEvaluatedSeparately`,
+`TestKnownBugLibraryDamageWithoutAMessagePasses` and `TestKnownBugStoppedScriptUnderAnotherNamePasses`.

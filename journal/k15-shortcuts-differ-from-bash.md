@@ -16,4 +16,6 @@
 | Scripts that bash rejects | `bash -n` checks each once in a sandbox. Its status was not enough: it exits 0 after an error in `[[ ]]` | One start of bash |
 | The interpreter's garbage counted as a later task's memory | It is released before a task that is not interpreted: 1.8 MB remained for 6.7 | A collection, if the heap exceeds 5 MiB |
 
-**Test.** `TestInterpreterRefusesWhatItCannotReproduce`, `TestInterpreterLeavesNoMemoryToTheNextTask`.
+Still open: `SHLVL` in a program's own code. Leaving every program outside a pipeline to bash would fix it, and make most scripts 20 times slower; it was not built.
+
+**Test.** `TestInterpreterRefusesWhatItCannotReproduce`, `TestInterpreterLeavesNoMemoryToTheNextTask`, `TestKnownBugInterpreterChangesTheShellLevel`.

@@ -9,7 +9,9 @@
 **Fix.** A node that cannot create cgroups can still read the count of the one that it is in, and tasks are the kernel's first victims. A kill there now
 discards every attempt that ran. Cost: the node's other running attempts run again too, and one small file is read after each task or batch.
 
-Still open on a node that is in no memory cgroup. Discarding on the machine's count was rejected: where another service is killed every hour, no longer task
-could ever succeed.
+Under cgroup v2, a cgroup without the memory controller uses its nearest ancestor's count. A node that can read none uses the machine's, and the guess from a
+SIGKILL or `Killed` is gone. That was first rejected, for its cost: on such a node, another service's OOM kills discard the running attempts too.
+A repeated attempt is better than a short output.
 
-**Test.** `TestHiddenKillInTheNodesCgroupDiscardsTheAttempt`, `TestKnownBugHiddenKillPassesWithoutAMemoryCgroup`. Both use a stand-in for the counter.
+**Test.** `TestHiddenKillInTheNodesCgroupDiscardsTheAttempt`, `TestKillWithoutCgroupsIsDiscardedIfTheMachineKilled`, `TestKillDuringABatchDiscardsIt` and
+`TestEveryNodeHasACountOfKills`. They use stand-ins for the counters.

@@ -6,7 +6,7 @@
 
 **Cause.** Every failure without a message counted, since `pigz -q` and `bzip2 -q` report damage so.
 
-**Fix.** It counts only if each input is a pipe, or a file that starts as the program's format does. So a quiet call on both a missing and a damaged file
-passes. No cost.
+**Fix.** It counts only if each input is a pipe, or a file that starts as the program's format does. If only some are, the monitor decompresses those again, so a missing file
+hides no damage of another. Only such a failed call pays for that.
 
-**Test.** `TestUnknownMessageIsDamageAndSilenceDependsOnTheInput`.
+**Test.** `TestUnknownMessageIsDamageAndSilenceDependsOnTheInput`, `TestMissingFileExplainsNoDamageOfAnother`.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const damageMessage = "found its input truncated or corrupt"
@@ -138,4 +140,85 @@ func TestCompressorThatOutlivesItsScriptFinishes(t *testing.T) {
 		s.requireOutput(setup+"{ "+script+waitForCheck+"echo a >&3; } | zcat", "a\n")
 	}
 	s.requireOutput(setup+"bash -c 'zcat <input &'"+waitForCheck+"echo a | gzip >&3", "a\n")
+}
+
+func TestShortPlainFileIsNoDamage(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for _, text := range []string{"", "\n"} {
+		s.requireTaskOutput(newTask(`sh -c 'zcat "$MOBULA_INPUT_FILE" || zcat || cat "$MOBULA_INPUT_FILE"'`, []byte(text)), text)
+	}
+	s.requireOutput(": >a.gz; zgrep -c X a.gz", "0\n") // It calls gzip -f, which copies any other format.
+	for _, command := range []string{": >a.gz; sh -c 'zcat a.gz; :'", ": >a.gz; sh -c 'zcat <a.gz; :'", "echo | gzip | head -c 3 >a; sh -c 'zcat <a; :'"} {
+		s.requireFailure(command, api.NonZeroExit, damageMessage)
+	}
+}
+
+func TestEmptyGzipInputFailsZgrep(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	empty := &File{Name: "a.gz"}
+	for _, command := range []string{"zgrep -c X", `sh -c 'zgrep -c X "$MOBULA_INPUT_FILE" | cat'`} {
+		_, failure := s.runTask(Task{Command: command, Input: empty})
+		require.NotNil(t, failure, command)
+		require.Contains(t, failure.Message, damageMessage, command)
+		s.requireTaskOutput(Task{Command: command, Input: &File{Name: "a.gz", Data: compressBytes(nil)}}, "0\n")
+		s.requireOutput(command, "0\n")
+	}
+	s.requireTaskOutput(Task{Command: forceBash("zcat -f | wc -l"), Input: empty}, "0\n")
+}
+
+func TestMissingFileExplainsNoDamageOfAnother(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("pigz")
+	const setup = "seq 1000 | gzip >a.gz; head -c 500 a.gz >b.gz; "
+	s.requireOutput(setup+"sh -c 'pigz -dcq absent.gz a.gz | wc -l'", "1000\n")
+	s.requireFailure(setup+"sh -c 'pigz -dcq absent.gz b.gz | wc -l'", api.NonZeroExit, damageMessage)
+	s.requireFailure(setup+"sh -c 'pigz -dq a.gz b.gz; :'", api.NonZeroExit, damageMessage)
+}
+
+func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("python3", "samtools", "bgzip")
+	bam, failure := s.runTask(newTask(`seq 5000 | awk '{print "r" $1 "\t4\t*\t0\t0\t*\t*\t0\t0\tA\tF"}' | samtools view -b`, nil))
+	require.Nil(t, failure)
+	newBAMTask := func(command, data string) Task {
+		return Task{Command: command, Input: &File{Name: "a.bam", Data: []byte(data)}}
+	}
+	const eofMarkerBytes = 28
+	truncated, withoutMarker := bam[:len(bam)-100], bam[:len(bam)-eofMarkerBytes]
+	for command, damaged := range map[string]string{
+		"samtools view -c":                                                     withoutMarker,
+		"sh -c 'cat | samtools view | wc -l'":                                  truncated,
+		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                        truncated,
+		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`: truncated,
+	} {
+		for range 3 { // Later runs may take shortcuts.
+			s.requireTaskOutput(newBAMTask(command, bam), "5000\n")
+			_, failure := s.runTask(newBAMTask(command, damaged))
+			require.NotNil(t, failure, command)
+			require.Contains(t, failure.Message, damageMessage, command)
+		}
+	}
+	for _, command := range []string{
+		"samtools view >f || echo damaged", "set +e; sh -c 'samtools view | wc -l' >f; echo damaged", "bgzip -t && echo intact; echo damaged",
+		`sh -c 'samtools quickcheck "$MOBULA_INPUT_FILE" || echo damaged'`, "sh -c 'bgzip -t || echo damaged'",
+	} {
+		s.requireTaskOutput(newBAMTask(command, truncated), "damaged\n")
+	}
+	s.requireTaskOutput(newTask("cat >&2", []byte("[E::bgzf_read] a line of a log\n")), "")
+}
+
+func TestKnownBugLibraryDamageWithoutAMessagePasses(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("python3")
+	input := &File{Name: "a.gz", Data: compressBytes(generateReads(1, 100))[:500]}
+	var violation error
+	if _, failure := s.runTask(Task{Command: "sh -c 'python3 -m gzip -d 2>/dev/null | wc -l'", Input: input}); failure == nil {
+		violation = errors.New("the task succeeded on a truncated input")
+	}
+	testenv.ExpectBug(t, "K11", violation)
 }

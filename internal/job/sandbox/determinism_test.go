@@ -2,11 +2,14 @@ package sandbox
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // These tests show that an output depends neither on the input's size nor on earlier tasks.
@@ -94,4 +97,19 @@ func TestInterpreterLeavesNoMemoryToTheNextTask(t *testing.T) {
 	require.False(t, s.startsBash(`for n in 1 2 3 4 5 6; do zcat <"$MOBULA_INPUT_FILE" | { wc -l; }; done`, input))
 	t.Log(measureRunner() - baseline)
 	require.Less(t, measureRunner()-baseline, int64(maxIdleHeapBytes))
+}
+
+func TestKnownBugInterpreterChangesTheShellLevel(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "level.awk", Data: []byte(`BEGIN {print ENVIRON["SHLVL"]}`)}}})
+	task := newTask("bash -c 'awk -f level.awk'; :", []byte("a\n"))
+	expected, _ := s.runTask(task)
+	var violation error
+	// As in startsBash, a busy machine can delay the interpreter's first success.
+	for runCount := 0; runCount < 700 && violation == nil; runCount++ {
+		if actual, _ := s.runTask(task); actual != expected {
+			violation = fmt.Errorf("SHLVL was %q in bash, and %q in the interpreter", expected, actual)
+		}
+	}
+	testenv.ExpectBug(t, "K15", violation)
 }

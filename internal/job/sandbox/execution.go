@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"time"
@@ -47,7 +46,7 @@ type execution struct {
 	isProvisional, isInterpreted bool
 	// isSequential is set once a process has had to end before a later stage of its pipeline could start.
 	isSequential bool
-	// isBatched makes the execution provisional. If it is void, fails, leaves output files or may have lost a process to the OOM killer, run returns no reply.
+	// isBatched makes the execution provisional. If it is void, fails or leaves output files, run returns no reply.
 	isBatched bool
 	// hasWrittenFiles is set once the interpreter has opened a file for writing.
 	hasWrittenFiles bool
@@ -59,6 +58,8 @@ type execution struct {
 	reapedCPUTime time.Duration
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
+	// libraryDamage is the first that stderr has reported.
+	libraryDamage *shell.StageFailure
 	// stderrSize counts the bytes of stderr, and loggedSize those that the log has seen.
 	stderrSize, loggedSize int64
 }
@@ -127,7 +128,7 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.needsRerun && e.isSequential {
 		e.planner.current.sequencing.backOff()
 	}
-	if e.needsRerun || e.isBatched && (failure != nil || left.hasOutputFiles || bytes.Contains(e.stderr, killedMessage)) {
+	if e.needsRerun || e.isBatched && (failure != nil || left.hasOutputFiles) {
 		if left.hasOutputFiles {
 			if err := runPrivileged(e.workspace.output.clean); err != nil {
 				return nil, err

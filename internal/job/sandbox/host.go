@@ -85,6 +85,17 @@ func (r *runner) isAssetPath(path string) bool {
 	return filepath.Clean(path) == path && slices.Contains(r.workspace.assets, name)
 }
 
+// readAsset returns "" unless path names an asset that is smaller than a command may be.
+func (r *runner) readAsset(path string) string {
+	if !r.isAssetPath(path) {
+		return ""
+	}
+	if text := readHeader(path, shell.MaxCommandBytes); len(text) < shell.MaxCommandBytes {
+		return text
+	}
+	return ""
+}
+
 // isFixedProgram reports whether no task can change what name executes. The planner caches what it finds.
 func (r *runner) isFixedProgram(name string) bool {
 	if strings.Contains(name, "/") {
@@ -143,7 +154,7 @@ func (r *runner) FindScript(arguments []string) (*shell.Script, []string) {
 func (r *runner) loadScript(key scriptKey) *shell.Script {
 	text := key.source
 	if key.kind != inlineScript {
-		text = readHeader(key.source, shell.MaxCommandBytes)
+		text = r.readAsset(key.source)
 	}
 	hasShebang := slices.ContainsFunc(bashShebangs, func(line string) bool { return strings.HasPrefix(text, line) })
 	if text == "" || len(text) >= shell.MaxCommandBytes || key.kind == executedScript && !hasShebang ||

@@ -54,8 +54,7 @@ type Manager struct {
 	lock *os.File
 	// cgroups is nil if the runners enforce all limits themselves.
 	cgroups      *cgroupTree
-	machineKills machineKills
-	nodeKills    machineKills
+	kills        killCounter
 	launcher     launcher
 	spares       spareStock
 	runnerNumber atomic.Uint64
@@ -72,8 +71,9 @@ func NewManager(config Config) (*Manager, error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	m := &Manager{config: config, machineKills: machineKills{path: "/proc/vmstat"}, sandboxes: map[*Sandbox]struct{}{}}
-	m.nodeKills.path = findNodeKillsPath()
+	m := &Manager{config: config, sandboxes: map[*Sandbox]struct{}{}}
+	membership, _ := os.ReadFile("/proc/self/cgroup")
+	m.kills.path = findKillsPath(findOwnCgroup(string(membership), "memory"), findOwnCgroup(string(membership), ""))
 	m.spares.runners = make(chan spareRunner, config.SpareCount)
 	if err := m.prepareDirectory(); err != nil {
 		m.Close()

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // errMachineOutOfMemory discards an attempt: the machine, or a cgroup around the node, had no memory left.
@@ -61,9 +59,9 @@ func takeEventCount(events int) uint64 {
 	return binary.NativeEndian.Uint64(count[:])
 }
 
-// machineKills counts the OOM kills around a node without cgroups of its own.
-type machineKills struct {
-	// path is /proc/vmstat, or from findNodeKillsPath.
+// killCounter counts the OOM kills around a node without cgroups of its own.
+type killCounter struct {
+	// path is from findKillsPath.
 	path string
 
 	mutex    sync.Mutex
@@ -71,20 +69,23 @@ type machineKills struct {
 	readTime time.Time
 }
 
-// findNodeKillsPath returns the file that counts the OOM kills in the memory cgroup of the node, and so of its tasks. It may not exist.
-func findNodeKillsPath() string {
-	membership, _ := os.ReadFile("/proc/self/cgroup")
-	if path := filepath.Join(findOwnCgroup(string(membership), "memory"), "memory.oom_control"); unix.Access(path, unix.R_OK) == nil {
+// findKillsPath returns the file that counts the OOM kills in the memory cgroup of the node, and so of its tasks, or else in the whole machine.
+// The arguments are the node's directories in the two versions of cgroups.
+func findKillsPath(version1Directory, version2Directory string) string {
+	if path := filepath.Join(version1Directory, "memory.oom_control"); unix.Access(path, unix.R_OK) == nil {
 		return path
 	}
-	return filepath.Join(findOwnCgroup(string(membership), ""), "memory.events.local")
+	// A cgroup without the memory controller belongs to the nearest ancestor that has it.
+	for directory := version2Directory; unix.Access(filepath.Join(directory, "cgroup.controllers"), unix.F_OK) == nil; directory = filepath.Dir(directory) {
+		if path := filepath.Join(directory, "memory.events.local"); unix.Access(path, unix.R_OK) == nil {
+			return path
+		}
+	}
+	return "/proc/vmstat"
 }
 
-// killCounts are readings of Manager.machineKills and Manager.nodeKills.
-type killCounts struct{ machine, node int64 }
-
 // getCount returns a count that is at most maxAge old. A reading takes longer than a small task's whole overhead.
-func (m *machineKills) getCount(maxAge time.Duration) int64 {
+func (m *killCounter) getCount(maxAge time.Duration) int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Since(m.readTime) >= maxAge {
@@ -94,23 +95,13 @@ func (m *machineKills) getCount(maxAge time.Duration) int64 {
 	return m.count
 }
 
-// killedMessage is what a shell prints for a process that SIGKILL has ended.
-var killedMessage = []byte("Killed")
-
 // wasKilledByMachine reports whether the machine's lack of memory, and not the task's limit, killed one of its processes.
 // killBaseline is from before the task.
-func (s *Sandbox) wasKilledByMachine(failure *sandboxpb.Failure, killBaseline killCounts) bool {
+func (s *Sandbox) wasKilledByMachine(failure *sandboxpb.Failure, killBaseline int64) bool {
 	code, runner := api.TaskErrorCode(failure.GetCode()), s.runner
 	if runner.cgroup != nil {
 		return code == api.MemoryLimitExceeded && !runner.cgroup.hasReachedLimit()
 	}
-	// The kernel does not say whom it killed. In the node's cgroup it picks a task, and that may hide the kill.
-	if (failure == nil || code == api.NonZeroExit) && s.manager.nodeKills.getCount(0) > killBaseline.node {
-		return true
-	}
-	// Elsewhere the victim may be anyone's, so the task must show a SIGKILL: in its status, or in a shell's message.
-	killedStage := []byte(shell.DescribeStatus(shell.SignalStatusBase + int(unix.SIGKILL)))
-	showsKill := failure == nil && bytes.Contains(runner.lastReply.Stderr, killedMessage) ||
-		code == api.NonZeroExit && (bytes.HasSuffix(failure.Message, killedStage) || bytes.Contains(failure.Stderr, killedMessage))
-	return showsKill && s.manager.machineKills.getCount(0) > killBaseline.machine
+	// The kernel does not say whom it killed. It prefers tasks, and a task may hide the kill.
+	return (failure == nil || code == api.NonZeroExit) && s.manager.kills.getCount(0) > killBaseline
 }

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // A limit on the cgroup around all sandboxes stands for the machine's memory.
@@ -37,7 +37,7 @@ func TestKillBelowTheTasksLimitDiscardsTheAttempt(t *testing.T) {
 func TestKillWithoutCgroupsIsDiscardedIfTheMachineKilled(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{DisableCgroups: true})
-	kills := &f.manager.machineKills
+	kills := &f.manager.kills
 	kills.path = filepath.Join(f.directory, "vmstat")
 	killCount := kills.getCount(0)
 	// The kill is counted while the task's output is delivered, and so after its start.
@@ -45,21 +45,19 @@ func TestKillWithoutCgroupsIsDiscardedIfTheMachineKilled(t *testing.T) {
 		killCount++
 		return len(data), os.WriteFile(kills.path, fmt.Appendf(nil, "pgfault 7\noom_kill %d\n", killCount), 0o644)
 	})
-	for _, command := range []string{"echo; sh -c 'kill -9 $$'", "sh -c 'kill -9 $$' || echo 0"} {
+	for _, command := range []string{"echo; sh -c 'kill -9 $$'", "sh -c 'kill -9 $$' || echo 0", `sh -c 'sh -c "kill -9 \$\$" | wc -l' 2>/dev/null`} {
 		_, err := f.newSandbox(Spec{}).RunTask(t.Context(), Task{Command: command, Stdout: countKill})
 		require.ErrorIs(t, err, errMachineOutOfMemory, command)
 	}
 	s := f.newSandbox(Spec{})
 	s.requireFailure("sh -c 'kill -9 $$'", api.NonZeroExit, "killed")
-	failure, err := s.RunTask(t.Context(), Task{Command: "echo unaffected", Stdout: countKill})
-	require.NoError(t, err)
-	require.Nil(t, failure)
+	s.requireOutput("echo later", "later\n")
 }
 
 func TestHiddenKillInTheNodesCgroupDiscardsTheAttempt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{DisableCgroups: true})
-	kills := &f.manager.nodeKills
+	kills := &f.manager.kills
 	kills.path = filepath.Join(f.directory, "memory.events.local")
 	require.Zero(t, kills.getCount(0))
 	countKill := writerFunc(func(data []byte) (int, error) {
@@ -70,18 +68,36 @@ func TestHiddenKillInTheNodesCgroupDiscardsTheAttempt(t *testing.T) {
 	f.newSandbox(Spec{}).requireOutput("echo later", "later\n")
 }
 
-func TestKnownBugHiddenKillPassesWithoutAMemoryCgroup(t *testing.T) {
+func TestKillDuringABatchDiscardsIt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{DisableCgroups: true})
-	kills := &f.manager.machineKills
-	kills.path, f.manager.nodeKills.path = filepath.Join(f.directory, "vmstat"), ""
-	require.Zero(t, kills.getCount(0))
-	countKill := writerFunc(func(data []byte) (int, error) {
-		return len(data), os.WriteFile(kills.path, []byte("pgfault 7\noom_kill 1\n"), 0o644)
-	})
-	var violation error
-	if failure, err := f.newSandbox(Spec{}).RunTask(t.Context(), Task{Command: `sh -c 'sh -c "kill -9 \$\$" | wc -l' 2>/dev/null`, Stdout: countKill}); failure == nil && err == nil {
-		violation = errors.New("the task succeeded although one of its processes was killed")
+	s, path := f.newSandbox(Spec{}), filepath.Join(f.directory, "vmstat")
+	f.manager.kills = killCounter{path: path}
+	// The baseline is read from a FIFO, which the next count replaces meanwhile.
+	require.NoError(t, errors.Join(unix.Mkfifo(path, 0o600), os.WriteFile(path+".next", []byte("pgfault 7\noom_kill 1\n"), 0o600)))
+	replaced := make(chan error, 1)
+	go func() {
+		fifo, err := os.OpenFile(path, os.O_WRONLY, 0)
+		replaced <- errors.Join(err, os.Rename(path+".next", path), fifo.Close())
+	}()
+	_, _, err := s.RunBatch(t.Context(), "cat", []BatchInput{{Name: "a", Data: []byte("a\n")}})
+	require.NoError(t, <-replaced)
+	require.ErrorIs(t, err, errMachineOutOfMemory)
+}
+
+func TestEveryNodeHasACountOfKills(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	for _, name := range []string{
+		"v1/memory.oom_control", "v2/cgroup.controllers", "v2/a/cgroup.controllers", "v2/a/memory.events.local", "v2/a/b/cgroup.controllers", "v2/c/cgroup.controllers",
+	} {
+		require.NoError(t, os.MkdirAll(filepath.Join(root, filepath.Dir(name)), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), nil, 0o644))
 	}
-	testenv.ExpectBug(t, "K22", violation)
+	require.Equal(t, root+"/v1/memory.oom_control", findKillsPath(root+"/v1", root+"/v2/a"))
+	for directory, expected := range map[string]string{
+		"v2/a": root + "/v2/a/memory.events.local", "v2/a/b": root + "/v2/a/memory.events.local", "v2/c": "/proc/vmstat", "v2": "/proc/vmstat", "absent": "/proc/vmstat",
+	} {
+		require.Equal(t, expected, findKillsPath(root+"/absent", filepath.Join(root, directory)), directory)
+	}
 }

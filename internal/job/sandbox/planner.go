@@ -150,11 +150,11 @@ func appendStrings(vector []*byte, texts ...string) []*byte {
 	return vector
 }
 
-func (p *planner) setCommand(text string) error {
+func (p *planner) setCommand(text string, readAsset func(path string) string) error {
 	if p.current = p.plans[text]; p.current != nil {
 		return nil
 	}
-	command, err := shell.ParseWithEnvironment(text, p.assignments)
+	command, err := shell.ParseWithContext(text, shell.Context{Environment: p.assignments, ReadAsset: readAsset})
 	if err != nil {
 		return err
 	}

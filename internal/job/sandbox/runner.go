@@ -131,7 +131,7 @@ func (r *runner) serveRequest() error {
 		if len(r.planner.plans) == maxCachedCommands {
 			r.pool.killProcesses()
 		}
-		if err := r.planner.setCommand(string(request.Command)); err != nil {
+		if err := r.planner.setCommand(string(request.Command), r.readAsset); err != nil {
 			return err
 		}
 	}

@@ -195,9 +195,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
 	}
-	var killBaseline killCounts
+	var killBaseline int64
 	if runner.cgroup == nil {
-		killBaseline = killCounts{s.manager.machineKills.getCount(maxKillCountAge), s.manager.nodeKills.getCount(maxKillCountAge)}
+		killBaseline = s.manager.kills.getCount(maxKillCountAge)
 	}
 	stopKill := context.AfterFunc(ctx, runner.kill)
 	result, err := runner.run(ctx, request, task)

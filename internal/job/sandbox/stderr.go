@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 const (
@@ -24,6 +26,9 @@ func (e *execution) readStderr() bool {
 	previousLength := len(e.stderr)
 	e.stderr = readPipe(e.stderrPipe[0], e.stderr)
 	e.stderrSize += int64(len(e.stderr) - previousLength)
+	if e.libraryDamage == nil && e.request.Shell == nil {
+		e.libraryDamage = e.planner.current.command.FindLibraryDamage(e.variables.InputFile, e.stderr[max(0, previousLength-shell.MaxLibraryMessageBytes):])
+	}
 	return len(e.stderr) == cap(e.stderr)
 }
 

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // forceBash adds a statement, which makes the command too complex for direct execution.
@@ -42,6 +44,7 @@ func TestStagesAreEvaluatedSeparately(t *testing.T) {
 		{command: "cat | perl -e 'kill PIPE => $$'"},
 		{command: "bash -eo pipefail -c 'yes | head -1; echo no'", exitCode: 141, message: "bash exited"},
 		{command: "bash -eo pipefail -c 'yes | head -1; echo no' | sort", exitCode: 141, message: "bash (stage 1 of 2)"},
+		{command: "bash -eo pipefail -c 'yes | head -1; echo no' | awk 1", exitCode: 141, message: "bash (stage 1 of 2)"},
 		{command: "bash -c 'yes; exit' | cat | head -1", stdout: "y\n"},
 		{command: "mkfifo p; bash -c yes >p & head -1 p; { bash -c yes; } | head -1; bash -c yes | head -1", stdout: "y\ny\ny\n"},
 		{command: "cat | zegrep X | /usr/bin/zfgrep Y", input: whole},
@@ -170,4 +173,57 @@ func TestSimplePipelineRunsWithoutShell(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	s.requireOutput("cat | grep PPid /proc/self/status", "PPid:\t1\n")
+}
+
+func TestMainShellWaitsForAJobThatFailsAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	// The job prints whether the shell has outlived its start by the 100 ms in which such a job ends. Load only adds to that time.
+	const job = `bash -c 'while kill -0 $0; do :; done; echo $((${EPOCHREALTIME/./} - $1 >= 100000))' $$ $start &`
+	for _, command := range []string{job, "trap : EXIT; " + job, job + " exit"} {
+		s.requireOutput("start=${EPOCHREALTIME/./}; "+command, "1\n")
+	}
+}
+
+func TestKnownBugJobThatEndsWithItsShellIsNotJudged(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	// The checks do not see a trap that eval sets, so the job ends after the last of them.
+	const command = `mkfifo p; sh -c 'cat p; exit 3' & eval "trap ': >p; while kill -0 $!; do :; done' EXIT"`
+	var violation error
+	if _, failure := s.runTask(newTask(command, nil)); failure == nil {
+		violation = errors.New("the task succeeded although its background job exited with status 3")
+	}
+	testenv.ExpectBug(t, "N36", violation)
+}
+
+func TestScriptThatEndsInHeadPasses(t *testing.T) {
+	t.Parallel()
+	const header = "#!/bin/bash\nset -euo pipefail\n"
+	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{
+		{Name: "complete.sh", Data: []byte(header + "count=$(seq 2 | wc -l)\nyes | head -$count\n")},
+		{Name: "stopped.sh", Data: []byte(header + "yes | head -1\nyes | head -1\n")},
+	}})
+	for _, suffix := range []string{"", " | awk 1", " >f; cat f"} {
+		for _, command := range []string{"./complete.sh", "timeout 100 bash complete.sh a", "bash -o pipefail -c 'yes | head -2'"} {
+			s.requireOutput(command+suffix, "y\ny\n")
+		}
+	}
+	for _, command := range []string{
+		"./stopped.sh", "bash stopped.sh complete.sh", "bash -e -c './stopped.sh; yes | head -1'", "bash -e -c '. stopped.sh; yes | head -1'",
+		"bash -eo pipefail -c 'for n in 1 2; do yes | head -1; done'", "bash -eo pipefail -c 'yes | head -1 && echo end'",
+		"bash -e -c 'yes > >(head -1); yes | head -1'", "mkdir d; cp stopped.sh d/complete.sh; cd d; ./complete.sh",
+	} {
+		s.requireFailure(command, api.NonZeroExit, "status 141")
+	}
+}
+
+func TestKnownBugStoppedScriptUnderAnotherNamePasses(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "stopped", Data: []byte("#!/bin/bash\nset -eo pipefail\nyes | head -1\necho end\n")}}})
+	var violation error
+	if stdout, failure := s.runTask(newTask("script=./stopped; $script", nil)); failure == nil && stdout == "y\n" {
+		violation = errors.New("the task succeeded although set -e stopped its script")
+	}
+	testenv.ExpectBug(t, "K11", violation)
 }

@@ -31,13 +31,9 @@ func (e *execution) classifyStages() *sandboxpb.Failure {
 		}
 		return newRecordFailure(isComplete)
 	}
-	calls, statuses := make([][]string, len(e.stages)), make([]int, len(e.stages))
-	for index, child := range e.processes {
-		calls[index], statuses[index] = e.stages[index].program.arguments, child.status
-	}
 	for index, stage := range e.stages {
 		// The status of an interactive shell is no stage's.
-		if child := e.processes[index]; !shell.StagePassed(stage.name, child.status) || shell.HasScriptStopped(calls, statuses, index) ||
+		if child := e.processes[index]; !shell.StagePassed(stage.name, child.status) || e.planner.current.command.HasScriptStopped(index, child.status) ||
 			e.request.Shell != nil && child.status != 0 {
 			return e.newStageFailure(shell.StageFailure{Program: stage.name, Index: index, StageCount: len(e.stages), Status: child.status}, child)
 		}
@@ -45,13 +41,17 @@ func (e *execution) classifyStages() *sandboxpb.Failure {
 	return nil
 }
 
-// classifyDamage returns the failure of a decompressor at any depth whose damaged input the command did not test, or nil.
+// classifyDamage returns the failure of a decompressor or a library at any depth whose damaged input the command did not test, or nil.
 func (e *execution) classifyDamage() *sandboxpb.Failure {
-	if !e.hasNewProcesses || e.request.Shell != nil {
+	if !e.hasNewProcesses && e.libraryDamage == nil || e.request.Shell != nil {
 		return nil
 	}
 	records, isComplete := readRecords(shell.DamagePath)
-	if failed := shell.FindDamage(records); failed != nil {
+	failed := shell.FindDamage(records)
+	if e.libraryDamage != nil && records == "" && unix.Access(shell.CheckMarkerPath, unix.F_OK) != nil {
+		failed = e.libraryDamage
+	}
+	if failed != nil {
 		return e.newStageFailure(*failed, process{})
 	}
 	return newRecordFailure(isComplete)

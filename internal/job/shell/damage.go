@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"bytes"
 	_ "embed"
 	"fmt"
 	"path"
@@ -11,6 +12,9 @@ import (
 
 // DamagePath is the file in which decompressors record a truncated or corrupt input, at any depth. See FindDamage.
 const DamagePath = "/dev/shm/.mobula-damaged-input"
+
+// CheckMarkerPath exists once bgzip has been called only to check a file.
+const CheckMarkerPath = DamagePath + "-check"
 
 // MonitorVariable holds the process ID of the monitor in the environment of a decompressor that runs as its child.
 const MonitorVariable = "MOBULA_MONITOR_PID"
@@ -28,7 +32,7 @@ var monitorSource string
 // FormatMonitor returns a script that runs the decompressor at programPath, and records damage in DamagePath.
 func FormatMonitor(bashPath, programPath string) string {
 	return strings.NewReplacer("@BASH_PATH@", bashPath, "@PROGRAM@", quoteWord(programPath), "@DAMAGE_PATH@", DamagePath,
-		"@MONITOR_VARIABLE@", MonitorVariable).Replace(monitorSource)
+		"@CHECK_MARKER_PATH@", CheckMarkerPath, "@MONITOR_VARIABLE@", MonitorVariable).Replace(monitorSource)
 }
 
 // FindDamage returns the first decompressor that found damage which the command did not test, or nil. records is the content of DamagePath:
@@ -64,6 +68,34 @@ func FindDamage(records string) *StageFailure {
 		return nil
 	}
 	return &untested[0].failure
+}
+
+// libraryMessages are what libraries print for a truncated or corrupt input, and for nothing else.
+var libraryMessages = []struct{ library, message string }{
+	{"htslib", "[E::bgzf_read"}, {"htslib", "[E::bgzf_uncompress]"}, {"htslib", "] No BGZF EOF marker"},
+	{"htslib", "[W::bam_hdr_read] EOF marker is absent"}, {"htslib", "[W::bgzf_read_block] EOF marker is absent"},
+	{"Python", "\nEOFError: Compressed file ended"}, {"Python", "BadGzipFile: CRC check failed"}, {"Python", "\nzlib.error: Error -3 while decompressing data: invalid"},
+	{"Java", "EOFException: Unexpected end of ZLIB input stream"}, {"Java", "ZipException: Corrupt GZIP trailer"},
+}
+
+// MaxLibraryMessageBytes bounds the length of a message that FindLibraryDamage finds.
+const MaxLibraryMessageBytes = 128
+
+// compressedSuffixes end the names of the inputs for which libraryMessages count. Another input may be a log that quotes them.
+var compressedSuffixes = strings.Fields(".gz .bgz .tgz .bam .bcf .bz2 .xz")
+
+// FindLibraryDamage returns the library that reports damage in stderr, a part of a task's, or nil. The runner cannot tell which process
+// has printed it, so it counts only if the command has no test of a program's failure, and neither DamagePath nor CheckMarkerPath exists.
+func (c *Command) FindLibraryDamage(inputName string, stderr []byte) *StageFailure {
+	if c.testsDamage || !slices.Contains(compressedSuffixes, path.Ext(inputName)) {
+		return nil
+	}
+	for _, known := range libraryMessages {
+		if bytes.Contains(stderr, []byte(known.message)) {
+			return &StageFailure{Program: known.library, StageCount: 1, Status: 1, HasDamagedInput: true}
+		}
+	}
+	return nil
 }
 
 // formatStartTime returns an assignment for the TIME of a record.

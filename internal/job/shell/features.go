@@ -18,8 +18,8 @@ type features struct {
 	inheritsErrexit bool
 	// inheritsErrorTrap is set after set -E.
 	inheritsErrorTrap bool
-	// These are set if the command may use set -x, set +e, kill, jobs, alias, PIPESTATUS, lastpipe or trap.
-	traces, disablesErrexit, killsJobs, listsJobs, definesAliases, readsStatuses, setsLastpipe, setsTraps bool
+	// These are set if the command may use set -x, set +e, kill, jobs, alias, PIPESTATUS, lastpipe, trap or cd.
+	traces, disablesErrexit, killsJobs, listsJobs, definesAliases, readsStatuses, setsLastpipe, setsTraps, changesDirectory bool
 }
 
 // killPattern matches within a word, which may be the action of a trap or the operand of xargs.
@@ -58,6 +58,8 @@ func (f *features) addCall(words []string) {
 		f.importsFunctions = true
 	case name == "trap":
 		f.setsTraps = true
+	case name == "cd" || name == "pushd":
+		f.changesDirectory = true
 	case name == "jobs":
 		f.listsJobs = true
 	case name == "alias":

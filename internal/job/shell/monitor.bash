@@ -12,6 +12,8 @@ for argument; do
   esac
 done
 case $name:" $* " in (*cat:*|*' -c'*|*' -'?c*|*' --stdout '*) [[ ! /dev/stdout -ef /dev/null ]] || checks=1;; esac
+# bgzip prints the messages of its library, which do not count for a check. See FindLibraryDamage.
+[[ $name != bgzip || ! $checks || ! $decompresses && " $* " != *' -'@(t|-test)' '* ]] || : >@CHECK_MARKER_PATH@
 [[ $decompresses && ! $checks && -e /dev/stdout ]] || exec -a "$name" @PROGRAM@ "$@"
 [[ -e /dev/stderr ]] || exec 2>/dev/null
 
@@ -41,19 +43,42 @@ trap 'kill $(jobs -p)' EXIT
 done
 status=${PIPESTATUS[0]}
 trap - EXIT PIPE
+
+# has_magic FILE succeeds for a regular file that starts as the program's format does.
+has_magic() {
+  local magic
+  [[ ! -f $1 ]] || IFS= read -r -d '' -n 2 magic <"$1"
+  case $name:${magic-} in (*gz*:$'\x1f\x8b'|gunzip:$'\x1f\x8b'|z*:$'\x1f\x8b'|b*:BZ|*xz*:$'\xfd'7|*lz*:]|*zstd*:$'(\xb5'|*lz4*:$'\x04"') ;; (*) return 1;; esac
+}
+
+# has_only_short_files succeeds if each input is a plain file that ends before a header could. The programs report that as a truncation.
+has_only_short_files() {
+  for operand in "${operands[@]:-/dev/stdin}"; do
+    if [[ ! -f $operand ]] || IFS= read -r -d '' -n 12 line <"$operand" || has_magic "$operand"; then return 1; fi
+    case $operand:$(command -p readlink -f -- "$operand"): in (*[gx]z:*|*bz2:*|*.zst:*|*.lz4:*|*.lzma:*|*.bam:*|*.bcf:*) return 1;; esac
+  done
+}
+
 # Any other failure is damage too, unless something explains it. A pipe without a reader polls as readable.
 if ((status > 0 && status < 126)) && ! { [[ -p /dev/stdout ]] && read -t 0 <&1; }; then
-  # With -q, some programs print nothing. An input that is no file of the program's format then explains the failure.
-  [[ $has_messages ]] || for operand in "${operands[@]:-/dev/stdin}"; do
-    [[ ! -p $operand ]] || continue
-    magic=
-    [[ ! -f $operand ]] || IFS= read -r -d '' -n 2 magic <"$operand"
-    case $name:$magic in (*gz*:$'\x1f\x8b'|gunzip:$'\x1f\x8b'|z*:$'\x1f\x8b'|b*:BZ|*xz*:$'\xfd'7|*lz*:]|*zstd*:$'(\xb5'|*lz4*:$'\x04"') ;; (*) is_explained=1;; esac
-  done
+  # With -q, some programs print nothing. An input that is no file of the program's format then explains the failure, if the others are intact.
+  if [[ ! $has_messages ]]; then
+    for operand in "${operands[@]:-/dev/stdin}"; do [[ -p $operand ]] || has_magic "$operand" || is_explained=1; done
+    [[ ! $is_explained ]] || for operand in "${operands[@]}"; do
+      ! has_magic "$operand" || (exec -a "$name" @PROGRAM@ -dc <"$operand" >/dev/null) || is_damaged=1
+    done
+  fi
   [[ $is_explained ]] || is_damaged=1
 fi
 
-if [[ $is_damaged ]]; then
+[[ ! $is_damaged ]] || ! has_only_short_files || is_damaged=
+# zgrep passes -f without its user's request, and gzip then accepts an empty file.
+is_empty_input=
+[[ ${MOBULA_INPUT_FILE-} != *.gz || -s $MOBULA_INPUT_FILE ]] || for operand in "${operands[@]:-/dev/stdin}"; do
+  [[ ! $operand -ef $MOBULA_INPUT_FILE ]] || is_empty_input=1
+done
+
+if [[ $is_damaged || $is_empty_input ]]; then
   pids=
   for ((pid = $$; pid > 1; )); do
     pids+=" $pid"
@@ -62,7 +87,8 @@ if [[ $is_damaged ]]; then
     case $line in ("$pid (bash-$pid) "*) break;; (*'grep) '*) pids+=' grep';; esac
     line=${line##*) ? } && pid=${line%% *}
   done
-  printf 'damaged %s %s %s%s\0' "${EPOCHREALTIME/./}" $((status ? status : 1)) "$name" "$pids" >>@DAMAGE_PATH@
+  [[ ! $is_damaged && $pids != *grep* ]] ||
+    printf 'damaged %s %s %s%s\0' "${EPOCHREALTIME/./}" $((status ? status : 1)) "$name" "$pids" >>@DAMAGE_PATH@
 fi
 # A caller may tell a signal from an exit status, as tar does for SIGPIPE.
 ((status <= 128 || status > 192)) || kill -$((status - 128)) $$

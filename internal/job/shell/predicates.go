@@ -26,7 +26,13 @@ var (
 // classifyCall returns the kind of a call by its words, of which the first is literal and the others are "" unless they are.
 func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 	name, arguments := path.Base(words[0]), words[1:]
-	isDecompressor := IsDecompressor(name) || slices.Contains(programLaunchers, name) && slices.ContainsFunc(arguments, IsDecompressor)
+	if index := findLaunchedProgram(name, arguments); index >= 0 {
+		if kind := classifyCall(arguments[index:], redirects); kind != searchStage {
+			return kind
+		}
+		return predicateStage
+	}
+	isDecompressor := IsDecompressor(name)
 	switch {
 	case StagePassed(name, 1):
 		return searchStage
@@ -35,12 +41,24 @@ func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 		return checkStage
 	case isDecompressor:
 		return decompressorStage
-	case slices.Contains(programLaunchers, name) && slices.ContainsFunc(arguments, func(argument string) bool { return StagePassed(argument, 1) }):
-		return predicateStage
 	case slices.Contains(predicates, name), slices.ContainsFunc(arguments, func(argument string) bool { return slices.Contains(predicateOptions[name], argument) }):
 		return predicateStage
 	}
 	return programStage
+}
+
+// findLaunchedProgram returns the index of the program among a launcher's arguments, or -1.
+// It skips options and their values, assignments, numbers, and the names of signals.
+func findLaunchedProgram(launcher string, arguments []string) int {
+	for index := 0; index < len(arguments) && slices.Contains(programLaunchers, launcher); index++ {
+		switch argument := arguments[index]; {
+		case slices.Contains([]string{"-o", "-f", "-u", "-C"}, argument):
+			index++
+		case argument == "[", argument != strings.ToUpper(argument) && !strings.ContainsAny(argument[:1], "-0123456789") && !strings.Contains(argument, "="):
+			return index
+		}
+	}
+	return -1
 }
 
 // isTestOption reports whether a decompressor only checks its input with this argument.

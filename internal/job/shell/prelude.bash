@@ -13,8 +13,9 @@
 #   _mb_final     1 in this subshell's last pipeline
 #   _mb_suspended 1 while _mb_suspend has set -e turned off
 #   _mb_status, _mb_statuses  the saved $? and PIPESTATUS
+#   _mb_shell_pid  the BASHPID of this shell, for the redirections that a child expands
 #   _mb_jobs      by PID: the kind and site of a background job that the command may kill
-declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_jobs _mb_status _mb_statuses;
+declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_shell_pid _mb_jobs _mb_status _mb_statuses;
 
 # _mb_report SITE INDEX STATUS NAME appends a record for Command.Judge.
 _mb_report() { builtin printf '%s %s %s %s\0' "$1" "$2" "$3" "${4-}" >>@REPORT_PATH@; };
@@ -41,9 +42,18 @@ _mb_finish() { _mb_current=0; if ((BASHPID == $$)); then _mb_report 0 0 "$1"; fi
 # A pipe without a reader polls as readable.
 _mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
 
+# _mb_wait_for_reader gives a later stage 1 s to stop reading. Then it needs nothing of what a script has left unwritten.
+_mb_wait_for_reader() {
+  local _mb_attempt;
+  [[ -p /dev/stdout && ! /dev/stdout -ef /proc/$$/fd/1 ]] || return;
+  for ((_mb_attempt = 0; _mb_attempt < 50; _mb_attempt++)); do builtin command -p sleep 0.02; if _mb_has_no_reader; then return 0; fi; done;
+  return 1;
+};
+
 # _mb_judge SITE TESTED KINDS [MARKER WORD...]... "$_" judges the pipeline that just ended. KINDS has one stageKind for
 # each stage, then "." if only the end of this shell follows. The markers refine a stage's kind: _mb_name by the
 # program's name, _mb_output by its stdout, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
+# _mb_marked takes that bit from the file of addRunMarker.
 _mb_judge() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
   ((${#_mb_kinds} > 1)) || _mb_last=("$_mb_result");
@@ -55,6 +65,7 @@ _mb_judge() {
         case ${5##*/} in (@SEARCH_PROGRAMS@) _mb_kind[_mb_index]=g;; (@PREDICATES@) _mb_kind[_mb_index]=q;; (@DECOMPRESSORS@) _mb_kind[_mb_index]=d;; esac;
         case $5 in (@FUNCTIONS@) if builtin declare -F -- "$5" >/dev/null; then _mb_kind[_mb_index]=c; fi;; esac;;
       (_mb_output=*) [[ ! -p $5 ]] || _mb_kind[${4#*=}]=p;;
+      (_mb_marked) [[ ! -s @RUN_MARKER_PATH@$BASHPID ]] || _mb_called[${#BASH_LINENO[@]}]=1;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;
     esac;
     shift;
@@ -62,14 +73,15 @@ _mb_judge() {
   for ((_mb_index = 0; _mb_index < ${#_mb_kinds}; _mb_index++)); do
     _mb_stage=${_mb_kind[_mb_index]-${_mb_kinds:_mb_index:1}}:${_mb_last[_mb_index]-0};
     case $_mb_stage:$_mb_entered in
-      (h:141:?) if ((${_mb_last[_mb_index+1]-0})) || _mb_has_no_reader; then continue; fi;;
-      (?:0:?|?:141:?|g:1:?|c:*|r:*:1|s:?:?|s:??:?|s:1[01]?:?|s:12[0-8]:?|s:2??:?) continue;;
+      ([hi]:141:?) if _mb_has_no_reader; then continue; fi;;
+      (?:0:?|?:141:?|g:1:?|[ci]:*|r:*:1|s:?:?|s:??:?|s:1[01]?:?|s:12[0-8]:?|s:2??:?) continue;;
     esac;
     ((_mb_index + 1 < ${#_mb_kinds})) || case $_mb_stage:$_mb_is_tested in
       ([gx]:*|t:12[67]:2) ;;
       (q:1:2|t:*:2|[!d]:1:[13]|[!d]:12[34]:[13]) continue;;
       (*:[13]) [[ ! ${_mb_start[_mb_site]-} ]] || _mb_excuse "$BASHPID" "${_mb_start[_mb_site]}"; continue;;
     esac;
+    if [[ $_mb_stage == [hi]:141 ]] && ! _mb_is_off && _mb_wait_for_reader; then continue; fi;
     _mb_fail "$_mb_site" "$_mb_index" "${_mb_last[_mb_index]}" "${_mb_name[_mb_index]-}";
   done;
   if _mb_is_off && [[ ${_mb_start[_mb_site]-} ]]; then _mb_excuse "$BASHPID" "${_mb_start[_mb_site]}"; fi;
@@ -179,7 +191,19 @@ _mb_wait() {
   done;
   return "$_mb_result";
 };
-_mb_end() { local _mb_result=$?; _mb_reap ended; return "$_mb_result"; };
+
+# _mb_end [last] judges the jobs at a shell's end, or after its EXIT trap. Bash discards the status of a job that ends between this and its own exit, as
+# one that fails at once often would. So the main shell first gives its jobs 100 ms. The task waits for them anyway, but they may wait for this shell.
+_mb_end() {
+  local _mb_result=$? _mb_attempt;
+  if ((BASHPID == $$ && ${#_mb_jobs[@]})) && [[ $# != 0 || ! $(builtin trap -p EXIT) ]]; then
+    for ((_mb_attempt = 0; _mb_attempt < 20; _mb_attempt++)); do
+      builtin kill -0 "${!_mb_jobs[@]}" && builtin command -p sleep 0.005 || break;
+    done 2>/dev/null;
+  fi;
+  _mb_reap ended;
+  return "$_mb_result";
+};
 
 # _mb_chain BEFORE AFTER "$_" follows a trap command, and puts these commands around the action for EXIT. In the main shell it keeps only AFTER.
 _mb_chain() {

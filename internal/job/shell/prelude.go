@@ -52,6 +52,7 @@ func buildPrelude(script string, functions []string) string {
 		"@REPORT_PATH@", ReportPath,
 		"@DAMAGE_PATH@", DamagePath,
 		"@WAIT_ERROR_PATH@", ReportPath+"-wait",
+		"@RUN_MARKER_PATH@", runMarkerPath,
 		"@JOB_SITE@", strconv.Itoa(jobSite),
 		"@JOB_END_SITE@", strconv.Itoa(jobEndSite),
 		"@JOB_STATUS_SITE@", strconv.Itoa(jobStatusSite),

@@ -12,6 +12,8 @@ import (
 const (
 	// ReportPath is the file in which the script records stages that did not pass. See Command.Judge.
 	ReportPath = "/dev/shm/.mobula-failed-stage"
+	// runMarkerPath and a shell's process ID name the file of addRunMarker.
+	runMarkerPath = ReportPath + "-run-"
 
 	// SignalStatusBase plus a signal's number is the status of a process that the signal ended.
 	SignalStatusBase = 128
@@ -43,7 +45,7 @@ type StageFailure struct {
 	Index      int
 	StageCount int
 	Status     int
-	// HasDamagedInput is set for a decompressor whose status a script may have hidden.
+	// HasDamagedInput is set for a decompressor or a library whose status a script may have hidden.
 	HasDamagedInput bool
 }
 

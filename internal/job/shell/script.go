@@ -85,8 +85,12 @@ type scriptBuilder struct {
 	// pipelinePositions has the index and the stage count of each program that its own subshell judges.
 	pipelinePositions map[*syntax.Stmt][2]int
 
+	// readAsset is Context.ReadAsset, and completeScripts has the results of isCompleteAtSIGPIPE.
+	readAsset       func(path string) string
+	completeScripts map[scriptSource]bool
+
 	features
-	hasHereDocument bool
+	hasHereDocument, testsDamage bool
 }
 
 type insertion struct {
@@ -94,18 +98,22 @@ type insertion struct {
 	text   string
 }
 
-// buildScript fails if the script would exceed maxScriptBytes.
-func buildScript(parsed parsedCommand, importsFunctions bool) (_ string, _ []site, ok bool) {
+// buildCommand returns the form that bash runs, or nil if its script would exceed maxScriptBytes.
+func buildCommand(parsed parsedCommand, context Context) *Command {
+	importsFunctions := slices.ContainsFunc(context.Environment, func(assignment string) bool {
+		return strings.HasPrefix(assignment, "BASH_ENV=") || strings.HasPrefix(assignment, "BASH_FUNC_")
+	})
 	source := parsed.source
 	b := &scriptBuilder{
 		parsedCommand: parsed, sites: []site{endSite: nil}, pipelinePositions: map[*syntax.Stmt][2]int{},
 		features: findFeatures(parsed, importsFunctions), hasHereDocument: strings.Contains(source, "<<"),
+		readAsset: context.ReadAsset, completeScripts: map[scriptSource]bool{},
 	}
 	b.addGroups(func() { b.addList(b.file.Stmts, position{tested: untested, isFinal: true}) })
 	b.insert(uint(len(source)), "; "+b.formatJobsEnd()+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
 
 	if b.isTooLarge() {
-		return "", nil, false
+		return nil
 	}
 	slices.SortStableFunc(b.insertions, func(first, second insertion) int { return cmp.Compare(first.offset, second.offset) })
 	var script strings.Builder
@@ -119,8 +127,12 @@ func buildScript(parsed parsedCommand, importsFunctions bool) (_ string, _ []sit
 	if b.definesAliases {
 		text += "alias _mb_run='_mb_run '; " // Bash then expands an alias in the next word too.
 	}
-	text += script.String()
-	return text, b.sites, len(text) <= maxScriptBytes
+	if text += script.String(); len(text) > maxScriptBytes {
+		return nil
+	}
+	stages, _ := flattenPipeline(b.file.Stmts[0])
+	scriptIndex := slices.IndexFunc(stages, func(stage *syntax.Stmt) bool { return b.planStage(stage).kind == scriptStage })
+	return &Command{bashArguments: buildBashArguments(text), sites: b.sites, testsDamage: b.testsDamage, scriptIndex: scriptIndex}
 }
 
 // addGroups puts the command's statements into groups. After an expansion error such as $((1/0)), bash goes on with the next line, but in

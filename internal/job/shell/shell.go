@@ -12,7 +12,6 @@ package shell
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -31,10 +30,14 @@ const (
 type Command struct {
 	bashArguments []string
 	sites         []site
+	// testsDamage is set if the command may test the failure of a program that reads a damaged input.
+	testsDamage bool
 	// script is nil unless the parser reads the command exactly as bash does.
 	script *Script
 	// pipeline is nil unless the command is one pipeline of programs.
 	pipeline []*syntax.Stmt
+	// scriptIndex is that of the first scriptStage in the first pipeline, or -1.
+	scriptIndex int
 }
 
 // Validate reports why command cannot run: it is empty, too long or not valid bash.
@@ -44,10 +47,18 @@ func Validate(command string) error {
 }
 
 // Parse parses a command. It fails exactly when Validate does.
-func Parse(command string) (*Command, error) { return ParseWithEnvironment(command, nil) }
+func Parse(command string) (*Command, error) { return ParseWithContext(command, Context{}) }
 
-// ParseWithEnvironment is Parse for a bash whose environment has these NAME=VALUE pairs, which may define functions.
-func ParseWithEnvironment(command string, environment []string) (*Command, error) {
+// Context is what is known of the tasks that will run a command.
+type Context struct {
+	// Environment has NAME=VALUE pairs, which may define functions.
+	Environment []string
+	// ReadAsset, if set, returns the text of a file that no task can change, or "". A relative path starts at the working directory.
+	ReadAsset func(path string) string
+}
+
+// ParseWithContext is Parse with a context.
+func ParseWithContext(command string, context Context) (*Command, error) {
 	if len(command) > MaxCommandBytes {
 		return nil, fmt.Errorf("command has %d bytes, and the limit is %d: pass a script as an asset", len(command), MaxCommandBytes)
 	}
@@ -74,18 +85,18 @@ func ParseWithEnvironment(command string, environment []string) (*Command, error
 	if len(parsed.file.Stmts) == 0 {
 		return nil, errors.New("command is empty")
 	}
-	script, sites, ok := buildScript(parsed, slices.ContainsFunc(environment, func(assignment string) bool {
-		return strings.HasPrefix(assignment, "BASH_ENV=") || strings.HasPrefix(assignment, "BASH_FUNC_")
-	}))
-	if !ok {
+	result := buildCommand(parsed, context)
+	if result == nil {
 		return nil, fmt.Errorf("command has too many statements: with their checks it exceeds %d bytes; pass a script as an asset", maxScriptBytes)
 	}
-	result := &Command{bashArguments: buildBashArguments(script), sites: sites}
 	if parsed.source == command {
 		result.script = newScript(parsed)
 	}
 	if result.script != nil {
 		result.pipeline = findDirectPipeline(result.script)
+	}
+	if result.scriptIndex >= 0 && result.scriptIndex < len(result.pipeline)-1 {
+		result.pipeline = nil // A subshell must judge that stage.
 	}
 	return result, nil
 }

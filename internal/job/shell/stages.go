@@ -20,8 +20,10 @@ const (
 	checkStage     stageKind = 't'
 	// decompressorStage reports damage with its status. Status 1 of any other stage may be that of a grep in a script.
 	decompressorStage stageKind = 'd'
-	// scriptStage passes with the status of SIGPIPE only if its output may have lost its reader.
+	// scriptStage passes with the status of SIGPIPE only if its output has lost its reader.
 	scriptStage stageKind = 'h'
+	// pipedScriptStage is a scriptStage in a subshell of its own. The pipeline judges its other statuses.
+	pipedScriptStage stageKind = 'i'
 	// launchedStage is a grep in a killable job, which passes with status 1 only after _mb_launch.
 	launchedStage stageKind = 'l'
 	// contentsStage passes with any status, because its contents are judged.
@@ -44,6 +46,8 @@ type stagePlan struct {
 	functionBit int
 	// requiredBit is the bit of _mb_called without which the stage never ran, or 0.
 	requiredBit int
+	// hasRunMarker is set if that bit comes from addRunMarker.
+	hasRunMarker bool
 	// runsShellCode is set if set -e can have an effect inside the stage.
 	runsShellCode bool
 	// mayBeImported is set if the stage may call a function that the command's text does not define.
@@ -129,7 +133,7 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 		plan.kind = subshellStage
 	default:
 		literals := append([]string{name}, b.listLiterals(words[1:])...)
-		if plan.kind = classifyCall(literals, stage.Redirs); plan.kind == programStage && callsScript(literals) {
+		if plan.kind = classifyCall(literals, stage.Redirs); plan.kind == programStage && callsScript(literals) && !b.isCompleteAtSIGPIPE(literals) {
 			return b.planScript(plan, stage)
 		}
 	}
@@ -154,7 +158,7 @@ func (b *scriptBuilder) isPure(word *syntax.Word) bool {
 }
 
 // addPipeline adds a pipeline of several stages. A stage with shell code is a subshell that judges itself.
-// So is one that must show that it ran.
+// So is one that must show that it ran, and a script that writes to a later stage.
 func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 	plans := make([]stagePlan, len(stages))
 	getTested := func(index int) string {
@@ -169,10 +173,10 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 			plan = stagePlan{name: "subshell", kind: subshellStage, runsShellCode: true}
 		} else if isCall && plan.mayPassWithStatusOne(getTested(index)) && mayFailToStart(stage) {
 			plan.kind, plan.nameWord, plan.mayDecompress, b.pipelinePositions[stage] = subshellStage, "", false, [2]int{index, len(stages)}
+		} else if plan.kind == scriptStage && index < len(stages)-1 {
+			plan.kind, plan.outputWord, b.pipelinePositions[stage] = programStage, "", [2]int{index, len(stages)}
 		}
-		if plans[index] = plan; index > 0 && plans[index-1].kind == scriptStage && !slices.Contains(exhaustiveReaders, plan.name) {
-			plans[index-1].kind = programStage
-		}
+		plans[index] = plan
 	}
 	b.addJudged(stages, plans, at, func() {
 		for index, stage := range stages {
@@ -235,6 +239,9 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 	addContents := func() { b.addContents(stage, at) }
 	call, _ := stage.Cmd.(*syntax.CallExpr)
 	isCall := call != nil && len(call.Args) > 0
+	if _, isPiped := b.pipelinePositions[stage]; isPiped && plan.kind == scriptStage {
+		plan.kind = pipedScriptStage
+	}
 	if isCall && plan.mayPassWithStatusOne(at.tested) && slices.ContainsFunc(stage.Redirs, mayRedirectionFail) {
 		plan.requiredBit = cmp.Or(plan.functionBit, runBit)
 	}
@@ -253,6 +260,9 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
 		}
+	case plan.requiredBit == runBit && b.hasRedirectionSideEffect(stage):
+		plan.hasRunMarker = true
+		addContents = func() { b.addRunMarker(stage, at) }
 	case plan.requiredBit == runBit:
 		addContents = func() {
 			b.insert(call.Args[0].Pos().Offset(), "_mb_run ")
@@ -260,6 +270,31 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 		}
 	}
 	b.addJudged([]*syntax.Stmt{stage}, []stagePlan{plan}, at, addContents)
+}
+
+// hasRedirectionSideEffect reports whether it may matter which process expands the stage's redirections.
+// For a program that is a child of the shell, but for a function such as _mb_run it is the shell itself.
+func (b *scriptBuilder) hasRedirectionSideEffect(stage *syntax.Stmt) bool {
+	return len(findMatches(&syntax.Stmt{Redirs: stage.Redirs}, func(node syntax.Node) bool {
+		switch node := node.(type) {
+		case *syntax.Redirect:
+			return node.N != nil && strings.HasPrefix(node.N.Value, "{")
+		case *syntax.ParamExp:
+			return node.Index != nil || node.Slice != nil || strings.Contains(getSource(b.source, node), "=") ||
+				node.Param != nil && (node.Param.Value == "BASHPID" || node.Param.Value == "RANDOM")
+		case *syntax.ArithmExp, *syntax.ProcSubst:
+			return true
+		}
+		return false
+	})) > 0
+}
+
+// addRunMarker replaces _mb_run by two redirections around the stage's own. The first empties a file, and the last writes to it.
+func (b *scriptBuilder) addRunMarker(stage *syntax.Stmt, at position) {
+	const descriptor = "254"
+	prefix := " " + descriptor + ">|" + runMarkerPath + `"$_mb_shell_pid" `
+	suffix := " " + descriptor + `<"/dev/null$({ builtin echo >&` + descriptor + `; } 2>/dev/null)"`
+	b.wrap(getStartOffset(stage), getEndOffset(stage), prefix, suffix, func() { b.addContents(stage, at) })
 }
 
 // findSoleProgram returns PROGRAM if stage is NAME=$(PROGRAM ARGUMENT...) or NAME=$(<FILE), and otherwise nil.
@@ -332,7 +367,7 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 	case literals[0] == "trap":
 		var lastCommand string
 		if b.killsJobs {
-			lastCommand = "{ _mb_end" + keepStatus + "; } 2>/dev/null"
+			lastCommand = "{ _mb_end last" + keepStatus + "; } 2>/dev/null"
 		}
 		chain := fmt.Sprintf(`_mb_chain '{ _mb_abort $?%s; } 2>/dev/null; ' '%s' "$_"%[1]s`, keepStatus, lastCommand)
 		b.wrap(start, end, "{ ", "; "+b.formatCall(chain)+"; }", func() {
@@ -387,9 +422,13 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	if first.requiredBit != 0 {
 		assignments = append(assignments, "_mb_called["+callDepth+"+1]=0")
 	}
+	if first.hasRunMarker {
+		assignments = append(assignments, "_mb_shell_pid[0]=BASHPID")
+	}
 	// The command tests the damage that a failed stage has found, and all damage after set +e.
 	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })
 	mayTestDamage := mayBeOff || last.mayDecompress && last.kind != searchStage && at.tested != untested && at.tested != testedIfPredicate
+	b.testsDamage = b.testsDamage || mayBeOff || mayTestDamage && last.kind != predicateStage
 	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || mayTestDamage) {
 		check.judge, check.quietJudge = b.formatJudge(stages, plans, at)
 		if mayTestDamage {
@@ -499,6 +538,9 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 		}
 		if plan.outputWord != "" {
 			markers += fmt.Sprintf(" _mb_output=%d %s", index, plan.outputWord)
+		}
+		if plan.hasRunMarker {
+			markers += " _mb_marked"
 		}
 		if plan.requiredBit != 0 {
 			markers += fmt.Sprint(" _mb_requires=", plan.requiredBit)

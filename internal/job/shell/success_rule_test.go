@@ -1,12 +1,9 @@
 package shell
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // ruleCase is a command and a part of its failure on a truncated input. Without one, it must behave as in bash.
@@ -153,12 +150,35 @@ func TestInsertedTextIsValidInEveryContext(t *testing.T) {
 	})
 }
 
-func TestKnownBugStoppedScriptPassesBeforeAnUnknownReader(t *testing.T) {
-	result, failure := runJudged(t, "bash -eo pipefail -c 'yes | head -1; echo end' | awk 1", smallInput)
-	require.Equal(t, "y\n", result.stdout)
-	var violation error
-	if failure == nil {
-		violation = errors.New("the task succeeded although set -e stopped its script")
-	}
-	testenv.ExpectBug(t, "K11", violation)
+func TestStoppedScriptFailsBeforeAnyReader(t *testing.T) {
+	const script = "bash -eo pipefail -c 'yes | head -1; echo end'"
+	runRuleCases(t, []ruleCase{
+		{script + " | awk 1", "bash (stage 1 of 2) exited with status 141"},
+		{"true | timeout 100 " + script + " | head -5", "timeout (stage 2 of 3) exited with status 141"},
+		{"x=$(" + script + " | grep -c X)", "bash (stage 1 of 2) exited with status 141"},
+		{script + " | while read -r line; do :; done", "bash (stage 1 of 2) exited with status 141"},
+		{"bash -c 'yes; exit' | cat | awk '{print; exit}'; echo ${PIPESTATUS[@]}; sh -c 'echo a' | awk 1", ""},
+		{"set -eo pipefail; sh -c 'yes; exit' | head -1", ""},
+		{"set -e; sh -c 'yes; exit' | head -1; sh -c 'yes >&2; exit' 2>&1 >/dev/null | head -1", ""},
+	})
+}
+
+func TestRedirectionOfAProgramLeavesTheShellUnchanged(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"i=0 j=0; for p in a b; do grep $((j++)) /dev/null >out$((i++)); echo $? $_; done; echo $i $j; ls", ""},
+		{"set -uC; i=0 G=grep; $G X /dev/null >${name:=out} {fd}>other; >${list[i++]-a} grep X /dev/null; echo ${name-} ${fd-} ${i-}", ""},
+		{"i=0; grep -c 0 <<<$((i++)); grep -c 1 <<E\n$((i++))\nE\necho $i $(grep -c 1 <<E\n$((i++))\nE\necho $i)", ""},
+		{"true & job=$!; grep -c X < <(echo a); [[ $! == $job ]] && echo same", ""},
+		{"i=0; P=echo; $P a >out$((i++)); test -f x >out$((i++)) && echo a; f() { grep X /dev/null >out$((i++)); }; P=f; $P >out$((i++)); echo $i", ""},
+		{"grep X /dev/null >absent/$((i++))", "grep exited with status 1"},
+		{"for d in . absent; do grep X /dev/null >$d/$((i++)); done", "grep exited with status 1"},
+	})
+}
+
+func TestLauncherKeepsAPredicate(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"timeout -s KILL 100 cmp -s $F /dev/null && echo a; T=100; env A=1 timeout $T grep -q X /dev/null && echo b; env -u name nice -n 5 sort -c <<<$'b\\na' && echo c", ""},
+		{"timeout 100 cat grep && echo a", "timeout exited with status 1"},
+		{"env cat diff && echo a", "env exited with status 1"},
+	})
 }
