@@ -57,7 +57,7 @@ type JobSpec struct {
 	Sidecars     []string `json:"sidecars,omitempty"`
 	Limits       Limits   `json:"limits"`
 	AllowPartial bool     `json:"allow_partial,omitempty"`
-	// Join defaults to JoinText.
+	// The default Join is JoinText, but fails a task whose pieces could also be binary.
 	Join JoinMode `json:"join,omitempty"`
 	// Environment holds NAME=VALUE pairs.
 	Environment []string `json:"env,omitempty"`
@@ -66,7 +66,7 @@ type JobSpec struct {
 	Overwrite bool   `json:"overwrite,omitempty"`
 	// Reuse is the ID of a job whose results are taken for unchanged inputs.
 	Reuse string `json:"reuse,omitempty"`
-	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 4 for FASTQ, and otherwise 1.
+	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 4 for FASTQ, and otherwise 1, and refuse an input with a header.
 	SplitBytes  int64 `json:"split_bytes,omitempty"`
 	RecordLines int   `json:"record_lines,omitempty"`
 }
@@ -183,6 +183,7 @@ const (
 	OutputConflict      TaskErrorCode = "OutputConflict"
 	InvalidOutput       TaskErrorCode = "InvalidOutput"
 	LineTooLong         TaskErrorCode = "LineTooLong"
+	ToolMismatch        TaskErrorCode = "ToolMismatch"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
 	Cancelled           TaskErrorCode = "Cancelled"
 	Internal            TaskErrorCode = "Internal"

@@ -279,7 +279,8 @@ paths:
       summary: Stream the inputs' results in input order, and then the reduce tasks'
       parameters:
         - {name: failed, in: query, schema: {type: boolean}, description: Send only the failures.}
-        - {name: skip, in: query, schema: {type: integer, minimum: 0}, description: Leave out this many leading results.}
+        - {name: skip, in: query, schema: {type: integer, minimum: 0}, description: "Leave out this many leading results. Refused with 409 if the job is running, or if a request without allow_shift listed its results while it ran."}
+        - {name: allow_shift, in: query, schema: {type: boolean}, description: The client detects or tolerates that a running job adds results before those that it has read.}
       responses:
         "200":
           description: One value on each line. The stream is truncated unless its last line has end or error.
@@ -708,13 +709,13 @@ components:
         sidecars: {type: array, items: {type: string}, description: SUFFIX or OLD=NEW.}
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean}
-        join: {type: string, enum: [text, bytes], default: text, description: "With bytes, unterminated text gains no newline before a single reducer, or between the outputs of a split input's pieces."}
+        join: {type: string, enum: [text, bytes], description: "With bytes, unterminated text gains no newline before a single reducer, or between the outputs of a split input's pieces. The default is text, but fails a task whose pieces could also be binary."}
         env: {type: array, items: {type: string}, description: NAME=VALUE.}
         publish: {type: string, description: The s3://BUCKET/PREFIX/ that receives the files of $MOBULA_OUTPUT_DIR.}
         overwrite: {type: boolean, description: Published files may replace objects that the job did not write.}
         reuse: {type: string, description: The ID of an ended job whose results are taken for unchanged inputs.}
         split_bytes: {type: integer, description: Run the leading maps over pieces of about this size.}
-        record_lines: {type: integer, description: "The default is 4 for a FASTQ input, and 1 for any other."}
+        record_lines: {type: integer, description: "The default is 4 for a FASTQ input, and 1 for any other. Without it, an input of several pieces fails if it may start with a header."}
     Phase:
       type: object
       required: [type, command]
@@ -913,7 +914,7 @@ components:
         code:
           type: string
           enum: [NonZeroExit, MemoryLimitExceeded, DiskLimitExceeded, Timeout, InputNotFound,
-            InputUnavailable, AccessDenied, QuotaExceeded, OutputKeyTooLong, OutputConflict, InvalidOutput, LineTooLong, UpstreamFailed, Cancelled, Internal]
+            InputUnavailable, AccessDenied, QuotaExceeded, OutputKeyTooLong, OutputConflict, InvalidOutput, LineTooLong, ToolMismatch, UpstreamFailed, Cancelled, Internal]
         exit_code: {type: integer}
         message: {type: string}
         stderr: {type: string, description: The last 4 KiB.}

@@ -52,7 +52,7 @@ func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool,
 	var visitedCount int64
 	var lastTask taskName
 	buildQuery := func() url.Values {
-		return url.Values{"failed": {strconv.FormatBool(failedOnly)}, "skip": {strconv.FormatInt(max(0, visitedCount-1), 10)}}
+		return url.Values{"failed": {strconv.FormatBool(failedOnly)}, "skip": {strconv.FormatInt(max(0, visitedCount-1), 10)}, "allow_shift": {"true"}}
 	}
 	return c.streamJob(ctx, id, "/results", buildQuery, func(response *http.Response) (progressed bool, err error) {
 		expectRepeat, hasEnded := visitedCount > 0, false

@@ -9,6 +9,11 @@
 **Fix.** A piece is text unless it has a NUL byte, or control bytes that neither terminals nor separators use (0x02 to 0x06, 0x10 to 0x19) beside invalid UTF-8 or as a quarter of it.
 The NUL alone, which is grep's rule, would have altered 68% of random pieces of 100 bytes; this alters 0.2%.
 
-**Still open.** No rule over the bytes can tell the float32 `db 0f 49 40` from four Latin-1 characters, so very short binary pieces need `--join bytes`. More of them pass for text than before: 36% of random pieces of 16 bytes.
+**Second fix.** That rule still guessed: 36% of random pieces of 16 bytes passed for text. Without `--join`, the task now fails if the unterminated pieces of one stream look partly like text and partly binary,
+or if one of under 256 bytes is invalid UTF-8 with over a quarter of unusual bytes. So each further binary piece makes a wrong join less likely.
 
-**Tests.** `TestJoinsNeverMergeRecords`, `TestTextDetectorIgnoresWriteBoundaries`; `TestKnownBugBinaryThatLooksLikeTextGainsANewline`.
+**Cost.** Such jobs need `--join text` or `--join bytes`, also for a short Cyrillic word in an 8-bit encoding. `--reuse` saves their maps.
+
+**Still open.** No fix exists if every piece is also ordinary text: the float32 781.035 is `ABCD`, which must gain a newline. Several reducers read lines, and keep the first rule.
+
+**Tests.** `TestJoinsNeverMergeRecords`, `TestTextDetectorIgnoresWriteBoundaries`, `TestJoinRefusesPiecesThatCouldBeBinary`; `TestKnownBugBinaryThatLooksLikeTextGainsANewline`.

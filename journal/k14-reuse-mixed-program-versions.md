@@ -11,7 +11,18 @@ The heartbeat's digest of all programs' sizes would have missed a rebuild of equ
 
 **Cost.** Ten bytes for each result, one search for each job and node, and one read of each version of a program. A node fetches the assets also if it only reuses.
 
-**Still open.** Libraries and data files are not compared: only tracing every task would tell which it opens. Results of format version 2 have no checksum, and are reused.
-Nodes that differ within one job get the [warnings](node-tools.md) that they had.
+**Second fix.**
 
-**Tests.** `TestReuseNeverMixesProgramVersions`; `TestKnownBugReuseIgnoresLibraries`.
+| Case | Now | Rejected |
+| --- | --- | --- |
+| Libraries and data files under `--reuse` | The reusing node compares their inodes' change times with the earlier job's submission. That costs other jobs nothing, and covers the results of format version 2 | A digest in each result needs a walk of a conda environment for every job. Watching all of `/usr` voids every result at each installation |
+| Nodes with different tools | The scheduler fails a result whose programs in tool directories differ from those of the job's first result. So does a node on which one is replaced during the job. A holder with other programs declines pieces | The same for `/usr` would fail every job during each rolling security update |
+| An old mawk | A task that names awk on a node without gawk fails if its stdout has `3e+09` or `2147483647` | Refusing awk there breaks the README's example on a laptop |
+
+**Cost.** Six bytes for each result, and a `stat` of each named tool for each task. A job with `--reuse`, or a retry, walks the watched directories once on each node. An update of libc, or a node installed since, runs the tasks again.
+A node without gawk searches each task's stdout.
+
+**Still open.** Within one job, the nodes' system programs, libraries and data files are not compared, and get the [warnings](node-tools.md) that they had. `--reuse` misses a file below `/usr` that a program finds by another name than its own.
+Only tracing every task would tell which it opens. A mangled integer that stays inside a pipeline or goes to a named file gets only the warning.
+
+**Tests.** `TestReuseNeverMixesProgramVersions`, `TestReuseNoticesChangedDataFiles`, `TestChangeSearchFindsSharedLibraries`, `TestJobNeverMixesTheToolsOfTwoNodes`, `TestToolThatIsReplacedDuringAJobFailsItsTasks`, `TestToolsAndAssets`; `TestKnownBugJobMixesTheDataFilesOfTwoNodes`.

@@ -11,6 +11,9 @@ That catches wrapped records, and blank lines between concatenated files. A give
 
 **Cost.** FASTQ gets the count of its lines, as with `--record-lines 4`.
 
-**Still open.** A header line reaches only the first piece, so `tail -n +2` drops a row of each other piece. Repeating the header would make `wc -l` and `cat` wrong instead, and nothing tells a header from a row.
+**The header.** It reached only the first piece, so `tail -n +2` dropped a row of each other piece. Repeating it would make `wc -l` and `cat` wrong instead. Without `--record-lines`, an input of several pieces now fails if it may have one:
+VCF, GFF, SAM, FASTA, any `.csv` or `.tsv`, and a table whose first row differs in type from the others or has no number. The cost is that a map which skips the header by its content needs `--record-lines 1` too.
 
-**Tests.** `TestSplitNeverCutsFASTQByDefault`; `TestKnownBugSplitGivesTheHeaderToOnePiece`.
+**Still open.** No fix exists for a header that looks like its rows, as in one column of words: the same bytes are also a file without one.
+
+**Tests.** `TestSplitNeverCutsFASTQByDefault`, `TestSplitRefusesAHeaderByDefault`, `TestCheckHeader`; `TestKnownBugSplitMissesAHeaderThatLooksLikeARow`.

@@ -6,7 +6,9 @@
 
 **Cause.** Results are in input order, and tasks end in any order.
 
-**Still open.** Each option was only reasoned about, and breaks documented programs. Refusing `skip` for a running job breaks the documented resumption, which repeats one result and checks it, as the Go client does.
-Listing only up to the first unfinished input hides early failures. The shards have no common order of commits to list by.
+**Fix.** `skip` gets 409 while the job runs. That alone is not enough, because the job may end between two requests. So the first listing of a running job sets a flag in its record, and `skip` stays refused after the end.
+A client that detects shifts, as the Go client does, sends `allow_shift=true`, and neither sets the flag nor is refused. Listing only up to the first unfinished input would hide early failures, and the shards have no common order of commits.
 
-**Test.** `TestKnownBugResultsOfARunningJobShift`.
+**Cost.** A second read of the record for a request without `allow_shift`, and one write for each job, which gets 503 while a data site is unreachable.
+
+**Test.** `TestResultsAreNotResumedAfterAListingWithGaps`.

@@ -11,4 +11,4 @@ would have kept a user with a full quota from sorting the stored data.
 
 **Cost.** A job that needs more needs a higher quota. A user without a quota is not limited, as for objects, and a task that finds no space still fails as `Internal`, with that cause.
 
-**Test.** `TestQuotaBoundsTheIntermediatesOfARunningJob`.
+**Test.** `TestQuotaBoundsTheIntermediatesOfARunningJob`; `TestKnownBugFullClusterFailsATaskAsInternal`.

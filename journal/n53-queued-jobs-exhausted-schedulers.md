@@ -13,4 +13,4 @@ the table of reusable results (256 MiB, plus one job's), and the set of finished
 **Cost.** A paused job's inputs are scanned twice, and large inputs start first only within what has been listed. A job that reuses over 256 results may wait for other such jobs.
 Each job still needs up to 1 MiB, and the number of jobs has no limit.
 
-**Test.** `TestQueuedJobsShareTheSchedulersMemory`.
+**Test.** `TestQueuedJobsShareTheSchedulersMemory`; `TestKnownBugJobCountHasNoLimit`.

@@ -34,7 +34,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.Func("reducers", "run the preceding --reduce as `N` tasks, partitioned by each line's text before the first tab", f.setReducerCount)
 	flags.Func("reduce-files", "add a phase that runs `CMD` once over the previous phase's files, or the inputs, in $MOBULA_INPUT_DIR", func(text string) error { return f.addPhase(api.ReduceFiles, text) })
 	markRepeatable(flags, "map", "reduce", "reducers", "reduce-files")
-	flags.Func("join", "`MODE` bytes joins the pieces of a single reducer, and the outputs of --split, exactly; text, the default, adds a newline to text that lacks its last one", f.setJoinMode)
+	flags.Func("join", "`MODE` bytes joins the pieces of a single reducer, and the outputs of --split, exactly; text adds a newline to text that lacks its last one (default: text, unless the pieces could be binary)", f.setJoinMode)
 	flags.StringArrayVar(&f.inputLists, "inputs-from", nil, "read one literal object URL per line from `FILE`, or from stdin for -")
 	flags.StringVar(&f.spec.Output, "output", "", "store final outputs under `s3://BUCKET/PREFIX/`JOB_ID/ (default: your own bucket)")
 	flags.StringVar(&f.spec.OutputSuffix, "output-suffix", "", "append `SUFFIX` to each output's name")
@@ -42,7 +42,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.BoolVar(&f.spec.Overwrite, "overwrite", false, "let --publish replace objects that this job did not write")
 	flags.StringVar(&f.spec.Reuse, "reuse", "", "take the results of job `ID` for unchanged inputs, and run the rest")
 	flags.Func("split", "run the leading maps in parallel over pieces of about `SIZE` of each text, gzip or BGZF input", newSizeParser(&f.spec.SplitBytes))
-	flags.Func("record-lines", "cut pieces only between records of `N` lines (default: 4 for FASTQ, otherwise 1)", func(text string) (err error) {
+	flags.Func("record-lines", "cut pieces only between records of `N` lines (default: 4 for FASTQ, otherwise 1); required for an input with a header, which only the first piece gets", func(text string) (err error) {
 		f.spec.RecordLines, err = parseCount(text)
 		return err
 	})

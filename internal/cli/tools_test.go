@@ -16,8 +16,8 @@ import (
 
 func TestToolsAndAssets(t *testing.T) {
 	// Each node's awk is a stand-in that is not gawk. The western nodes have another build of it, and one more program.
-	eastTools := writeTree(t, map[string]string{"bin/awk": "#!/bin/sh\necho 3e+09\n"})
-	westTools := writeTree(t, map[string]string{"bin/awk": "#!/bin/sh\necho '3e+09'\n", "bin/aligner": "#!/bin/sh\n"})
+	eastTools := writeTree(t, map[string]string{"bin/awk": "#!/bin/sh\necho ${1:-7}\n"})
+	westTools := writeTree(t, map[string]string{"bin/awk": "#!/bin/sh\necho  ${1:-7}\n", "bin/aligner": "#!/bin/sh\n"})
 	for _, path := range []string{filepath.Dir(eastTools), eastTools + "/bin/awk", westTools + "/bin/awk", westTools + "/bin/aligner"} {
 		require.NoError(t, os.Chmod(path, 0o755))
 	}
@@ -41,11 +41,12 @@ func TestToolsAndAssets(t *testing.T) {
 		script := writeTree(t, map[string]string{"sum": "awk\n"}) + "/sum"
 		for _, flags := range [][]string{{"--reduce", "awk 2>&1"}, {"--map", "bash sum 2>/dev/null", "--asset", script}} {
 			stdout, stderr := runCommand(t, exitSuccess, "", append([]string{"run", "s3://tools/input"}, flags...)...)
-			assert.Equal(t, "3e+09\n", stdout)
+			assert.Equal(t, "7\n", stdout)
 			assert.Contains(t, stderr, "1 | mobula: awk on this task's node is not gawk")
 		}
 		assert.Contains(t, requireFailure(t, exitJobFailed, "run", "--map", "awk; exit 2", "s3://tools/input"), "is not gawk")
-		_, stderr := runCommand(t, exitSuccess, "", "run", "--map", "echo hawk awkward", "s3://tools/input")
+		assert.Contains(t, requireFailure(t, exitJobFailed, "run", "--reduce", "awk 3e+09", "s3://tools/input"), "the output has 3e+09")
+		_, stderr := runCommand(t, exitSuccess, "", "run", "--map", "echo hawk awkward 3e+09", "s3://tools/input")
 		assert.NotContains(t, stderr, "gawk")
 	})
 

@@ -86,7 +86,7 @@ func (p *Publication) claimKeys(ctx context.Context) error {
 
 func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
 	for condition := p.newCondition(""); ; {
-		err := p.putClaim(ctx, getClaimKey(target), condition)
+		err := p.putMarker(ctx, fileLocation{sharedBucket, getClaimKey(target)}, p.plan.Id, condition)
 		if !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey) {
 			return err
 		}
@@ -109,14 +109,15 @@ func (p *Publication) claimKey(ctx context.Context, target fileLocation) error {
 	}
 }
 
-func (p *Publication) putClaim(ctx context.Context, key string, condition *metadatapb.Condition) error {
-	records, data := p.objects.Metadata, []byte(p.plan.Id)
-	ticket := records.OpenTicket(records.ComputeShard(sharedBucket.Id, key))
+// putMarker writes an inline hidden object.
+func (p *Publication) putMarker(ctx context.Context, at fileLocation, content string, condition *metadatapb.Condition) error {
+	records, data := p.objects.Metadata, []byte(content)
+	ticket := records.OpenTicket(records.ComputeShard(at.bucket.Id, at.key))
 	defer ticket.Close()
 	digest := md5.Sum(data)
-	claim := &metadatapb.Object{Key: key, Md5: digest[:], Blob: &blobpb.Blob{Id: ticket.ID, Size: int64(len(data)), Checksum: checksum.Compute(data), Data: data}}
-	return p.objects.WithBucket(ctx, sharedBucket, func(ctx context.Context, bucket *metadatapb.BucketRef) error {
-		return records.PutObject(ctx, ticket, bucket, claim, condition)
+	marker := &metadatapb.Object{Key: at.key, Md5: digest[:], Blob: &blobpb.Blob{Id: ticket.ID, Size: int64(len(data)), Checksum: checksum.Compute(data), Data: data}}
+	return p.objects.WithBucket(ctx, at.bucket, func(ctx context.Context, bucket *metadatapb.BucketRef) error {
+		return records.PutObject(ctx, ticket, bucket, marker, condition)
 	})
 }
 

@@ -37,8 +37,8 @@ type Extent struct {
 	Source         Source
 	// Checksum is that of blob.Range.
 	Checksum uint32
-	// terminatesText makes copyExtents add a newline to text that lacks its last one.
-	terminatesText bool
+	// joiner, unless nil, makes copyExtents add a newline to text that lacks its last one.
+	joiner *Joiner
 }
 
 // Source is the record that references a blob.
@@ -181,7 +181,7 @@ func copyExtents(ctx context.Context, objects *object.Service, list func(ctx con
 func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, output io.Writer) error {
 	for index, extent := range b.extents {
 		write := writeExtent
-		if extent.terminatesText {
+		if extent.joiner != nil {
 			write = terminateText
 		}
 		if err := write(ctx, objects, extent, b.data[index], output); err != nil {

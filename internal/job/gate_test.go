@@ -19,12 +19,17 @@ type gatedFixture struct {
 	gateCommand string
 }
 
-func newGatedFixture(t *testing.T) gatedFixture {
+func createToolDirectory(t *testing.T) string {
 	// The tasks' user cannot enter a t.TempDir.
 	directory, err := os.MkdirTemp("/tmp", "mobula-gate-")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	require.NoError(t, os.Chmod(directory, 0o755))
+	return directory
+}
+
+func newGatedFixture(t *testing.T) gatedFixture {
+	directory := createToolDirectory(t)
 	running := nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
 		config.TaskSlots, config.ToolDirectories = 2, []string{directory}
 	}})

@@ -25,11 +25,13 @@ func testJoin(f *fixture) {
 	}
 	f.putObjects(contents)
 	for _, phases := range [][]api.Phase{{reducePhase("md5sum", 1)}, {mapPhase("cat"), reducePhase("md5sum", 1)}} {
-		for join, expected := range map[api.JoinMode]string{"": text, api.JoinText: text, api.JoinBytes: exact} {
+		for join, expected := range map[api.JoinMode]string{api.JoinText: text, api.JoinBytes: exact} {
 			spec := f.newSpec(phases...)
 			spec.Join = join
 			require.Equal(f, fmt.Sprintf("%x  -\n", md5.Sum([]byte(expected))), f.runJob(spec), "%v, join %q", phases, join)
 		}
+		_, results := f.runToEnd(f.newSpec(phases...), api.JobFailed)
+		require.Contains(f, results[len(pieces)].Error.Message, "--join text")
 	}
 	require.True(f, exact == f.runJob(f.newSpec(mapPhase("cat"))), "final outputs are printed exactly")
 	sum := reducePhase(`awk '{n += $1} END {print n}'`, 1)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -24,6 +25,10 @@ func (s *Service) verifySuccess(ctx context.Context, record *jobpb.Record) (*job
 	if err != nil {
 		return nil, err
 	}
+	fileFailure, err := DescribeLostFiles(ctx, s.objects.Metadata, record)
+	if err != nil {
+		return nil, err
+	}
 	// A removal changes the record before it deletes the results.
 	return UpdateRecord(ctx, s.objects.Metadata, record, func(record *jobpb.Record) error {
 		var lostCount int64
@@ -35,8 +40,24 @@ func (s *Service) verifySuccess(ctx context.Context, record *jobpb.Record) (*job
 			record.Error = fmt.Sprintf("a restore of the metadata has undone %d of the job's results; submit it again with --reuse %s", lostCount, record.Plan.Id)
 			record.Progress.SucceededCount, record.Progress.FailedCount = counts[0].Succeeded, record.Progress.InputCount-counts[0].Succeeded
 		}
+		if fileFailure != "" && record.State == jobpb.State_STATE_SUCCEEDED && !record.Removed {
+			record.State, record.Error = jobpb.State_STATE_FAILED, fileFailure
+		}
 		return nil
 	})
+}
+
+// DescribeLostFiles returns why the job must fail if a restore has undone the publication of some of its files, or "".
+func DescribeLostFiles(ctx context.Context, records *metadata.Client, record *jobpb.Record) (string, error) {
+	if record.PublishedFileCount == 0 {
+		return "", nil
+	}
+	count, err := records.CountPublications(ctx, record.Plan.Id)
+	if err != nil || count >= record.PublishedFileCount {
+		return "", err
+	}
+	return fmt.Sprintf("a restore of the metadata has undone %d of the job's files; submit it again with --reuse %s, and with --overwrite if it publishes",
+		record.PublishedFileCount-count, record.Plan.Id), nil
 }
 
 // FailJobsWithLostResults follows a restore. It tries until ctx ends; the next request for a job's status checks that job too.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/node"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
@@ -32,25 +35,117 @@ func TestReuseNeverMixesProgramVersions(t *testing.T) {
 	spec.Assets = []api.Asset{{URL: f.getURL("script")}}
 	status, _ := f.runToEnd(spec, api.JobSucceeded)
 	spec.Reuse = status.ID
-	f.installTool("bin/unrelated", "#!/bin/sh\n")
 	status, _ = f.runToEnd(spec, api.JobSucceeded)
 	require.EqualValues(t, 1, status.ReusedCount)
 	f.installTool("bin/caller", "#!/bin/sh\necho version 2\n")
 	require.Equal(t, "version 2\n", f.runJob(spec))
 }
 
-func TestKnownBugReuseIgnoresLibraries(t *testing.T) {
+func TestReuseFindsToolsThatAreNamedIndirectly(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	f.putObjects(map[string]string{"call.bash": "aligner\n"})
+	installVersion := func(version string) (otherDirectory string) {
+		f.installTool("bin/aligner", "#!/bin/sh\necho "+version)
+		return filepath.Dir(f.installTool("envs/bin/variants", "#!/bin/sh\necho "+version))
+	}
+	environment := []string{"PATH=" + installVersion("old") + ":/usr/bin:/bin"}
+	specs := map[string]api.JobSpec{}
+	for _, command := range []string{"bash call.bash", "${ALIGNER:-aligner}", "variants", "echo unrelated"} {
+		spec := f.newSpec(mapPhase(command))
+		switch command {
+		case "bash call.bash":
+			spec.Assets = []api.Asset{{URL: f.getURL("call.bash")}}
+		case "variants":
+			spec.Environment = environment
+		}
+		status, _ := f.runToEnd(spec, api.JobSucceeded)
+		spec.Reuse = status.ID
+		specs[command] = spec
+	}
+	installVersion("new")
+	for command, spec := range specs {
+		status, _ := f.runToEnd(spec, api.JobSucceeded)
+		require.Equal(t, command == "echo unrelated", status.ReusedCount == 1, command)
+	}
+}
+
+func TestReuseNoticesChangedDataFiles(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
 	f.putNumbers(1)
 	library := f.installTool("lib/version", "1")
-	spec := f.newSpec(mapPhase("cat " + filepath.Dir(library) + "/*"))
-	status, _ := f.runToEnd(spec, api.JobSucceeded)
-	spec.Reuse = status.ID
-	f.installTool("lib/version", "2")
+	f.installTool("bin/reader", "#!/bin/sh\ncat \"${0%/*}\"/../l?b/*\n")
+	for _, command := range []string{"cat " + filepath.Dir(library) + "/*", "reader"} {
+		f.installTool("lib/version", "1")
+		spec := f.newSpec(mapPhase(command))
+		status, _ := f.runToEnd(spec, api.JobSucceeded)
+		spec.Reuse = status.ID
+		f.installTool("lib/version", "2")
+		require.Equal(t, "2", f.runJob(spec), command)
+	}
+}
+
+func TestToolThatIsReplacedDuringAJobFailsItsTasks(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(2)
+	f.cluster.KillNode("west-storage-1")
+	f.installTool("bin/aligner", "#!/bin/sh\necho version 1\n")
+	id := f.submitJob(f.newSpec(mapPhase("if grep -q 001; then " + f.gateCommand + "; fi; aligner")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
+	f.installTool("bin/aligner", "#!/bin/sh\necho version 2\n")
+	f.openGate()
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(t, api.ToolMismatch, results[1].Error.Code)
+	retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+	require.NoError(t, err)
+	f.waitForEnd(retryID, api.JobSucceeded)
+	require.Equal(t, "version 2\nversion 2\n", f.readOutputs(retryID))
+}
+
+// runOnBothSites starts a job whose first input runs in the east, and whose second runs in the west under the scheduler's successor.
+// Each site has its own tool directory, whose file of this name holds the site's name after prefix.
+func runOnBothSites(t *testing.T, name, prefix string) (f *fixture, id string) {
+	directories := map[string]string{}
+	for _, site := range []string{"east", "west"} {
+		tools := gatedFixture{fixture: &fixture{T: t}, gatePath: createToolDirectory(t) + "/open"}
+		tools.installTool("bin/aligner", "#!/bin/sh\ncat \"${0%/*}\"/../data\n")
+		tools.installTool(name, prefix+site)
+		directories[site] = filepath.Dir(tools.gatePath)
+	}
+	f = newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
+		config.TaskSlots, config.ToolDirectories = 2, []string{directories["east"]}
+		if config.Site == "west" {
+			config.ToolDirectories = []string{directories["west"]}
+		}
+	}}))
+	f.putNumbers(2)
+	f.cluster.KillNode("west-storage-1")
+	id = f.submitJob(f.newSpec(mapPhase("if grep -q 001 && [ $(aligner) = east ]; then sleep 1000; fi; aligner")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
+	f.cluster.KillNode("east-gateway-1")
+	f.cluster.KillNode("east-storage-1")
+	f.cluster.StartNode("west-storage-1")
+	f.useGateway("west")
+	return f, id
+}
+
+func TestJobNeverMixesTheToolsOfTwoNodes(t *testing.T) {
+	t.Parallel()
+	f, id := runOnBothSites(t, "bin/aligner", "#!/bin/sh\necho ")
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(t, api.ToolMismatch, results[1].Error.Code)
+}
+
+func TestKnownBugJobMixesTheDataFilesOfTwoNodes(t *testing.T) {
+	t.Parallel()
+	f, id := runOnBothSites(t, "data", "")
+	f.waitForEnd(id, api.JobSucceeded)
 	var violation error
-	if output := f.runJob(spec); output != "2" {
-		violation = fmt.Errorf("the output is that of version %s of an installed file, expected 2", output)
+	if output := f.readOutputs(id); output == "eastwest" {
+		violation = fmt.Errorf("the output %q comes from two versions of an installed file", output)
 	}
 	testenv.ExpectBug(t, "K14", violation)
 }
@@ -76,4 +171,30 @@ func TestDamagedCachedAssetIsFetchedAgain(t *testing.T) {
 	}
 	require.Positive(t, damagedCount)
 	require.Equal(t, expected, f.runJob(spec))
+}
+
+func TestReduceFilesRefusesALongBaseName(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/" + strings.Repeat("a", 256): "1"})
+	_, results := f.runToEnd(f.newSpec(reduceFilesPhase(`cat "$MOBULA_INPUT_DIR"/*`)), api.JobFailed)
+	require.Contains(t, results[1].Error.Message, "255 bytes")
+}
+
+func TestKnownBugDirectoryOfInitCannotBeRenamed(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("perl"); err != nil {
+		testenv.SkipUnlessRequired(t, "perl is not installed")
+	}
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	spec := f.newSpec(mapPhase(`perl -e 'rename "a", "c" or print $!'; mv b d; cat d/file`))
+	spec.Init = "mkdir a b; echo 1 >b/file"
+	output, hasMoved := strings.CutSuffix(f.runJob(spec), "1\n")
+	require.True(t, hasMoved)
+	var violation error
+	if output != "" {
+		violation = fmt.Errorf("rename(2) failed: %s", output)
+	}
+	testenv.ExpectBug(t, "N120", violation)
 }

@@ -102,7 +102,10 @@ type StageRange struct {
 // CopyStageOutputs writes the selected bytes to output. It is the input of reducers and of `job cat`.
 func CopyStageOutputs(ctx context.Context, objects *object.Service, selection StageRange, output io.Writer) error {
 	// A shuffle output was terminated when it was partitioned.
-	terminatesText := !IsFinalStage(selection.Plan, selection.Stage) && GetPartitionCount(selection.Plan, selection.Stage) == 1 && !selection.Plan.JoinsBytes
+	var joiner *Joiner
+	if !IsFinalStage(selection.Plan, selection.Stage) && GetPartitionCount(selection.Plan, selection.Stage) == 1 {
+		joiner = NewJoiner(selection.Plan)
+	}
 	return copyExtents(ctx, objects, func(ctx context.Context, emit func(Extent) error) error {
 		var rowCount int64
 		skipSize := selection.Offset
@@ -118,7 +121,7 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 			for _, extent := range extents {
 				skipped := min(skipSize, extent.Length)
 				skipSize, extent.Offset, extent.Length = skipSize-skipped, extent.Offset+skipped, extent.Length-skipped
-				extent.terminatesText = terminatesText
+				extent.joiner = joiner
 				if err := emit(extent); err != nil {
 					return err
 				}

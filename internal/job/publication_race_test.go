@@ -16,8 +16,10 @@ import (
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
+var pairRowKey = []byte("bucket\x00key")
+
 // reservePair stages and reserves the files "bam" and "index" of a new running job. Each holds the job's ID.
-func (f *fixture) reservePair(id string, overwrites bool, retry func(request func() error) error) *job.Publication {
+func (f *fixture) reservePair(id string, overwrites bool, retry func(request func() error) error) (_ *job.Publication, resultBody []byte) {
 	plan := &jobpb.Plan{Id: id, PublishBucket: f.bucket, Overwrites: overwrites, Stages: []*jobpb.Stage{{Commands: []string{"true"}}}}
 	// No scheduler lists a record that is cleaned up.
 	record := &jobpb.Record{Plan: plan, Epoch: 1, State: jobpb.State_STATE_RUNNING, CleanedUp: true}
@@ -30,12 +32,19 @@ func (f *fixture) reservePair(id string, overwrites bool, retry func(request fun
 	}
 	body, err := result.MarshalVT()
 	require.NoError(f, err)
-	publication, err := job.NewPublisher(f.objects, record, retry).NewPublication(0, []byte("bucket\x00key"), body)
+	publication, err := job.NewPublisher(f.objects, record, retry).NewPublication(0, pairRowKey, body)
 	require.NoError(f, err)
 	failure, err := publication.Reserve(f.Context())
 	require.NoError(f, err)
 	require.Nil(f, failure)
-	return publication
+	return publication, body
+}
+
+func (f *fixture) publishAsSuccessor(id string, resultBody []byte) (failure string) {
+	publication, err := job.NewPublisher(f.objects, f.getRecord(id), sendOnce).NewPublication(0, pairRowKey, resultBody)
+	require.NoError(f, err)
+	require.NoError(f, publication.Publish(f.Context()))
+	return publication.GetFailure()
 }
 
 func sendOnce(request func() error) error { return request() }
@@ -43,11 +52,11 @@ func sendOnce(request func() error) error { return request() }
 func TestOverwritingJobsNeverInterleaveTheirFiles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	second := f.reservePair("second", true, sendOnce)
+	second, _ := f.reservePair("second", true, sendOnce)
 	var mutex sync.Mutex
 	var hasInterleaved bool
 	// The first job's requests run one by one, and the second job tries to publish between its two files.
-	first := f.reservePair("first", true, func(request func() error) error {
+	first, _ := f.reservePair("first", true, func(request func() error) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !hasInterleaved && len(f.listKeys(f.bucket, "")) == 1 {
@@ -65,16 +74,36 @@ func TestOverwritingJobsNeverInterleaveTheirFiles(t *testing.T) {
 	require.Equal(t, []string{"second", "second"}, readPair())
 }
 
-func TestKnownBugRacingWriteLeavesAResultPartlyPublished(t *testing.T) {
+func TestRacingWriteWithdrawsTheOtherFiles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	publication := f.reservePair("job", false, sendOnce)
+	publication, body := f.reservePair("job", false, sendOnce)
 	f.putObjects(map[string]string{"index": "client"})
 	require.NoError(t, publication.Publish(t.Context()))
 	require.Contains(t, publication.GetFailure(), "another client wrote the key")
+	require.Equal(t, []string{"index"}, f.listKeys(f.bucket, ""))
+	require.Equal(t, "client", f.readObject(f.getURL("index")))
+
+	// A successor finds the key free, and a client's object with the bytes of the withdrawn file.
+	require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "index", nil))
+	f.putObjects(map[string]string{"bam": "job"})
+	require.Contains(t, f.publishAsSuccessor("job", body), "another client wrote the key")
+	require.Equal(t, []string{"bam"}, f.listKeys(f.bucket, ""))
+}
+
+func TestKnownBugFilesAppearOneByOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	var mutex sync.Mutex
 	var violation error
-	if keys := f.listKeys(f.bucket, ""); len(keys) > 1 {
-		violation = fmt.Errorf("the keys %q hold one file of the result and one of the client", keys)
-	}
+	publication, _ := f.reservePair("job", false, func(request func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if keys := f.listKeys(f.bucket, ""); len(keys) == 1 {
+			violation = fmt.Errorf("a listing has only %q of the task's two files", keys)
+		}
+		return request()
+	})
+	require.NoError(t, publication.Publish(t.Context()))
 	testenv.ExpectBug(t, "K18", violation)
 }

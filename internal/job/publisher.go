@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -21,6 +24,8 @@ import (
 
 // maxConcurrentFileCount bounds the requests in flight for a job's files.
 const maxConcurrentFileCount = 256
+
+var errRacingWrite = fmt.Errorf("%s: another client wrote the key while its task was being committed; that object was kept, and the task's other files were withdrawn", api.OutputConflict)
 
 // Publisher makes the staged files of one job visible. Only the job's scheduler has one, and it
 // publishes the files of its predecessors' results first, so its memory knows every reservation of the job.
@@ -34,6 +39,8 @@ type Publisher struct {
 	// retry repeats a request while its error is transient.
 	retry    func(request func() error) error
 	requests *semaphore.Weighted
+	// publishedCount counts the files of the job's results whose copies the shards have recorded.
+	publishedCount atomic.Int64
 
 	mutex sync.Mutex
 	// holders has the publication that holds each key. It ends when the key's object says which job wrote it.
@@ -63,6 +70,9 @@ func (p *Publisher) GetFailure() string {
 	return p.failure
 }
 
+// GetPublishedCount returns the number of files that this scheduler and its predecessors have published.
+func (p *Publisher) GetPublishedCount() int64 { return p.publishedCount.Load() }
+
 // Publication is the files of one result. It is reserved, and then either published or released.
 type Publication struct {
 	*Publisher
@@ -73,6 +83,8 @@ type Publication struct {
 	quota      object.QuotaReservation
 	// isReserved is set by Reserve, which a successor skips for the results of its predecessors.
 	isReserved bool
+	// recordsCopies is unset for a result of format version 2, whose files may have been published without a trace.
+	recordsCopies bool
 }
 
 // NewPublication returns nil if the result, given by its body, has no files that become visible.
@@ -85,7 +97,10 @@ func (p *Publisher) NewPublication(stage uint32, rowKey, body []byte) (*Publicat
 	if stage == 0 {
 		origin.InputUrl = parseInputRowKey(rowKey).String()
 	}
-	return &Publication{Publisher: p, stage: stage, rowKey: rowKey, files: result.Files, attributes: &metadatapb.Attributes{Provenance: origin}}, nil
+	return &Publication{
+		Publisher: p, stage: stage, rowKey: rowKey, files: result.Files, attributes: &metadatapb.Attributes{Provenance: origin},
+		recordsCopies: result.FormatVersion >= format.Version3,
+	}, nil
 }
 
 func (p *Publication) getTarget(file *jobpb.OutputFile) fileLocation {
@@ -151,6 +166,11 @@ func (p *Publication) isOwn(stored *metadatapb.Object) bool {
 	return stored.GetAttributes().GetProvenance().GetJobId() == p.plan.Id
 }
 
+// isOwnFile reports whether stored has the file's bytes, and comes from the same input or reduce phase.
+func (p *Publication) isOwnFile(stored *metadatapb.Object, file *jobpb.OutputFile) bool {
+	return holdsFile(stored, file) && proto.Equal(stored.Attributes.GetProvenance(), p.attributes.Provenance)
+}
+
 // findTarget returns the object at target, or nil, and whether the publication may replace it. Without --overwrite,
 // a retry may replace what the same task published in a failed or cancelled job over the same snapshot.
 func (p *Publication) findTarget(ctx context.Context, target fileLocation) (stored *metadatapb.Object, isReplaceable bool, err error) {
@@ -180,8 +200,10 @@ func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, t
 	switch {
 	case err != nil:
 		return err
+	case p.isOwnFile(stored, file) && p.plan.Stages[p.stage].ReducerCount <= 1:
+		return nil // A restore has undone the task's earlier result, and kept this file.
 	case p.isOwn(stored):
-		return newConflictError("%s is an output of another task of this job", target)
+		return newConflictError("%s is an output of another task of this job, or of a result that a restore has undone", target)
 	case file.StagedId == "" && !holdsFile(stored, file):
 		return newConflictError("%s was overwritten or deleted while it was being reused", target)
 	case file.StagedId != "" && stored != nil && !isReplaceable:
@@ -238,8 +260,12 @@ func (p *Publication) Publish(ctx context.Context) error {
 	if err := p.waitForClaims(ctx); err != nil {
 		return err
 	}
+	var conflictingFile atomic.Pointer[jobpb.OutputFile]
 	err := p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
 		err := p.publishFile(ctx, file, target)
+		if errors.Is(err, errRacingWrite) {
+			conflictingFile.Store(file)
+		}
 		if err == nil || rpc.IsTransient(err) || ctx.Err() != nil || errors.Is(err, metadata.ErrJobRevision) {
 			return err
 		}
@@ -251,6 +277,9 @@ func (p *Publication) Publish(ctx context.Context) error {
 		}
 		return nil
 	})
+	if file := conflictingFile.Load(); file != nil && err == nil {
+		err = p.withdrawFiles(ctx, file)
+	}
 	if err != nil {
 		return err
 	}
@@ -259,6 +288,8 @@ func (p *Publication) Publish(ctx context.Context) error {
 	for _, file := range p.files {
 		if file.StagedId == "" {
 			p.holders[p.getTarget(file).key] = &Publication{}
+		} else if p.recordsCopies {
+			p.publishedCount.Add(1)
 		}
 	}
 	p.mutex.Unlock()
@@ -280,13 +311,16 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 			}
 			if source, err := findObject(ctx, p.objects, staged.fileLocation); source == nil {
 				return err
+			} else if !holdsFile(source, file) {
+				return errRacingWrite
 			}
 		}
 		condition := p.newCondition("")
 		switch {
 		case p.isOwn(current) && holdsFile(current, file):
-			// Format version 2 recorded no publications.
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
+		case !p.recordsCopies:
+			return errors.New("the upgrade interrupted its publication, so a client may have replaced or deleted it since; retry the job to publish it")
 		case isReplaceable:
 			condition = p.newCondition(current.FormatETag())
 		}
@@ -295,12 +329,35 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 		case err == nil || errors.Is(err, metadata.ErrResultExists):
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
 		case errors.Is(err, metadata.ErrPreconditionFailed) && current != nil && condition.MustNotExist:
-			return fmt.Errorf("%s: another client wrote the key while its task was being committed, and that object was kept", api.OutputConflict)
+			return errRacingWrite
 		case !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey):
 			return err
 		}
 	}
 	return nil
+}
+
+// withdrawFiles deletes the published files of a result, because another client has taken the key of conflictingFile. It first replaces
+// that file's staged object, so that a successor withdraws the files too, even if the key is free by then.
+func (p *Publication) withdrawFiles(ctx context.Context, conflictingFile *jobpb.OutputFile) error {
+	err := p.retry(func() error {
+		return p.putMarker(ctx, getStagedLocation(p.plan, p.stage, conflictingFile), conflictingFile.StagedId, &metadatapb.Condition{JobId: p.plan.Id, JobEpoch: p.epoch})
+	})
+	if err != nil {
+		return err
+	}
+	return p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
+		stored, err := findObject(ctx, p.objects, target)
+		if p.isOwnFile(stored, file) {
+			condition := p.newCondition(stored.FormatETag())
+			condition.SourceBlobId = stored.Blob.Id
+			err = p.objects.DeleteObject(ctx, target.bucket, target.key, condition)
+		}
+		if errors.Is(err, metadata.ErrPartChanged) || IsBucketDeleted(err) {
+			return nil
+		}
+		return err
+	})
 }
 
 // Release ends the reservation. The files stay staged.

@@ -2,13 +2,20 @@ package job_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/node"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
@@ -33,6 +40,24 @@ func TestSucceededJobFailsOnceItsResultsAreLost(t *testing.T) {
 	for _, status := range statuses {
 		require.Equal(t, status.ID == intact.ID, status.State == api.JobSucceeded)
 	}
+}
+
+func TestJobFailsOnceItsPublishedFilesAreLost(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(2)
+	status, _ := f.runToEnd(f.newSpec(mapPhase(`cd "$MOBULA_OUTPUT_DIR"; touch $(seq 10)`)), api.JobSucceeded)
+	// A restore would lower the shards' count instead.
+	record, err := job.UpdateRecord(t.Context(), f.objects.Metadata, f.getRecord(status.ID), func(record *jobpb.Record) error {
+		record.PublishedFileCount += 3
+		return nil
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, 23, record.PublishedFileCount)
+	status, err = f.jobs.GetStatus(t.Context(), f.user, status.ID, 0)
+	require.NoError(t, err)
+	require.Equal(t, api.JobFailed, status.State)
+	require.Contains(t, status.Error, "has undone 3 of the job's files")
 }
 
 func TestListingsDoNotScanRemovedJobs(t *testing.T) {
@@ -63,18 +88,43 @@ func TestQuotaBoundsTheIntermediatesOfARunningJob(t *testing.T) {
 	f.runJob(f.newSpec(mapPhase("head -c 17M /dev/zero"), reducePhase("wc -c", 1)))
 }
 
-func TestKnownBugResultsOfARunningJobShift(t *testing.T) {
+func TestResultsAreNotResumedAfterAListingWithGaps(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
 	f.putNumbers(2)
-	id := f.submitJob(f.newSpec(mapPhase("if grep -q 000; then " + f.gateCommand + "; fi")))
-	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
-	var firstInput string
-	require.NoError(t, f.jobs.ScanResults(t.Context(), f.user, id, false, func(result *api.TaskResult) error { firstInput = result.Input; return nil }))
-	f.openGate()
-	var violation error
-	if _, results := f.waitForEnd(id, api.JobSucceeded); results[1].Input == firstInput {
-		violation = fmt.Errorf("skip=1 repeats %s and omits %s", firstInput, results[0].Input)
+	spec := f.newSpec(mapPhase("if grep -q 000; then " + f.gateCommand + "; fi"))
+	listedID, otherID := f.submitJob(spec), f.submitJob(spec)
+	f.waitForStatus(listedID, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
+	requestResults := func(id, query string) (statusCode int) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.cluster.EastURL+api.PathPrefix+"jobs/"+id+"/results?"+query, nil)
+		require.NoError(t, err)
+		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+		credentials := aws.Credentials{AccessKeyID: f.cluster.AccessKey, SecretAccessKey: f.cluster.SecretKey}
+		require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "any", time.Now()))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
 	}
-	testenv.ExpectBug(t, "K23", violation)
+	require.Equal(t, http.StatusOK, requestResults(listedID, ""))
+	require.Equal(t, http.StatusConflict, requestResults(otherID, "skip=1"))
+	require.Equal(t, http.StatusOK, requestResults(otherID, "skip=1&allow_shift=true"))
+	f.openGate()
+	f.waitForEnd(listedID, api.JobSucceeded)
+	f.waitForEnd(otherID, api.JobSucceeded)
+	require.Equal(t, http.StatusConflict, requestResults(listedID, "skip=1"), "it would repeat in/001 and omit in/000")
+	require.Equal(t, http.StatusOK, requestResults(listedID, "skip=0"))
+	require.Equal(t, http.StatusOK, requestResults(otherID, "skip=1"))
+}
+
+func TestKnownBugFullClusterFailsATaskAsInternal(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.StorageCapacityBytes = 8 << 20 }}))
+	f.putNumbers(1)
+	_, results := f.runToEnd(f.newSpec(mapPhase("head -c 32M /dev/zero"), reducePhase("wc -c", 1)), api.JobFailed)
+	var violation error
+	if failure := results[0].Error; failure.Code == api.Internal {
+		violation = fmt.Errorf("the code does not name the lack of space: %s", failure.Message)
+	}
+	testenv.ExpectBug(t, "K29", violation)
 }

@@ -67,3 +67,33 @@ func TestSuccessorNeverPublishesAFileTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessorDoesNotRepeatAPublicationOfVersion2(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	_, body := f.reservePair("job", true, sendOnce)
+	var result jobpb.Result
+	require.NoError(t, result.UnmarshalVT(body))
+	result.FormatVersion = format.Version2
+	body, err := result.MarshalVT()
+	require.NoError(t, err)
+	// Version 2 may have published both files, and a client has replaced one and deleted the other.
+	f.putObjects(map[string]string{"index": "client"})
+	require.Contains(t, f.publishAsSuccessor("job", body), "the upgrade interrupted")
+	require.Equal(t, []string{"index"}, f.listKeys(f.bucket, ""))
+	require.Equal(t, "client", f.readObject(f.getURL("index")))
+}
+
+func TestTaskWhoseResultWasLostKeepsItsIdenticalFiles(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	first, body := f.reservePair("job", false, sendOnce)
+	require.NoError(t, first.Publish(t.Context()))
+	for rowKey, conflicts := range map[string]bool{string(pairRowKey): false, "bucket\x00other": true} {
+		repeated, err := job.NewPublisher(f.objects, f.getRecord("job"), sendOnce).NewPublication(0, []byte(rowKey), body)
+		require.NoError(t, err)
+		failure, err := repeated.Reserve(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, conflicts, failure != nil, "%v", failure)
+	}
+}

@@ -50,6 +50,21 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 	return nil
 }
 
+// CheckResultOrder precedes ScanResults for a client that does not detect shifts. Results are in input order and commit in any order,
+// so it refuses to resume once a listing may have had gaps.
+func (s *Service) CheckResultOrder(ctx context.Context, user *clusterpb.User, id string, isResumed bool) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := s.updateVisibleRecord(ctx, user, id, func(record *jobpb.Record) error {
+		if record.HasPartialListing = record.HasPartialListing || !HasEnded(record); record.HasPartialListing && isResumed {
+			return rpc.Errorf(rpc.Conflict, "job %s is running, or its results were listed while it ran, so skip could repeat and omit results; "+
+				"list them from the start, or give allow_shift=true, skip one fewer and compare the first result", id)
+		}
+		return nil
+	})
+	return err
+}
+
 // CountTasks returns the number of tasks in a stage of a job whose inputs have been listed.
 func CountTasks(record *jobpb.Record, stage uint32) int64 {
 	if stage == 0 {

@@ -97,7 +97,7 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 		}
 		previous, err := GetRecord(ctx, records, id)
 		if err == nil && !previous.Removed && bytes.Equal(previous.Plan.MapDigest, record.Plan.MapDigest) {
-			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error { return reusable.addRows(previous.Plan, rows) })
+			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error { return reusable.addRows(previous, rows) })
 		}
 		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
 			return nil, err
@@ -106,7 +106,8 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 	return reusable, nil
 }
 
-func (r ReusableOutputs) addRows(plan *jobpb.Plan, rows []*metadatapb.TaskResult) error {
+func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult) error {
+	plan := record.Plan
 	for _, row := range rows {
 		if row.Output == nil {
 			continue
@@ -118,7 +119,7 @@ func (r ReusableOutputs) addRows(plan *jobpb.Plan, rows []*metadatapb.TaskResult
 		if plan.PieceSize > 0 && result.FormatVersion < format.Version3 {
 			continue // Its pieces' records may have been merged, or its input truncated.
 		}
-		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result}
+		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result, SubmittedUnixMs: record.SubmittedUnixMs}
 		if !reused.Blob.IsInline() {
 			reused.OutputBucket, reused.OutputKey = outputSource{plan, row}.getBucket(), row.OutputKey
 		}

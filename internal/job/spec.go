@@ -113,7 +113,7 @@ func parsePhases(phases []api.Phase) ([]*jobpb.Stage, error) {
 }
 
 func (p *parsedSpec) parseJoin(spec *api.JobSpec) error {
-	p.plan.JoinsBytes = spec.Join == api.JoinBytes
+	p.plan.JoinsBytes, p.plan.JoinsText = spec.Join == api.JoinBytes, spec.Join == api.JoinText
 	switch {
 	case spec.Join == "" || spec.Join == api.JoinText:
 	case !p.plan.JoinsBytes:

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 )
 
 func (f *fixture) setQuota(quota *clusterpb.Quota) {
@@ -39,4 +41,16 @@ func TestSplitStaysWithinTheTaskQuota(t *testing.T) {
 		runningCount += change
 		require.LessOrEqual(t, runningCount, quota)
 	}
+}
+
+func TestCordonedNodeDeclinesPieces(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	member := f.cluster.GetNode("west-storage-1").Member
+	id := member.GetTransport().Self().ID
+	require.NoError(t, f.objects.Member.SetNodeCordon(t.Context(), id, true))
+	_, err := member.RefreshMap(t.Context())
+	require.NoError(t, err)
+	_, err = job.RunPieceMethod.Call(t.Context(), f.cluster.GetNode("east-storage-1").Member.GetTransport(), id, &jobpb.PieceRequest{JobId: "job"})
+	require.ErrorContains(t, err, "cordoned")
 }

@@ -51,7 +51,7 @@ func TestSplitNeverCutsFASTQByDefault(t *testing.T) {
 	wrapped := strings.Repeat("@read\nACGTACGT\nACGT\n+\nIIIIIIII\nIII@\n", 500)
 	f.putObjects(map[string]string{
 		"in/a": records, "in/b.gz": compressText(records), "in/long": "@" + bases + "\n" + bases + "\n+\n" + bases + "\n" + records + "\n",
-		"in/sam":      "@HD\tVN:1.6\n@SQ\tSN:1\n" + strings.Repeat("read\t0\n", 2000),
+		"in/mentions": strings.Repeat("@name\nsome text\n", 2000),
 		"bad/wrapped": wrapped, "bad/later": records + wrapped, "bad/blank": records + "\n" + records, "bad/first": "\n" + records, "bad/empty.gz": "",
 	})
 	spec := f.newSpec(mapPhase(`awk 'NR % 4 == 3 && $0 == "+" {n++} END {print n + 0}'`), reducePhase(sumNumbers, 1))
@@ -68,10 +68,32 @@ func TestSplitNeverCutsFASTQByDefault(t *testing.T) {
 	f.runJob(spec)
 }
 
-func TestKnownBugSplitGivesTheHeaderToOnePiece(t *testing.T) {
+func TestSplitRefusesAHeaderByDefault(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"in/a": "header\n" + strings.Repeat("1234567\n", 1000)})
+	rows := strings.Repeat("1234567\n", 1000)
+	f.putObjects(map[string]string{
+		"bad/a": "header\n" + rows, "bad/b.gz": compressText("header\n" + rows), "bad/c.csv.gz": compressText("2027\n" + rows),
+		"bad/vcf": "##fileformat=VCFv4.2\n" + rows, "bad/sam": "@HD\tVN:1.6\n@SQ\tSN:1\n" + rows,
+		"in/one-piece.csv": "header\n1\n", "in/one-piece.gz": compressText("header\n1\n"),
+	})
+	spec := f.newSpec(mapPhase("tail -n +2 | wc -l"), reducePhase(sumNumbers, 1))
+	spec.SplitBytes = 3 << 10
+	require.Equal(t, "2\n", f.runJob(spec))
+	spec.Inputs = []string{f.getURL("bad/")}
+	status, results := f.runToEnd(spec, api.JobFailed)
+	require.Zero(t, status.SucceededCount)
+	for _, result := range results[:status.InputCount] {
+		require.Contains(t, result.Error.Message, "header, which only the first piece would get", result.Input)
+	}
+	spec.RecordLines, spec.Phases[0] = 1, mapPhase("grep -c ^1")
+	require.Equal(t, "5000\n", f.runJob(spec))
+}
+
+func TestKnownBugSplitMissesAHeaderThatLooksLikeARow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": "name\n" + strings.Repeat("GATTACA\n", 1000)})
 	spec := f.newSpec(mapPhase("tail -n +2 | wc -l"), reducePhase(sumNumbers, 1))
 	spec.SplitBytes = 3 << 10
 	var violation error
@@ -81,13 +103,34 @@ func TestKnownBugSplitGivesTheHeaderToOnePiece(t *testing.T) {
 	testenv.ExpectBug(t, "K17", violation)
 }
 
+func TestJoinRefusesPiecesThatCouldBeBinary(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	// Each object is one float32.
+	f.putObjects(map[string]string{"pi/a": "\xdb\x0f\x49\x40", "mixed/a": "ABCD", "mixed/b": "\x00\x00\x80\x3f", "in/a": strings.Repeat("1234567\n", 1000)})
+	spec := f.newSpec(reducePhase("wc -c", 1))
+	for prefix, size := range map[string]int{"pi/": 4, "mixed/": 8} {
+		spec.Inputs, spec.Join = []string{f.getURL(prefix)}, ""
+		_, results := f.runToEnd(spec, api.JobFailed)
+		require.Contains(t, results[len(results)-1].Error.Message, "--join bytes")
+		spec.Join = api.JoinBytes
+		require.Equal(t, fmt.Sprintln(size), f.runJob(spec))
+		spec.Join = api.JoinText
+		require.Equal(t, fmt.Sprintln(size+1), f.runJob(spec))
+	}
+	spec = f.newSpec(mapPhase(`printf '\xdb\x0f\x49\x40'`))
+	spec.SplitBytes = 3 << 10
+	_, results := f.runToEnd(spec, api.JobFailed)
+	require.Contains(t, results[0].Error.Message, "--join bytes")
+}
+
 func TestKnownBugBinaryThatLooksLikeTextGainsANewline(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"in/a": "\xdb\x0f\x49\x40"})
+	f.putObjects(map[string]string{"in/a": "ABCD"})
 	var violation error
 	if output := f.runJob(f.newSpec(reducePhase("wc -c", 1))); output != "4\n" {
-		violation = fmt.Errorf("the reducer read %q bytes of one float32, expected 4", output)
+		violation = fmt.Errorf("the reducer read %q bytes of the float32 781.035, expected 4", output)
 	}
 	testenv.ExpectBug(t, "K12", violation)
 }

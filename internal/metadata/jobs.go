@@ -113,6 +113,15 @@ func (c *Client) CountResults(ctx context.Context, id string) (map[uint32]PhaseC
 	return totals, nil
 }
 
+// CountPublications returns how many files the job has published. Only a restore and the job's removal lower it.
+func (c *Client) CountPublications(ctx context.Context, id string) (fileCount int64, err error) {
+	pages, err := collectAllShards(ctx, c, &metadatapb.Query{Operation: &metadatapb.Query_CountPublications{CountPublications: id}}, (*metadatapb.Answer).GetCounts)
+	for _, page := range slices.Concat(pages...) {
+		fileCount += page.Succeeded
+	}
+	return fileCount, err
+}
+
 // ScanResults streams a phase's rows in task order, merged over all shards, in bounded memory.
 func (c *Client) ScanResults(ctx context.Context, jobID string, phase uint32, withOutputs bool, visit func(page []*metadatapb.TaskResult) error) error {
 	return c.scanResults(ctx, &metadatapb.ScanResults{JobId: jobID, Phase: phase, WithOutputs: withOutputs}, visit)

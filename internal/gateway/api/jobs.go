@@ -119,6 +119,13 @@ func (h *handler) streamResults(c *call) error {
 	if err != nil {
 		return err
 	}
+	allowsShift, err := c.parseBoolean("allow_shift")
+	if err == nil && !allowsShift {
+		err = h.jobs.CheckResultOrder(c.Context(), c.user, c.PathValue("id"), skipCount > 0)
+	}
+	if err != nil {
+		return err
+	}
 	c.response.Header().Set("Content-Type", "application/x-ndjson")
 	output := bufio.NewWriterSize(c.response, streamBufferBytes)
 	encoder := json.NewEncoder(output)

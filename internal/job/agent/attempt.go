@@ -100,14 +100,14 @@ func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, erro
 		return a.reuseResult(t, output)
 	}
 	result, err := (&execution{agent: a, attempt: t, plan: t.job.plan, ctx: t.ctx}).produceOutput(output)
-	if errors.Is(err, job.ErrUnavailable) {
+	if errors.Is(err, job.ErrUnavailable) || errors.Is(err, job.ErrAmbiguousJoin) {
 		return &jobpb.Result{NodeName: a.self.Name, Failure: job.NewFailure(api.InputUnavailable, "%v", err)}, nil
 	}
 	source := t.task.Input.GetObject().GetBlob()
 	isMap := len(t.job.plan.Stages[0].Commands) > 0
 	result.RemoteInput = isMap && source.GetSize() > 0 && !source.IsInline() && a.findLocalCopy(source) == nil
 	if err == nil && result.Failure == nil && t.task.Stage == 0 {
-		result.ProgramChecksum, err = a.getProgramChecksum(t.job)
+		err = a.recordPrograms(t.job, result)
 	}
 	return result, err
 }

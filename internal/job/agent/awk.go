@@ -3,13 +3,52 @@ package agent
 import (
 	"bytes"
 	"os"
+	"regexp"
 	"strings"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
 const awkWarning = "mobula: awk on this task's node is not gawk, and may print integers above 2147483647 wrongly; ask an administrator to install gawk\n"
+
+// mangledIntegerPattern matches what an old mawk prints for an integer from 2^31 to 2^53: by default, and with %d.
+var mangledIntegerPattern = regexp.MustCompile(`\b([0-9](\.[0-9]{1,5})?e\+(09|1[0-5])|2147483647)\b`)
+
+// maxMangledIntegerSize exceeds the length of any match of mangledIntegerPattern.
+const maxMangledIntegerSize = 16
+
+// mangledIntegerFinder searches the bytes that are written to it for mangledIntegerPattern.
+type mangledIntegerFinder struct {
+	// tail is the end of the bytes so far. The next write may continue a number in it.
+	tail  []byte
+	match string
+}
+
+func (f *mangledIntegerFinder) Write(data []byte) (int, error) {
+	if f.match != "" {
+		return len(data), nil
+	}
+	text := append(f.tail, data...)
+	end := bytes.LastIndexFunc(text, func(character rune) bool { return isWordSeparator(character) || character == '/' }) + 1
+	if bytes.Contains(text[:end], []byte("e+")) || bytes.Contains(text[:end], []byte("2147483647")) {
+		f.match = string(mangledIntegerPattern.Find(text[:end]))
+	}
+	f.tail = append(text[:0], text[max(end, len(text)-maxMangledIntegerSize):]...)
+	return len(data), nil
+}
+
+// checkAwkOutput fails a task that has printed a large integer as its node's awk mangles it.
+func (e *execution) checkAwkOutput(finder *mangledIntegerFinder) *jobpb.Failure {
+	if _, _ = finder.Write([]byte("\n")); finder.match == "" || e.getAwkWarning() == "" {
+		return nil
+	}
+	return job.NewFailure(api.InvalidOutput, "the output has %s, which the node's awk prints for larger or more exact integers; "+
+		"install gawk, or call mawk by that name if the number is right", finder.match)
+}
 
 // getAwkWarning returns a line for the task's stderr if the node lacks gawk, and a command or a small asset names awk.
 // The line is added after the task has ended, so no redirection hides it or mixes it into the output.

@@ -78,8 +78,15 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		partitions = newPartitioner(count, e.newSpool())
 		stageOutput = partitions
 	}
+	var finder *mangledIntegerFinder
+	if manager := e.agent.config.Sandboxes; manager != nil && !manager.HasGawk() {
+		finder = &mangledIntegerFinder{}
+		stageOutput = io.MultiWriter(stageOutput, finder)
+	}
 	e.stdout.output = stageOutput
-	result.Failure, err = e.runStage(&e.stdout)
+	if result.Failure, err = e.runStage(&e.stdout); finder != nil && result.Failure == nil {
+		result.Failure = e.checkAwkOutput(finder)
+	}
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
 		result.Failure, err = job.NewFailure(api.LineTooLong, "%v", partitions.err), nil
 	}
@@ -129,9 +136,12 @@ func (e *execution) describeRun(result *jobpb.Result) {
 type countingWriter struct {
 	output io.Writer
 	size   int64
+	// stalls also has those of a reducer's stdin.
+	stalls stallMeter
 }
 
 func (w *countingWriter) Write(data []byte) (int, error) {
+	defer w.stalls.recordCall(time.Now())
 	w.size += int64(len(data))
 	return w.output.Write(data)
 }
@@ -219,7 +229,7 @@ func (e *execution) startReduceInput() io.Reader {
 	e.startPipedInput(reader, writer, func(ctx context.Context) error {
 		return job.CopyStageOutputs(ctx, e.agent.config.Objects, selection, writer)
 	})
-	return reader
+	return meteredReader{reader, &e.stdout.stalls}
 }
 
 // startPipedInput runs produce, which writes to a pipe, and closes both ends. An error aborts the attempt, unless the command has ended.
@@ -283,7 +293,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 		}
 		taskError, err := j.commands.runTask(e, box, next)
 		e.addReport(&report)
-		if err != nil {
+		if err = cmp.Or(err, e.stdout.stalls.checkFailure(taskError, e.plan.Limits)); err != nil {
 			return nil, err
 		}
 		if taskError != nil {

@@ -114,17 +114,18 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 		replacement.Reused = nil
 		return replacementError{replacement}
 	}
-	if expected := reused.Result.ProgramChecksum; expected != 0 {
-		if sum, err := a.getProgramChecksum(t.job); rpc.IsTransient(err) {
-			return nil, err
-		} else if sum != expected {
-			return nil, newReplacement()
-		}
+	programs, err := a.getPrograms(t.job)
+	if rpc.IsTransient(err) {
+		return nil, err
+	}
+	if expected := reused.Result.ProgramChecksum; expected != 0 && programs.checksum != expected ||
+		programs.checksum != 0 && programs.getChangeTime().UnixMilli() >= reused.SubmittedUnixMs {
+		return nil, newReplacement()
 	}
 	result := proto.CloneOf(reused.Result)
 	result.IsReused, result.RemoteInput = true, false
 	names := make([]string, len(result.Files))
-	err := transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
+	err = transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
 		names[index] = result.Files[index].Name
 		result.Files[index], err = job.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
 		return err

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -159,9 +160,15 @@ func (a *Agent) joinJob(ctx context.Context, id string) (*jobState, error) {
 
 // handleRunPiece runs a piece of another node's task on this node's copy. After any error that node runs the piece itself.
 func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb.PieceRequest) (*jobpb.PieceResponse, error) {
+	if a.config.Objects.Member.GetMap().GetNode(a.self.ID).GetCordoned() {
+		return nil, rpc.Errorf(rpc.NotReady, "node %s is cordoned", a.self.Name)
+	}
 	j, err := a.joinJob(ctx, request.JobId)
 	if err != nil {
 		return nil, err
+	}
+	if programs, err := a.getPrograms(j); err != nil || programs.checksum != request.ProgramChecksum {
+		return nil, cmp.Or(err, rpc.Errorf(rpc.Conflict, "node %s has other programs than the task's node", a.self.Name))
 	}
 	release := a.acquireIdleSlot(j)
 	if release == nil {
@@ -194,6 +201,9 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 		return response, err
 	}
 	defer output.remove()
+	if err == nil && response.Result != nil && response.Result.Failure == nil {
+		err = a.recordPrograms(j, response.Result)
+	}
 	if file := output.getFile("stdout"); err == nil && file.Path != "" {
 		response.StagedOutput, err = a.stageFile(ctx, &attempt{job: j}, file)
 	} else {

@@ -81,7 +81,7 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 		return warm, nil
 	}
 	// The checksum precedes the first task, so a program that is replaced later never counts as the new version.
-	if _, err := a.getProgramChecksum(j); err != nil {
+	if _, err := a.getPrograms(j); err != nil {
 		return nil, err
 	}
 	assets, err := a.getAssets(j)
@@ -96,7 +96,7 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 			CPU:         float64(cmp.Or(limits.GetMillicores(), job.DefaultMillicores)) / 1000,
 			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), job.DefaultMemoryBytes)),
 			DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), job.DefaultDiskBytes)),
-			Timeout:     cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, job.DefaultTimeout),
+			Timeout:     getTimeout(limits),
 		},
 	})
 }

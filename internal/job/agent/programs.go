@@ -6,12 +6,18 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"regexp"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
 	"unicode"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
@@ -22,33 +28,63 @@ type programVersion struct {
 	changeTime syscall.Timespec
 }
 
-// getProgramChecksum covers the programs that the job's leading maps, its init and its scripts name, and those that such scripts name.
-func (a *Agent) getProgramChecksum(j *jobState) (uint64, error) {
+// jobPrograms describes the installed files that a job's leading maps, its init, its variables and its scripts name, and those that such scripts name.
+type jobPrograms struct {
+	checksum uint64
+	// toolChecksum covers only toolChecksums, which has those of the programs in tool directories by path.
+	toolChecksum  uint32
+	toolChecksums map[string]uint64
+	// getChangeTime returns when a library or a data file of theirs last changed. It searches once.
+	getChangeTime func() time.Time
+}
+
+// getPrograms returns checksums of zero for a job that runs no map.
+func (a *Agent) getPrograms(j *jobState) (jobPrograms, error) {
 	j.programMutex.Lock()
 	defer j.programMutex.Unlock()
-	if j.programChecksum != 0 || a.config.Sandboxes == nil || j.shell != nil || len(j.plan.Stages[0].Commands) == 0 {
-		return j.programChecksum, nil
+	if j.programs.checksum != 0 || a.config.Sandboxes == nil || j.shell != nil || len(j.plan.Stages[0].Commands) == 0 {
+		return j.programs, nil
 	}
 	assets, err := a.getAssets(j)
 	if err != nil {
-		return 0, err
+		return jobPrograms{}, err
 	}
-	search := programSearch{agent: a, isVisited: map[string]bool{}, sum: 1}
-	search.visitText(j.plan.Init + "\n" + strings.Join(j.plan.Stages[0].Commands, "\n"))
+	search := programSearch{agent: a, isVisited: map[string]bool{}, jobPrograms: jobPrograms{checksum: 1, toolChecksums: map[string]uint64{}}}
+	search.visitText(j.plan.Init + "\n" + strings.Join(j.plan.Stages[0].Commands, "\n") + "\n" + strings.Join(j.plan.Environment, "\n"))
 	for _, asset := range assets {
 		search.visitScript(asset)
 	}
-	j.programChecksum = search.sum
-	return search.sum, nil
+	programs, paths := search.programs, search.absolutePaths
+	j.programs = search.jobPrograms
+	j.programs.toolChecksum |= 1
+	j.programs.getChangeTime = sync.OnceValue(func() time.Time { return a.config.Sandboxes.FindLastChange(programs, paths) })
+	return j.programs, nil
+}
+
+// recordPrograms completes the successful result of a map, or fails it if a tool was replaced since the job's first task on this node.
+func (a *Agent) recordPrograms(j *jobState, result *jobpb.Result) error {
+	programs, err := a.getPrograms(j)
+	result.ProgramChecksum, result.ToolChecksum = programs.checksum, programs.toolChecksum
+	for path, expected := range programs.toolChecksums {
+		if a.readProgramChecksum(path) != expected {
+			result.Failure = job.NewFailure(api.ToolMismatch, "%s was replaced on node %s while the job ran; retry the job once all nodes have the same tools", path, a.self.Name)
+			result.Files, result.PartitionSizes = nil, nil
+		}
+	}
+	return err
 }
 
 // maxSearchedWordCount bounds the work for scripts that embed data.
 const maxSearchedWordCount = 50_000
 
+// scriptNamePattern matches the assets that an interpreter may run without a #! line.
+var scriptNamePattern = regexp.MustCompile(`(?i)(\.(sh|bash|py|pl|pm|r|rb|jl|js|lua|awk|mk|smk|nf)|(^|/)[^./]+)$`)
+
 type programSearch struct {
-	agent     *Agent
-	isVisited map[string]bool
-	sum       uint64
+	jobPrograms
+	agent                   *Agent
+	isVisited               map[string]bool
+	programs, absolutePaths []string
 }
 
 func isWordSeparator(character rune) bool {
@@ -58,13 +94,20 @@ func isWordSeparator(character rune) bool {
 func (s *programSearch) visitText(text string) {
 	var programs []sandbox.File
 	for word := range strings.FieldsFuncSeq(text, isWordSeparator) {
+		word = strings.TrimLeft(word, "-+") // As in ${NAME:-word}.
 		if s.isVisited[word] || len(s.isVisited) >= maxSearchedWordCount {
 			continue
 		}
 		s.isVisited[strings.Clone(word)] = true
 		if path := s.agent.config.Sandboxes.LocateProgram(word); path != "" {
-			s.sum += checksum.Update(s.agent.readProgramChecksum(path), []byte(word))
-			programs = append(programs, sandbox.File{Path: path})
+			contentChecksum := s.agent.readProgramChecksum(path)
+			term := checksum.Update(contentChecksum, []byte(word))
+			if s.checksum += term; s.agent.config.Sandboxes.IsInToolDirectory(path) {
+				s.toolChecksum, s.toolChecksums[path] = s.toolChecksum+uint32(term), contentChecksum
+			}
+			programs, s.programs = append(programs, sandbox.File{Path: path}), append(s.programs, path)
+		} else if strings.HasPrefix(word, "/") {
+			s.absolutePaths = append(s.absolutePaths, strings.Clone(word))
 		}
 	}
 	for _, program := range programs {
@@ -77,12 +120,14 @@ func (s *programSearch) visitScript(file sandbox.File) {
 	var text []byte
 	_ = readFile(file, func(content *io.SectionReader) (err error) {
 		magic := make([]byte, 2)
-		if _, err = content.ReadAt(magic, 0); bytes.Equal(magic, []byte("#!")) || strings.HasSuffix(file.Name, ".sh") {
+		if _, err = content.ReadAt(magic, 0); bytes.Equal(magic, []byte("#!")) || scriptNamePattern.MatchString(file.Name) {
 			text, err = io.ReadAll(io.LimitReader(content, blob.MaxSmallSize))
 		}
 		return err
 	})
-	s.visitText(string(text))
+	if bytes.IndexByte(text, 0) < 0 || bytes.HasPrefix(text, []byte("#!")) {
+		s.visitText(string(text))
+	}
 }
 
 // readProgramChecksum reads each version of a program once. It returns 0 for a file that cannot be read.

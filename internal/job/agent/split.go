@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,6 +64,7 @@ type splitRun struct {
 	isFASTQ         bool
 	// lacksNewline is set while the output ends in a piece of text without its last newline.
 	lacksNewline bool
+	joiner       *job.Joiner
 }
 
 // pieceSlot is where a piece runs. The zero value is no slot.
@@ -109,7 +111,7 @@ func (e *execution) splitFile(input sandbox.File, output io.Writer) (*jobpb.Fail
 }
 
 func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
-	s := &splitRun{execution: e, file: file, ownSlot: make(chan struct{}, 1)}
+	s := &splitRun{execution: e, file: file, ownSlot: make(chan struct{}, 1), joiner: job.NewJoiner(e.plan)}
 	s.ownSlot <- struct{}{}
 	member, remoteSlotCount := e.agent.config.Objects.Member, 0
 	for _, stored := range e.attempt.task.Input.Object.Blob.GetCopies() {
@@ -217,12 +219,24 @@ func (r *pieceRun) removeFiles() {
 // listPieces decompresses plain gzip on one core, at most one piece ahead of the slots. Other files it only divides.
 func (s *splitRun) listPieces(ctx context.Context, emit func(*pieceRun) error) error {
 	chunks, cutter, err := split.Divide(s.file, max(s.plan.PieceSize, s.file.Size()/maxPieceCount))
+	checkHeader := sync.OnceValue(func() error {
+		if s.plan.RecordLineCount > 0 || s.isFASTQ {
+			return nil
+		}
+		return split.CheckHeader(s.file, getPieceName(s.attempt.task.Input.Key))
+	})
+	if len(chunks) > 1 {
+		err = checkHeader()
+	}
 	for index := 0; index < len(chunks) && err == nil; index++ {
 		err = emit(&pieceRun{chunk: chunks[index]})
 	}
 	for hasMore := cutter != nil; hasMore && err == nil; {
 		input := s.agent.newSpool()
-		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}, s.recordLineCount); err == nil {
+		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}, s.recordLineCount); hasMore {
+			err = checkHeader()
+		}
+		if err == nil {
 			err = emit(&pieceRun{input: input})
 		} else {
 			input.remove()
@@ -314,6 +328,11 @@ func (s *splitRun) serveRequest(ctx context.Context, run *pieceRun, request *job
 
 func (s *splitRun) callRemote(ctx context.Context, request *jobpb.PieceRequest) (response *jobpb.PieceResponse, output *spool, err error) {
 	objects := s.agent.config.Objects
+	programs, err := s.agent.getPrograms(s.attempt.job)
+	if err != nil {
+		return nil, nil, err
+	}
+	request.ProgramChecksum = programs.checksum
 	if response, err = job.RunPieceMethod.Call(ctx, objects.Member.GetTransport(), s.remote, request); err != nil {
 		return nil, nil, err
 	}
@@ -361,13 +380,15 @@ func (s *splitRun) appendOutput(content *io.SectionReader, output io.Writer) err
 	if _, err := content.ReadAt(lastByte[:], content.Size()-1); err != nil {
 		return err
 	}
-	var detector job.TextDetector
-	mayNeedNewline := lastByte[0] != '\n' && !s.plan.JoinsBytes
-	if mayNeedNewline {
-		output = io.MultiWriter(output, &detector)
+	if s.lacksNewline = false; lastByte[0] == '\n' || s.joiner == nil {
+		_, err := io.Copy(output, content)
+		return err
 	}
-	_, err := io.Copy(output, content)
-	s.lacksNewline = mayNeedNewline && detector.IsText()
+	var detector job.TextDetector
+	_, err := io.Copy(io.MultiWriter(output, &detector), content)
+	if err == nil {
+		s.lacksNewline, err = s.joiner.NeedsNewline(&detector)
+	}
 	return err
 }
 

@@ -486,6 +486,8 @@ type Plan struct {
 	ReadScopes []*ReadScope `protobuf:"bytes,30,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`
 	// A single reducer's pieces, and the outputs of a split input's, are joined exactly: unterminated text gains no newline.
 	JoinsBytes bool `protobuf:"varint,15,opt,name=joins_bytes,json=joinsBytes,proto3" json:"joins_bytes,omitempty"`
+	// The user has asked for the rule of text, so it also applies where a piece could be binary.
+	JoinsText bool `protobuf:"varint,16,opt,name=joins_text,json=joinsText,proto3" json:"joins_text,omitempty"`
 	// NAME=VALUE, sorted.
 	Environment []string `protobuf:"bytes,40,rep,name=environment,proto3" json:"environment,omitempty"`
 	// The path of each element of assets in the working directory.
@@ -649,6 +651,13 @@ func (x *Plan) GetReadScopes() []*ReadScope {
 func (x *Plan) GetJoinsBytes() bool {
 	if x != nil {
 		return x.JoinsBytes
+	}
+	return false
+}
+
+func (x *Plan) GetJoinsText() bool {
+	if x != nil {
+		return x.JoinsText
 	}
 	return false
 }
@@ -1109,8 +1118,12 @@ type Record struct {
 	ProvenanceCommands []string `protobuf:"bytes,40,rep,name=provenance_commands,json=provenanceCommands,proto3" json:"provenance_commands,omitempty"`
 	// In STATE_REJECTED: the number of the last rejected attempt, by invocation ID. Any other submission may replace such a record.
 	RejectedAttempts map[uint64]uint32 `protobuf:"bytes,70,rep,name=rejected_attempts,json=rejectedAttempts,proto3" json:"rejected_attempts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A client that does not detect shifts has listed the results while the job ran.
+	HasPartialListing bool `protobuf:"varint,71,opt,name=has_partial_listing,json=hasPartialListing,proto3" json:"has_partial_listing,omitempty"`
+	// Set in a final state: the publications that the shards must have recorded.
+	PublishedFileCount int64 `protobuf:"varint,72,opt,name=published_file_count,json=publishedFileCount,proto3" json:"published_file_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1297,6 +1310,20 @@ func (x *Record) GetRejectedAttempts() map[uint64]uint32 {
 	return nil
 }
 
+func (x *Record) GetHasPartialListing() bool {
+	if x != nil {
+		return x.HasPartialListing
+	}
+	return false
+}
+
+func (x *Record) GetPublishedFileCount() int64 {
+	if x != nil {
+		return x.PublishedFileCount
+	}
+	return 0
+}
+
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -1398,8 +1425,10 @@ type Result struct {
 	InputVersion string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
 	// Of a successful map: the checksum of the installed programs that it names. Zero before format version 3.
 	ProgramChecksum uint64 `protobuf:"fixed64,18,opt,name=program_checksum,json=programChecksum,proto3" json:"program_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The same for only the programs in tool directories. All results of a job agree on it, unless it is zero.
+	ToolChecksum  uint32 `protobuf:"fixed32,19,opt,name=tool_checksum,json=toolChecksum,proto3" json:"tool_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1558,6 +1587,13 @@ func (x *Result) GetProgramChecksum() uint64 {
 	return 0
 }
 
+func (x *Result) GetToolChecksum() uint32 {
+	if x != nil {
+		return x.ToolChecksum
+	}
+	return 0
+}
+
 // OutputFile is a file that a task left in its output directory.
 type OutputFile struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1637,10 +1673,12 @@ type ReusedOutput struct {
 	FileBucket *clusterpb.Bucket `protobuf:"bytes,3,opt,name=file_bucket,json=fileBucket,proto3" json:"file_bucket,omitempty"`
 	FileKeys   []string          `protobuf:"bytes,4,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
 	// The object that references blob, unless that is inline.
-	OutputBucket  *clusterpb.Bucket `protobuf:"bytes,5,opt,name=output_bucket,json=outputBucket,proto3" json:"output_bucket,omitempty"`
-	OutputKey     string            `protobuf:"bytes,6,opt,name=output_key,json=outputKey,proto3" json:"output_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutputBucket *clusterpb.Bucket `protobuf:"bytes,5,opt,name=output_bucket,json=outputBucket,proto3" json:"output_bucket,omitempty"`
+	OutputKey    string            `protobuf:"bytes,6,opt,name=output_key,json=outputKey,proto3" json:"output_key,omitempty"`
+	// Of the earlier job.
+	SubmittedUnixMs int64 `protobuf:"varint,7,opt,name=submitted_unix_ms,json=submittedUnixMs,proto3" json:"submitted_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReusedOutput) Reset() {
@@ -1713,6 +1751,13 @@ func (x *ReusedOutput) GetOutputKey() string {
 		return x.OutputKey
 	}
 	return ""
+}
+
+func (x *ReusedOutput) GetSubmittedUnixMs() int64 {
+	if x != nil {
+		return x.SubmittedUnixMs
+	}
+	return 0
 }
 
 type Task struct {
@@ -2034,6 +2079,7 @@ type Outcome struct {
 	StderrLastLine string `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
 	HasFiles       bool   `protobuf:"varint,30,opt,name=has_files,json=hasFiles,proto3" json:"has_files,omitempty"`
 	IsReused       bool   `protobuf:"varint,31,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
+	ToolChecksum   uint32 `protobuf:"fixed32,32,opt,name=tool_checksum,json=toolChecksum,proto3" json:"tool_checksum,omitempty"`
 	// An encoded mobula.metadata.NewResult.
 	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// The agent keeps the result, and the ticket of its output, until the attempt is revoked.
@@ -2140,6 +2186,13 @@ func (x *Outcome) GetIsReused() bool {
 		return x.IsReused
 	}
 	return false
+}
+
+func (x *Outcome) GetToolChecksum() uint32 {
+	if x != nil {
+		return x.ToolChecksum
+	}
+	return 0
 }
 
 func (x *Outcome) GetResult() []byte {
@@ -2923,9 +2976,11 @@ type PieceRequest struct {
 	Id          uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
 	End         int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
 	// The piece must start with a FASTQ record.
-	IsFastq       bool `protobuf:"varint,12,opt,name=is_fastq,json=isFastq,proto3" json:"is_fastq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFastq bool `protobuf:"varint,12,opt,name=is_fastq,json=isFastq,proto3" json:"is_fastq,omitempty"`
+	// That of the task's node. A holder with another one declines.
+	ProgramChecksum uint64 `protobuf:"fixed64,13,opt,name=program_checksum,json=programChecksum,proto3" json:"program_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PieceRequest) Reset() {
@@ -3042,6 +3097,13 @@ func (x *PieceRequest) GetIsFastq() bool {
 	return false
 }
 
+func (x *PieceRequest) GetProgramChecksum() uint64 {
+	if x != nil {
+		return x.ProgramChecksum
+	}
+	return 0
+}
+
 type PieceResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	LineCount int64                  `protobuf:"varint,1,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
@@ -3145,7 +3207,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xbd\t\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xdc\t\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3166,7 +3228,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vread_scopes\x18\x1e \x03(\v2\x15.mobula.job.ReadScopeR\n" +
 	"readScopes\x12\x1f\n" +
 	"\vjoins_bytes\x18\x0f \x01(\bR\n" +
-	"joinsBytes\x12 \n" +
+	"joinsBytes\x12\x1d\n" +
+	"\n" +
+	"joins_text\x18\x10 \x01(\bR\tjoinsText\x12 \n" +
 	"\venvironment\x18( \x03(\tR\venvironment\x12\x1f\n" +
 	"\vasset_names\x18) \x03(\tR\n" +
 	"assetNames\x12A\n" +
@@ -3216,7 +3280,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x9f\a\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x81\b\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -3244,7 +3308,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\fpin_owner_id\x18\x15 \x01(\tR\n" +
 	"pinOwnerId\x12/\n" +
 	"\x13provenance_commands\x18( \x03(\tR\x12provenanceCommands\x12U\n" +
-	"\x11rejected_attempts\x18F \x03(\v2(.mobula.job.Record.RejectedAttemptsEntryR\x10rejectedAttempts\x1aC\n" +
+	"\x11rejected_attempts\x18F \x03(\v2(.mobula.job.Record.RejectedAttemptsEntryR\x10rejectedAttempts\x12.\n" +
+	"\x13has_partial_listing\x18G \x01(\bR\x11hasPartialListing\x120\n" +
+	"\x14published_file_count\x18H \x01(\x03R\x12publishedFileCount\x1aC\n" +
 	"\x15RejectedAttemptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"l\n" +
@@ -3252,7 +3318,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xac\x05\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xd1\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3274,13 +3340,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x05files\x18\r \x03(\v2\x16.mobula.job.OutputFileR\x05files\x12#\n" +
 	"\rstderr_offset\x18\x0e \x01(\x03R\fstderrOffset\x12#\n" +
 	"\rinput_version\x18\x0f \x01(\tR\finputVersion\x12)\n" +
-	"\x10program_checksum\x18\x12 \x01(\x06R\x0fprogramChecksum\"m\n" +
+	"\x10program_checksum\x18\x12 \x01(\x06R\x0fprogramChecksum\x12#\n" +
+	"\rtool_checksum\x18\x13 \x01(\aR\ftoolChecksum\"m\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1b\n" +
-	"\tstaged_id\x18\x04 \x01(\tR\bstagedId\"\x93\x02\n" +
+	"\tstaged_id\x18\x04 \x01(\tR\bstagedId\"\xbf\x02\n" +
 	"\fReusedOutput\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x127\n" +
@@ -3289,7 +3356,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\x12;\n" +
 	"\routput_bucket\x18\x05 \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12\x1d\n" +
 	"\n" +
-	"output_key\x18\x06 \x01(\tR\toutputKey\"\xde\x02\n" +
+	"output_key\x18\x06 \x01(\tR\toutputKey\x12*\n" +
+	"\x11submitted_unix_ms\x18\a \x01(\x03R\x0fsubmittedUnixMs\"\xde\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -3316,7 +3384,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12&\n" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
-	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\"\x9e\x03\n" +
+	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\"\xc3\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -3329,7 +3397,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"has_stderr\x18\a \x01(\bR\thasStderr\x12(\n" +
 	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\x12\x1b\n" +
 	"\thas_files\x18\x1e \x01(\bR\bhasFiles\x12\x1b\n" +
-	"\tis_reused\x18\x1f \x01(\bR\bisReused\x12\x16\n" +
+	"\tis_reused\x18\x1f \x01(\bR\bisReused\x12#\n" +
+	"\rtool_checksum\x18  \x01(\aR\ftoolChecksum\x12\x16\n" +
 	"\x06result\x18\t \x01(\fR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\"\x86\x02\n" +
@@ -3387,7 +3456,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\aR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xf6\x02\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xa1\x03\n" +
 	"\fPieceRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x12\x16\n" +
@@ -3401,7 +3470,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x10\n" +
 	"\x03end\x18\v \x01(\x03R\x03end\x12\x19\n" +
-	"\bis_fastq\x18\f \x01(\bR\aisFastq\"\xaf\x01\n" +
+	"\bis_fastq\x18\f \x01(\bR\aisFastq\x12)\n" +
+	"\x10program_checksum\x18\r \x01(\x06R\x0fprogramChecksum\"\xaf\x01\n" +
 	"\rPieceResponse\x12\x1d\n" +
 	"\n" +
 	"line_count\x18\x01 \x01(\x03R\tlineCount\x12*\n" +

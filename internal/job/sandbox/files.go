@@ -94,7 +94,7 @@ func checkTreeNames(files []File, clashCode api.TaskErrorCode) *api.TaskError {
 	isDirectory := make(map[string]bool, len(files))
 	for _, file := range files {
 		if !IsValidPath(file.Name) {
-			return &api.TaskError{Code: api.InputUnavailable, Message: fmt.Sprintf("%q is not a valid name for a task's file", file.Name)}
+			return &api.TaskError{Code: api.InputUnavailable, Message: fmt.Sprintf("%q is not a valid name for a task's file, which has at most %d bytes and no NUL", file.Name, unix.NAME_MAX)}
 		}
 		for name := file.Name; name != "."; name = path.Dir(name) {
 			if wasDirectory, exists := isDirectory[name]; exists && (name == file.Name || !wasDirectory) {

@@ -21,6 +21,10 @@ var batchCounter = counter.Get("result_batches")
 // sendBatch commits a batch of the stage's results, however long that takes, and returns it to the machine.
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
+	if err := r.failToolMismatches(batch); err != nil {
+		r.stop(err)
+		return
+	}
 	err := r.commitWithFiles(stage, batch, func() error {
 		return r.retryTransient(func() error {
 			err := r.commitResults(stage, batch)
@@ -38,6 +42,26 @@ func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	default:
 		r.post(func() { r.machine.handleBatch(batch) })
 	}
+}
+
+// matchesTools reports whether outcome was made with the same tools as the job's first result.
+func (r *runner) matchesTools(outcome *jobpb.Outcome) bool {
+	sum := outcome.GetToolChecksum()
+	return sum == 0 || r.toolChecksum.CompareAndSwap(0, sum) || r.toolChecksum.Load() == sum
+}
+
+// failToolMismatches keeps a job from mixing the results of different builds of a tool.
+func (r *runner) failToolMismatches(batch *commitBatch) error {
+	for index := range batch.commits {
+		if c := &batch.commits[index]; !r.matchesTools(c.outcome) {
+			failure := job.NewFailure(api.ToolMismatch, "the task's node has another build of a tool than the node of the job's first result; "+
+				"retry the job once all nodes have the same tool directories, which `mobula admin status` compares")
+			if err := c.replaceResult(r.initial.Plan, failure); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // commitResults sets the outcome and the status of each commit. It may be repeated after a transient error.

@@ -89,7 +89,11 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 	if err != nil {
 		return err
 	}
-	record.Error = r.publisher.GetFailure()
+	if record.Error, record.PublishedFileCount = r.publisher.GetFailure(), r.publisher.GetPublishedCount(); record.Error == "" {
+		if record.Error, err = job.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
+			return err
+		}
+	}
 	if abortReason != "" {
 		// The inputs can no longer be counted.
 		progress.InputCount = max(progress.InputCount, record.Progress.GetInputCount(), counts[0].Succeeded+counts[0].Failed)

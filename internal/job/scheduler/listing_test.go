@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // queueFixture is a scheduler without agents, so its jobs stay queued.
@@ -103,6 +104,22 @@ func TestQueuedJobsShareTheSchedulersMemory(t *testing.T) {
 	cancelJob(id)
 	require.Eventually(t, func() bool { return f.GetJobCount() == 0 }, time.Minute, 10*time.Millisecond)
 	require.Zero(t, f.memory.listedSize.Load())
+}
+
+func TestKnownBugJobCountHasNoLimit(t *testing.T) {
+	const jobCount = 8
+	f := newQueueFixture(t, 100)
+	f.mutex.Lock()
+	f.memory.listedLimit = 0
+	f.mutex.Unlock()
+	for range jobCount {
+		f.waitForStatus(f.submitJob(""), func(status *api.JobStatus) bool { return status.InputCount > 0 && status.Scheduler != "" })
+	}
+	var violation error
+	if size := f.memory.listedSize.Load(); f.GetJobCount() == jobCount && size > 0 {
+		violation = fmt.Errorf("a scheduler without free memory has accepted %d jobs, which hold %d bytes", jobCount, size)
+	}
+	testenv.ExpectBug(t, "N53", violation)
 }
 
 func TestPermanentErrorEndsTheJob(t *testing.T) {

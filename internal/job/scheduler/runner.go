@@ -45,8 +45,10 @@ type runner struct {
 	abortReason string
 	// upstreamCounts has the counts of the stages before the current one.
 	upstreamCounts atomic.Pointer[[]stageCounts]
-	ctx            context.Context
-	stop           context.CancelCauseFunc
+	// toolChecksum is that of the job's first successful result.
+	toolChecksum atomic.Uint32
+	ctx          context.Context
+	stop         context.CancelCauseFunc
 
 	// claimed and listed are closed when the claim has committed, and when the input count is known.
 	claimed, listed chan struct{}

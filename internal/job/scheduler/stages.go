@@ -183,6 +183,7 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 				}
 				finished.addKey(row.Task)
 				counts.add(outcome)
+				r.toolChecksum.CompareAndSwap(0, outcome.ToolChecksum)
 				if outcome.HasStderr {
 					r.post(func() { r.machine.stderr.Add(outcome) })
 				}

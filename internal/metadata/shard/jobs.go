@@ -7,7 +7,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// publicationPhase lies between a job's phases and their complements, so its rows are deleted with the results and never scanned.
+// publicationPhase lies between a job's phases and their complements, so its rows are deleted with the results and never scanned with them.
 const publicationPhase = 1 << 31
 
 // findJob returns nil if the job has neither a record nor a tombstone.

@@ -61,6 +61,9 @@ func (q *queryRun) dispatchQuery() {
 		q.getJob(operation.GetJob)
 	case *metadatapb.Query_CountResults:
 		q.answer.Counts = getRow[metadatapb.JobState](&q.rowReader, makeNameKey(tableJobState, operation.CountResults)).GetCounts()
+	case *metadatapb.Query_CountPublications:
+		q.scanPrefixPage(makeResultKey(operation.CountPublications, publicationPhase, nil), func(_, _ []byte) {})
+		q.answer.Counts = []*metadatapb.PhaseCount{{Succeeded: int64(q.rowCount)}}
 	case *metadatapb.Query_ListJobs:
 		q.listJobs(operation.ListJobs)
 	case *metadatapb.Query_ScanResults:

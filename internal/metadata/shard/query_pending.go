@@ -107,6 +107,10 @@ func (s *blockerSearch) dispatchSearch() []*Pending {
 			}
 		}
 		return s.selectWrites(func(write *Pending) bool { return outputKeys[objectKey{write.BucketID, write.Key}] })
+	case *metadatapb.Query_CountPublications:
+		return s.selectWrites(func(write *Pending) bool {
+			return write.Object.GetAttributes().GetProvenance().GetJobId() == operation.CountPublications
+		})
 	case *metadatapb.Query_ScanCopies:
 		return s.selectWrites(func(write *Pending) bool {
 			return slices.ContainsFunc(write.Blob.GetCopies(), func(blobCopy *blobpb.Copy) bool {

@@ -58,7 +58,7 @@ export async function fetchJson(credentials, path) {
 
 // scanFailures yields the failed results of a job, after the first skipCount.
 export async function* scanFailures(credentials, jobId, skipCount) {
-  const response = await sendRequest(credentials, `jobs/${jobId}/results`, `failed=true&skip=${skipCount}`);
+  const response = await sendRequest(credentials, `jobs/${jobId}/results`, `allow_shift=true&failed=true&skip=${skipCount}`);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   try {
     for (let remainder = ""; ; ) {

@@ -1,0 +1,134 @@
+package sandbox
+
+import (
+	"cmp"
+	"debug/elf"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+var (
+	libraryDirectoryPatterns = []string{"/lib*", "/lib/*-linux-*", "/usr/lib*", "/usr/lib/*-linux-*", "/usr/local/lib*", "/usr/local/lib/*-linux-*"}
+	// dataDirectoryPatterns hold the directories that are named after a program, such as /usr/lib/python3.11.
+	dataDirectoryPatterns = append([]string{"/usr/share", "/usr/local/share"}, libraryDirectoryPatterns...)
+	// systemPathPattern matches a path that is specific enough to belong to one package.
+	systemPathPattern = regexp.MustCompile(`^/usr/(local/[^/]+|[^/l][^/]*|lib[^/]*)/.`)
+)
+
+// IsInToolDirectory reports whether the clean path is a tool directory or lies below one.
+func (m *Manager) IsInToolDirectory(path string) bool {
+	return slices.ContainsFunc(m.config.ToolDirectories, func(directory string) bool { return strings.HasPrefix(path+"/", filepath.Clean(directory)+"/") })
+}
+
+// FindLastChange returns the last change of the programs, and of what they or a command that names these paths can be expected to read: shared libraries,
+// directories named after a program, named paths below /usr, and the tool directories if any is used.
+func (m *Manager) FindLastChange(programs, paths []string) time.Time {
+	search := changeSearch{isVisited: map[string]bool{}, libraryDirectories: expandPatterns(libraryDirectoryPatterns)}
+	dataDirectories := expandPatterns(dataDirectoryPatterns)
+	for _, program := range programs {
+		path := cmp.Or(resolvePath(program), program)
+		search.visitTree(program)
+		search.visitLibraries(path)
+		if directory := filepath.Dir(path); filepath.Base(directory) == "bin" && systemPathPattern.MatchString(directory) {
+			search.visitTree(filepath.Dir(directory)) // Such as /usr/lib/jvm/NAME.
+		}
+		// Rscript runs R.
+		stem := cmp.Or(strings.TrimSuffix(strings.TrimRight(filepath.Base(path), "0123456789.-"), "script"), filepath.Base(path))
+		for _, directory := range dataDirectories {
+			for _, tree := range expandPatterns([]string{directory + "/" + stem, directory + "/" + stem + "[-0-9]*"}) {
+				search.visitTree(tree)
+			}
+		}
+	}
+	for _, path := range paths {
+		if path := filepath.Clean(path); systemPathPattern.MatchString(path) {
+			search.visitTree(path)
+		}
+	}
+	if slices.ContainsFunc(programs, m.IsInToolDirectory) || slices.ContainsFunc(paths, m.IsInToolDirectory) {
+		for _, directory := range m.config.ToolDirectories {
+			search.visitTree(directory)
+		}
+	}
+	return search.lastChange
+}
+
+// resolvePath returns "" if path does not exist.
+func resolvePath(path string) string {
+	resolved, _ := filepath.EvalSymlinks(path)
+	return resolved
+}
+
+func expandPatterns(patterns []string) (paths []string) {
+	for _, pattern := range patterns {
+		matches, _ := filepath.Glob(pattern) // A malformed pattern, as from the program "[", matches nothing.
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+type changeSearch struct {
+	libraryDirectories []string
+	isVisited          map[string]bool
+	lastChange         time.Time
+}
+
+// recordChange uses the inode's change time, which unlike the modification time no installer can preserve.
+func (s *changeSearch) recordChange(info fs.FileInfo, err error) {
+	if err != nil {
+		return // Tasks cannot read the file either.
+	}
+	if changeTime := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()); changeTime.After(s.lastChange) {
+		s.lastChange = changeTime
+	}
+}
+
+// visitTree records the changes of root and of everything below it. It follows only a link at root.
+func (s *changeSearch) visitTree(root string) {
+	s.recordChange(os.Lstat(root))
+	_ = filepath.WalkDir(resolvePath(root), func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return nil
+		case entry.IsDir() && (s.isVisited[path] || entry.Name() == "__pycache__"):
+			return fs.SkipDir
+		case entry.IsDir():
+			s.isVisited[path] = true
+		}
+		s.recordChange(entry.Info())
+		return nil
+	})
+}
+
+// visitLibraries records the changes of every library that has the name of one that the program at path loads.
+func (s *changeSearch) visitLibraries(path string) {
+	if s.isVisited[path] {
+		return
+	}
+	s.isVisited[path] = true
+	file, err := elf.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	directories := slices.Clone(s.libraryDirectories)
+	for _, tag := range []elf.DynTag{elf.DT_RPATH, elf.DT_RUNPATH} {
+		values, _ := file.DynString(tag)
+		for _, value := range values {
+			directories = append(directories, filepath.SplitList(strings.NewReplacer("$ORIGIN", filepath.Dir(path), "${ORIGIN}", filepath.Dir(path)).Replace(value))...)
+		}
+	}
+	names, _ := file.ImportedLibraries()
+	for _, name := range names {
+		for _, directory := range directories {
+			s.visitTree(directory + "/" + name)
+			s.visitLibraries(resolvePath(directory + "/" + name))
+		}
+	}
+}

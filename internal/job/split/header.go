@@ -1,0 +1,84 @@
+package split
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// headerSampleSize holds the first rows of a table with thousands of columns.
+	headerSampleSize   = bufferSize
+	maxSampledRowCount = 100
+)
+
+var (
+	// markedHeaderPattern matches the start of VCF, GFF and commented tables, of FASTA, and of SAM.
+	markedHeaderPattern = regexp.MustCompile(`^([#>]|@[A-Z]{2}\t)`)
+	tableNamePattern    = regexp.MustCompile(`(?i)\.[ct]sv$`)
+)
+
+// CheckHeader fails with ErrMalformed if the file, whose name lacks the suffix of its compression, may start with a header.
+func CheckHeader(file *io.SectionReader, name string) error {
+	stream, _, err := openContent(file)
+	if err != nil {
+		return err
+	}
+	sample, err := stream.Peek(headerSampleSize)
+	if ignoreEOF(err) != nil {
+		return err
+	}
+	sample = bytes.TrimLeft(sample, " \r\n\ufeff")
+	if !tableNamePattern.MatchString(name) && !markedHeaderPattern.Match(sample) && !startsWithColumnNames(string(sample)) {
+		return nil
+	}
+	return fmt.Errorf("%w: it may start with a header, which only the first piece would get; omit --split, or give --record-lines 1 "+
+		"if the map neither needs a header nor skips lines by their number", ErrMalformed)
+}
+
+func isNumber(field string) bool {
+	_, err := strconv.ParseFloat(strings.Trim(field, "\" \r"), 64)
+	return err == nil
+}
+
+// startsWithColumnNames reports whether the first line has no number, and either the second has one, or both are rows of one table.
+// It also does if a column has a name above a number in every other row.
+func startsWithColumnNames(sample string) bool {
+	lines := strings.Split(sample, "\n")
+	// The last line may be incomplete.
+	lines = slices.DeleteFunc(lines[:len(lines)-1], func(line string) bool { return strings.TrimSpace(line) == "" })
+	if len(lines) < 2 || strings.HasPrefix(lines[0], "{") {
+		return false
+	}
+	splitFields := strings.Fields
+	for _, separator := range []string{"\t", ",", ";", "|"} {
+		if count := strings.Count(lines[0], separator); count > 0 && count == strings.Count(lines[1], separator) {
+			splitFields = func(line string) []string { return strings.Split(line, separator) }
+			if !slices.ContainsFunc(splitFields(lines[0]), isNumber) {
+				return true
+			}
+			break
+		}
+	}
+	names := splitFields(lines[0])
+	if !slices.ContainsFunc(names, isNumber) {
+		return slices.ContainsFunc(splitFields(lines[1]), isNumber)
+	}
+	isNumeric := slices.Repeat([]bool{true}, len(names))
+	for _, line := range lines[1:min(len(lines), maxSampledRowCount)] {
+		fields := splitFields(line)
+		for index := range names {
+			isNumeric[index] = isNumeric[index] && index < len(fields) && isNumber(fields[index])
+		}
+	}
+	for index, name := range names {
+		if isNumeric[index] && !isNumber(name) {
+			return true
+		}
+	}
+	return false
+}
