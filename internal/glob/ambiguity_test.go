@@ -17,3 +17,15 @@ func TestClassThatOmitsAStoredNameIsAmbiguous(t *testing.T) {
 		assert.NoError(t, err, pattern)
 	}
 }
+
+func TestStoredBracketsBesideAClassAreAmbiguous(t *testing.T) {
+	keys := storedKeys{"lane1/s1.fq", "lane1/s[1].fq", "lane2/s1.fq"}
+	for _, pattern := range []string{"lane[12]/s[1].fq", "lane[12]/s[1].*", "l[a]ne[12]/s[1].fq"} {
+		_, err := ResolveUnambiguous(pattern, keys)
+		assert.ErrorContains(t, err, "ambiguous", pattern)
+	}
+	for _, pattern := range []string{"lane1/s[1].fq", "lane[12]/s[12].fq", `lane[1]/s\[1\].fq`} {
+		_, err := ResolveUnambiguous(pattern, keys)
+		assert.NoError(t, err, pattern)
+	}
+}

@@ -136,8 +136,10 @@ func parseAlternative(text string) (Selection, error) {
 // a stored key or directory, it selects that if the glob adds nothing, and fails otherwise.
 func ResolveUnambiguous(text string, keys Keys) ([]Selection, error) {
 	selections, resolveErr := Resolve(text, keys)
-	if !strings.ContainsAny(text, wildcards) || resolveErr != nil && !errors.Is(resolveErr, ErrInvalid) {
-		return selections, resolveErr
+	if resolveErr != nil && !errors.Is(resolveErr, ErrInvalid) {
+		return nil, resolveErr
+	} else if !strings.ContainsAny(text, wildcards) {
+		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys))
 	}
 	literal := Selection{Prefix: text, Text: text}
 	var exists bool
