@@ -11,7 +11,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +34,8 @@ type history struct {
 	epoch uint64
 	// haltReason is set from a kindHalt entry until the next epoch.
 	haltReason string
+	// gapIndex is the last entry with a gap nonce. See rollback.go.
+	gapIndex uint64
 }
 
 // NonceObserver is an optional part of a StateMachine.
@@ -51,7 +52,7 @@ func makeNonceKey(nonce uint64) []byte {
 
 // proposeNonce precedes every other proposal of a term.
 func (r *replica) proposeNonce() {
-	_ = r.node.Propose(binary.LittleEndian.AppendUint64([]byte{kindNonce}, rand.Uint64()|1)) // A new leader drops no proposal.
+	_ = r.node.Propose(binary.LittleEndian.AppendUint64([]byte{kindNonce}, r.generateNonce())) // A new leader drops no proposal.
 }
 
 // advanceHistory moves state to entry, and reports whether that is all there is to apply.
@@ -80,6 +81,9 @@ func (a *applier) advanceHistory(batch *pebble.Batch, state *appliedState, entry
 		return false, nil
 	default:
 		state.nonce, state.nonceIndex = binary.LittleEndian.Uint64(payload), state.index
+		if isGapNonce(state.nonce) {
+			state.gapIndex = state.index
+		}
 	}
 	if epoch := GetEpoch(state.term); epoch != state.epoch {
 		state.epoch, state.haltReason = epoch, ""

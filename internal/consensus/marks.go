@@ -232,17 +232,18 @@ func (g *Group) checkMark(ctx context.Context, report *consensuspb.MarkReport, m
 		}
 		return nil, rpc.Errorf(rpc.NotReady, "%s, which the history of group %d lacks", reason, g.config.ID)
 	}
+	hasGap := state.gapIndex > mark.Index
 	// One history has both, so the later entry follows the other.
 	mark = cmp.Or(mark.Later, mark)
-	successor := &consensuspb.Mark{Group: mark.Group, Term: state.term, Nonce: state.nonce, Index: min(state.index, g.GetStatus().SiteIndex)}
+	successor := &consensuspb.Mark{Group: mark.Group, Term: state.term, Nonce: state.nonce, Index: min(state.index, g.GetStatus().SiteIndex), GapIndex: state.gapIndex}
 	switch isSameEpoch := GetEpoch(state.term) == GetEpoch(mark.Term); {
-	case state.nonce != 0 && successor.Index >= state.nonceIndex && (successor.Index > mark.Index || !isSameEpoch):
+	case state.nonce != 0 && successor.Index >= state.nonceIndex && (successor.Index >= mark.Index || !isSameEpoch):
 		successor.Tag = g.host.computeMarkTag(successor)
 		return successor, nil
-	case isSameEpoch || mark.Index == 0:
+	case isSameEpoch && !hasGap || mark.Index == 0:
 		return mark, nil
 	default:
-		// The holder must learn of the epoch before it deletes anything.
-		return nil, rpc.Errorf(rpc.SiteUnreachable, "no entry of the new epoch of group %d is in every data site yet", g.config.ID)
+		// The holder must learn of the epoch or the gap before it deletes anything.
+		return nil, rpc.Errorf(rpc.SiteUnreachable, "no entry of the current term of group %d is in every data site yet", g.config.ID)
 	}
 }

@@ -36,7 +36,7 @@ type peer struct {
 
 	// The times are in the loop's time. eligibleSince is the start of an unbroken period of canLead without a recent lag.
 	liveDeadline, silenceDeadline, eligibleSince time.Duration
-	canLead, hasRecentlyLagged                   bool
+	canLead, hasRecentlyLagged, isUnverified     bool
 
 	// defersThisReplica is set while the peer leads and needs no prompt acknowledgements.
 	defersThisReplica bool
@@ -97,7 +97,7 @@ func (p *peer) sealEnvelope() {
 	envelope.Epoch, envelope.EchoedEpoch = p.epoch, p.echoedEpoch
 	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
 	envelope.LeadsOtherVoters = r.getEpoch() > 0 && r.isLeader() && len(r.membership.Voters) > 1
-	envelope.RecentlyLagged = r.hasRecentlyLagged()
+	envelope.RecentlyLagged, envelope.Unverified = r.hasRecentlyLagged(), !r.isVerified
 	if r.isLeader() {
 		envelope.SiteIndex, envelope.ReplicatedIndex, envelope.SilentSite = r.siteIndex, r.replicatedIndex, r.status.SilentSite
 		envelope.DefersReceiver = p.isDeferred && !r.isSiteLagging
@@ -183,7 +183,7 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	r.activate()
 	p := r.getPeer(from)
 	r.learnIncarnations(p, envelope)
-	p.echoedEpoch, p.defersThisReplica = envelope.Epoch, envelope.DefersReceiver
+	p.echoedEpoch, p.defersThisReplica, p.isUnverified = envelope.Epoch, envelope.DefersReceiver, envelope.Unverified
 	now := r.loop.now
 	if !p.isLive() || !p.canLead || p.hasRecentlyLagged {
 		p.eligibleSince = now
@@ -247,6 +247,9 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 	messageType := raftpb.MessageType(message.Type)
 	if message.Term >= r.status.Term && slices.Contains(leaderMessageTypes, messageType) {
 		r.extendLeaderDeadline()
+		if messageType != raftpb.MsgHeartbeat && r.detectConflict(message) {
+			return false
+		}
 	}
 	switch messageType {
 	case raftpb.MsgPreVote:

@@ -261,6 +261,7 @@ func (r *replica) checkProbe() {
 func (r *replica) finishProbe() {
 	term, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
 	r.hasProbedLeader = slices.ContainsFunc(slices.Collect(maps.Values(r.recoveryProbe)), (*consensuspb.ProbeReply).GetHasLeader)
+	r.isVerified = r.isVerified || r.isVouchedFor()
 	r.recoveryProbe, r.probeEntry = nil, best
 	if !r.isIsolated {
 		return

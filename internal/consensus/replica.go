@@ -65,6 +65,7 @@ type replica struct {
 	applyLag
 	recovery
 	markCollection
+	rollbackEvidence
 	forcedRecovery
 	appendPause
 	leadership
@@ -145,7 +146,9 @@ func (r *replica) isVoter(id rpc.NodeID) bool {
 
 func (r *replica) isWritable() bool { return !r.isIsolated && !r.loop.isDiskStalled() }
 
-func (r *replica) isRecovering() bool { return r.isBehindProbe() || r.needsSnapshot() }
+func (r *replica) isRecovering() bool {
+	return r.isBehindProbe() || r.needsSnapshot() || r.hasConflict()
+}
 
 // canCampaign is the condition for safety; canLead adds those for good service.
 func (r *replica) canCampaign() bool { return !r.isRecovering() && r.isWritable() && !r.isStopping }
@@ -203,6 +206,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.tickRecovery()
+	r.tickRollbackEvidence()
 	r.updateBlocker()
 	if r.isLeader() {
 		r.tickLeader()

@@ -233,7 +233,10 @@ func (g *Group) downloadSnapshot(source rpc.NodeID, minimumIndex uint64) (index 
 		return 0, err
 	}
 	state, err := g.store.readAppliedState(d)
-	return state.index, err
+	if err != nil {
+		return 0, err
+	}
+	return state.index, g.checkSnapshotHistory(d, state)
 }
 
 func (g *Group) requestChunk(source rpc.NodeID, request *consensuspb.SnapshotRequest) (*consensuspb.SnapshotChunk, error) {

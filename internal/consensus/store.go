@@ -215,14 +215,14 @@ func (s *store) readAppliedState(reader pebble.Reader) (appliedState, error) {
 	}
 	return appliedState{
 		entryID: entryID{term: stored.Term, index: stored.Index}, membership: stored.Membership,
-		history: history{nonce: stored.Nonce, nonceIndex: stored.NonceIndex, epoch: stored.Epoch, haltReason: stored.HaltReason},
+		history: history{nonce: stored.Nonce, nonceIndex: stored.NonceIndex, epoch: stored.Epoch, haltReason: stored.HaltReason, gapIndex: stored.GapIndex},
 	}, nil
 }
 
 func writeAppliedState(batch *pebble.Batch, state appliedState) error {
 	value, err := (&consensuspb.AppliedState{
 		FormatVersion: format.Current, Index: state.index, Term: state.term, Membership: state.membership,
-		Nonce: state.nonce, NonceIndex: state.nonceIndex, Epoch: state.epoch, HaltReason: state.haltReason,
+		Nonce: state.nonce, NonceIndex: state.nonceIndex, Epoch: state.epoch, HaltReason: state.haltReason, GapIndex: state.gapIndex,
 	}).MarshalVT()
 	if err != nil {
 		return err

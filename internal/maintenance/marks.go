@@ -5,8 +5,8 @@ package maintenance
 // Gateways and schedulers keep marks too: only they know of the writes that they have just confirmed, and
 // a gateway that outlives a rollback of all other nodes has a map whose IDs the control group would give out again.
 //
-// After a forced recovery or a restore, the shard may know nothing of confirmed writes. So when a mark moves to
-// another epoch, or the node has copies and no mark, all copies of the shard that it then holds are kept: they are never
+// After a forced recovery, a restore or a restart of most replicas, the shard may know nothing of confirmed writes. So when a mark
+// moves to another epoch or over a gap, or the node has copies and no mark, all copies of the shard that it then holds are kept: they are never
 // collected as orphans. A kept copy that a record references is still deleted with that record.
 
 import (
@@ -225,7 +225,7 @@ func (k *markKeeper) acceptSuccessors(report *consensuspb.MarkReport, reply *con
 
 // isContinuous reports whether the history of successor is known to have every write that a holder of previous has stored.
 func isContinuous(previous, successor *consensuspb.Mark) bool {
-	return previous.Index == 0 || previous.Nonce != 0 && consensus.GetEpoch(previous.Term) == consensus.GetEpoch(successor.Term)
+	return previous.Index == 0 || previous.Nonce != 0 && consensus.GetEpoch(previous.Term) == consensus.GetEpoch(successor.Term) && successor.GapIndex <= previous.Index
 }
 
 func (k *markKeeper) keepCopies(shardID uint32) {

@@ -300,3 +300,37 @@ func TestSalvageRefillsAnEarlierSalvagedObjectWhoseCopiesHaveMoved(t *testing.T)
 	}
 	f.checkCopies(t, oneCopyPerSite)
 }
+
+// The write is in no mark, as if every node had stopped just after it.
+func TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.waitForMarks()
+	backup := t.TempDir()
+	f.restartNodes(clusterpb.Role_ROLE_UNSPECIFIED, func(name, directory string) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(directory)))
+	})
+	f.WaitReady()
+	f.putObject("after", []byte("after"))
+	f.restartNodes(clusterpb.Role_ROLE_UNSPECIFIED, func(name, directory string) {
+		for _, file := range []string{"consensus", "marks-0", "marks-1"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, file)))
+			if err := os.Rename(filepath.Join(backup, name, file), filepath.Join(directory, file)); !os.IsNotExist(err) {
+				require.NoError(t, err)
+			}
+		}
+	})
+	f.WaitReady()
+	f.waitUntil(func(c *assert.CollectT) {
+		report, err := maintenance.Collect(f.ctx, f.objects, false)
+		require.NoError(c, err)
+		require.Zero(t, report.OrphanCount)
+		assert.EqualValues(c, 2, report.KeptCount)
+	})
+	var createdCount int64
+	for _, name := range f.listStorageNodes() {
+		report, err := f.client.SalvageCopies(f.ctx, api.SalvageRequest{Bucket: bucketName, Node: name})
+		require.NoError(t, err)
+		createdCount += report.CreatedCount
+	}
+	require.EqualValues(t, 1, createdCount)
+}

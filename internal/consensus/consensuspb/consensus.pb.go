@@ -132,6 +132,8 @@ type Envelope struct {
 	RecoveryEpoch uint64 `protobuf:"varint,40,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	// The sender leads, and is not the only voter. It is set after a forced recovery only.
 	LeadsOtherVoters bool `protobuf:"varint,41,opt,name=leads_other_voters,json=leadsOtherVoters,proto3" json:"leads_other_voters,omitempty"`
+	// The sender has restarted, and too few running peers have vouched for its log. See rollback.go.
+	Unverified bool `protobuf:"varint,42,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// The sender's term. It holds no lease of an earlier one.
 	Term       uint64      `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	Notice     *Notice     `protobuf:"bytes,21,opt,name=notice,proto3" json:"notice,omitempty"`
@@ -309,6 +311,13 @@ func (x *Envelope) GetRecoveryEpoch() uint64 {
 func (x *Envelope) GetLeadsOtherVoters() bool {
 	if x != nil {
 		return x.LeadsOtherVoters
+	}
+	return false
+}
+
+func (x *Envelope) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
 	}
 	return false
 }
@@ -995,7 +1004,9 @@ type Mark struct {
 	// Proves that a metadata node has issued the fields above.
 	Tag []byte `protobuf:"bytes,5,opt,name=tag,proto3" json:"tag,omitempty"`
 	// An entry of a later term that the holder has confirmed to a client. It is not known to follow this one, so a history must have both.
-	Later         *Mark `protobuf:"bytes,6,opt,name=later,proto3" json:"later,omitempty"`
+	Later *Mark `protobuf:"bytes,6,opt,name=later,proto3" json:"later,omitempty"`
+	// In a successor: AppliedState.gap_index.
+	GapIndex      uint64 `protobuf:"varint,7,opt,name=gap_index,json=gapIndex,proto3" json:"gap_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1081,13 @@ func (x *Mark) GetLater() *Mark {
 		return x.Later
 	}
 	return nil
+}
+
+func (x *Mark) GetGapIndex() uint64 {
+	if x != nil {
+		return x.GapIndex
+	}
+	return 0
 }
 
 type MarkReport struct {
@@ -1316,10 +1334,12 @@ type AppliedState struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Membership    *Membership            `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
 	// See history.go.
-	Nonce         uint64 `protobuf:"fixed64,10,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	NonceIndex    uint64 `protobuf:"varint,11,opt,name=nonce_index,json=nonceIndex,proto3" json:"nonce_index,omitempty"`
-	Epoch         uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	HaltReason    string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	Nonce      uint64 `protobuf:"fixed64,10,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	NonceIndex uint64 `protobuf:"varint,11,opt,name=nonce_index,json=nonceIndex,proto3" json:"nonce_index,omitempty"`
+	Epoch      uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	HaltReason string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	// The nonce entry of the last term before which committed entries may have been lost. See rollback.go.
+	GapIndex      uint64 `protobuf:"varint,14,opt,name=gap_index,json=gapIndex,proto3" json:"gap_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1428,13 @@ func (x *AppliedState) GetHaltReason() string {
 		return x.HaltReason
 	}
 	return ""
+}
+
+func (x *AppliedState) GetGapIndex() uint64 {
+	if x != nil {
+		return x.GapIndex
+	}
+	return 0
 }
 
 // LogFrame is the payload of one frame of the write-ahead log.
@@ -2020,7 +2047,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
 	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\x12&\n" +
 	"\x0flate_tick_count\x18\f \x01(\rR\rlateTickCount\x12\x17\n" +
-	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\x91\b\n" +
+	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xb1\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -2047,7 +2074,10 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vhalt_reason\x18\x1e \x01(\tR\n" +
 	"haltReason\x12%\n" +
 	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\x12,\n" +
-	"\x12leads_other_voters\x18) \x01(\bR\x10leadsOtherVoters\x12\x12\n" +
+	"\x12leads_other_voters\x18) \x01(\bR\x10leadsOtherVoters\x12\x1e\n" +
+	"\n" +
+	"unverified\x18* \x01(\bR\n" +
+	"unverified\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x120\n" +
 	"\x06notice\x18\x15 \x01(\v2\x18.mobula.consensus.NoticeR\x06notice\x12=\n" +
 	"\vlease_offer\x18\x16 \x01(\v2\x1c.mobula.consensus.LeaseOfferR\n" +
@@ -2115,14 +2145,15 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vmark_holder\x18\f \x01(\tR\n" +
 	"markHolder\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\r \x01(\bR\thasLeader\"\x9c\x01\n" +
+	"has_leader\x18\r \x01(\bR\thasLeader\"\xb9\x01\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\fR\x03tag\x12,\n" +
-	"\x05later\x18\x06 \x01(\v2\x16.mobula.consensus.MarkR\x05later\"\xab\x01\n" +
+	"\x05later\x18\x06 \x01(\v2\x16.mobula.consensus.MarkR\x05later\x12\x1b\n" +
+	"\tgap_index\x18\a \x01(\x04R\bgapIndex\"\xab\x01\n" +
 	"\n" +
 	"MarkReport\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
@@ -2140,7 +2171,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x04R\blearners\"\x8b\x02\n" +
+	"\blearners\x18\x03 \x03(\x04R\blearners\"\xa8\x02\n" +
 	"\fAppliedState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2154,7 +2185,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"nonceIndex\x12\x14\n" +
 	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vhalt_reason\x18\r \x01(\tR\n" +
-	"haltReason\"A\n" +
+	"haltReason\x12\x1b\n" +
+	"\tgap_index\x18\x0e \x01(\x04R\bgapIndex\"A\n" +
 	"\bLogFrame\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.mobula.consensus.LogRecordR\arecords\"\xfa\x01\n" +
 	"\tLogRecord\x12\x14\n" +

@@ -129,6 +129,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if m.Unverified {
+		i--
+		if m.Unverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.LeadsOtherVoters {
 		i--
 		if m.LeadsOtherVoters {
@@ -918,6 +930,11 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GapIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Later != nil {
 		size, err := m.Later.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1235,6 +1252,11 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GapIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapIndex))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.HaltReason) > 0 {
 		i -= len(m.HaltReason)
@@ -1913,6 +1935,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.LeadsOtherVoters {
 		n += 3
 	}
+	if m.Unverified {
+		n += 3
+	}
 	if m.DefersReceiver {
 		n += 3
 	}
@@ -2158,6 +2183,9 @@ func (m *Mark) SizeVT() (n int) {
 		l = m.Later.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.GapIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2283,6 +2311,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	l = len(m.HaltReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GapIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3302,6 +3333,26 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LeadsOtherVoters = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unverified = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DefersReceiver", wireType)
@@ -4843,6 +4894,25 @@ func (m *Mark) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapIndex", wireType)
+			}
+			m.GapIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5707,6 +5777,25 @@ func (m *AppliedState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.HaltReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapIndex", wireType)
+			}
+			m.GapIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7795,6 +7884,26 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LeadsOtherVoters = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unverified = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DefersReceiver", wireType)
@@ -9328,6 +9437,25 @@ func (m *Mark) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapIndex", wireType)
+			}
+			m.GapIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10201,6 +10329,25 @@ func (m *AppliedState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.HaltReason = stringValue
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapIndex", wireType)
+			}
+			m.GapIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
