@@ -1,33 +1,85 @@
 package cluster
 
-// A backup of the map may predate a site's removal or return, or a revocation. The gateway that restores it sends what it
-// knows, and the backup is amended before it becomes the map, so no node acts on the outdated rows.
+// A backup of the map may predate a site's removal or return, a revocation, or a change of a bucket. The gateway that restores it
+// sends what it knows, and the backup is amended before it becomes the map, so no node acts on the outdated rows.
+// A gateway saves that knowledge, without the secret keys, because it may restart between the loss and the restore.
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// EncodeBackupAmendment returns the topology, keys, groups and grants of m, for amendBackup.
-func (m *Map) EncodeBackupAmendment() ([]byte, error) {
-	delta := &clusterpb.MapDelta{Version: m.version, Rows: m.buildTopologyDelta().Rows}
-	for _, row := range delta.Rows {
-		row.Version = m.topologyVersion
-	}
+// knownMapSaveInterval is the shortest time between two saves of a gateway's map.
+const knownMapSaveInterval = 200 * time.Millisecond
+
+// listAmendingRows returns the keys, groups, grants and buckets.
+func (m *Map) listAmendingRows() (rows []*clusterpb.Row) {
 	for _, key := range m.accessKeys {
-		delta.Rows = append(delta.Rows, newAccessKeyRow(key))
+		rows = append(rows, newAccessKeyRow(key))
 	}
 	for _, group := range m.userGroups {
-		delta.Rows = append(delta.Rows, newUserGroupRow(group))
+		rows = append(rows, newUserGroupRow(group))
 	}
 	for _, grant := range m.listAllGrants() {
-		delta.Rows = append(delta.Rows, newGrantRow(grant))
+		rows = append(rows, newGrantRow(grant))
 	}
-	return delta.MarshalVT()
+	for _, bucket := range m.buckets {
+		rows = append(rows, newBucketRow(bucket))
+	}
+	return rows
+}
+
+// runKnownMapSaves never replaces the file with an older map, such as that of a rolled-back replica.
+func (m *Member) runKnownMapSaves() {
+	if m.knownMapPath == "" || !m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
+		return
+	}
+	savedVersion := readDeltaFile(m.knownMapPath).GetVersion()
+	for m.WaitUntil(m.ctx, func() bool { return m.GetMap().version > savedVersion }) {
+		current := m.GetMap()
+		rows := append(current.listAmendingRows(), newSettingsRow(current.settings))
+		for index, row := range rows {
+			if key := row.GetAccessKey(); key != nil {
+				rows[index] = newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id, UserId: key.UserId})
+			}
+		}
+		if err := writeDeltaFile(m.knownMapPath, &clusterpb.MapDelta{Version: current.version, Rows: rows}); err != nil {
+			m.logger.Debug("saving the known map failed", "error", err)
+		} else {
+			savedVersion = current.version
+		}
+		if wait.Sleep(m.ctx, knownMapSaveInterval) != nil {
+			return
+		}
+	}
+}
+
+// GetKnownMap returns the cached map or, if that is older, the one that this gateway has saved.
+func (m *Member) GetKnownMap() *Map {
+	if saved := readDeltaFile(m.knownMapPath); saved.GetVersion() > m.GetMap().version {
+		return new(Map).applyRows(saved.Version, saved.Rows)
+	}
+	return m.GetMap()
+}
+
+// EncodeBackupAmendment returns the topology of m and the other rows of known, for amendBackup.
+func (m *Map) EncodeBackupAmendment(known *Map, keepsLaterBuckets bool) ([]byte, error) {
+	// The epoch describes the rows of known.
+	settings := proto.CloneOf(m.settings)
+	settings.RecoveryVersion = known.settings.GetRecoveryVersion()
+	rows := append(m.buildTopologyDelta().Rows, newSettingsRow(settings))
+	for _, row := range rows {
+		row.Version = m.topologyVersion
+	}
+	delta := &clusterpb.MapDelta{Version: known.version, Rows: append(rows, known.listAmendingRows()...)}
+	return (&clusterpb.BackupAmendment{Known: delta, KeepsLaterBuckets: keepsLaterBuckets}).MarshalVT()
 }
 
 func (m *Map) listAllGrants() []*clusterpb.Grant {
@@ -35,16 +87,68 @@ func (m *Map) listAllGrants() []*clusterpb.Grant {
 }
 
 // amendBackup is the control group's consensus.GroupConfig.PrepareBackup.
-func amendBackup(batch *pebble.Batch, amendment []byte) error {
-	delta, machine := &clusterpb.MapDelta{}, newStateMachine(func() {})
-	if err := delta.UnmarshalVT(amendment); err != nil {
+func amendBackup(batch *pebble.Batch, encoded []byte) error {
+	amendment, machine := &clusterpb.BackupAmendment{}, newStateMachine(func() {})
+	if err := amendment.UnmarshalVT(encoded); err != nil {
 		return err
 	}
 	if err := machine.Load(batch); err != nil {
 		return err
 	}
-	saved, known := machine.working, new(Map).applyRows(delta.Version, delta.Rows)
-	return machine.writeRows(batch, saved.version, slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known)))
+	saved, known := machine.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
+	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known))
+	if amendment.KeepsLaterBuckets {
+		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
+	}
+	return machine.writeRows(batch, saved.version, rows)
+}
+
+// isSuccessorOf reports whether m has every change of earlier. In another epoch, a row may be absent because it was lost.
+func (m *Map) isSuccessorOf(earlier *Map) bool {
+	return m.version >= earlier.version && m.settings.GetRecoveryVersion() == earlier.settings.GetRecoveryVersion()
+}
+
+// listBucketChanges returns the buckets of saved with no setting that would delete what known keeps.
+// A lifecycle rule is disabled unless known shows that it is still in force.
+func listBucketChanges(saved, known *Map) (rows []*clusterpb.Row) {
+	for id, bucket := range saved.buckets {
+		bucket, current := proto.CloneOf(bucket), known.buckets[id]
+		if current == nil || known.version < saved.version {
+			current = &clusterpb.Bucket{}
+		}
+		for _, rule := range bucket.LifecycleRules {
+			rule.Enabled = rule.Enabled && slices.ContainsFunc(current.LifecycleRules, func(other *clusterpb.LifecycleRule) bool { return proto.Equal(rule, other) })
+		}
+		if bucket.Versioning != clusterpb.Versioning_VERSIONING_ENABLED && current.Versioning != clusterpb.Versioning_VERSIONING_NEVER_ENABLED {
+			bucket.Versioning = current.Versioning
+		}
+		bucket.CopiesPerSite = max(bucket.CopiesPerSite, current.CopiesPerSite)
+		rows = append(rows, newBucketRow(bucket))
+	}
+	return rows
+}
+
+// listLaterBuckets returns the buckets that were created after saved. One whose owner saved lacks goes to an administrator.
+func listLaterBuckets(saved, known *Map) (rows []*clusterpb.Row) {
+	users := saved.ListUsers()
+	for id, bucket := range known.buckets {
+		if id <= computeID(saved.version) {
+			continue
+		}
+		// A restored shard may still have records of the deleted bucket of that name.
+		if deleted := proto.CloneOf(saved.GetBucket(bucket.Name)); deleted != nil {
+			deleted.Name = fmt.Sprint("deleted-", deleted.Id)
+			rows = append(rows, newBucketRow(deleted))
+		}
+		bucket = proto.CloneOf(bucket)
+		for _, user := range users {
+			if saved.users[bucket.OwnerId] == nil && user.Administrator {
+				bucket.OwnerId = user.Id
+			}
+		}
+		rows = append(rows, newBucketRow(bucket))
+	}
+	return rows
 }
 
 // listSiteChanges returns the topology of known if a site has been removed or added since saved.
@@ -65,13 +169,15 @@ func listSiteChanges(saved, known *Map) []*clusterpb.Row {
 
 // listRevocations returns the rows that give the users of saved their keys in known, and no grant or group that known denies.
 func listRevocations(saved, known *Map) (rows []*clusterpb.Row) {
-	// In another epoch, a row may be absent because it was lost.
-	if known.version <= saved.version || known.settings.GetRecoveryVersion() != saved.settings.GetRecoveryVersion() {
+	if !known.isSuccessorOf(saved) {
 		return nil
 	}
 	hasAdministratorKey := false
 	for _, key := range known.accessKeys {
-		if user := saved.users[key.UserId]; user != nil {
+		if key.Secret == "" && key.SealedSecret == nil {
+			key = saved.accessKeys[key.Id] // A saved map has no secret of a later key.
+		}
+		if user := saved.users[key.GetUserId()]; user != nil {
 			rows, hasAdministratorKey = append(rows, newAccessKeyRow(key)), hasAdministratorKey || user.Administrator
 		}
 	}

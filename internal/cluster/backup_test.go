@@ -30,3 +30,28 @@ func TestAmendedBackupAllowsNothingThatTheKnownMapDenies(t *testing.T) {
 	require.Empty(t, listRevocations(saved, known.applyRows(19, nil)), "the known map is older")
 	require.Empty(t, listRevocations(saved, known.applyRows(30, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{RecoveryVersion: 25})})), "the known map has another epoch")
 }
+
+func TestAmendedBackupDeletesNothingThatTheKnownMapKeeps(t *testing.T) {
+	const oldID, deletedID, laterID = 10, 11, 1 << 20
+	removed, unchanged := &clusterpb.LifecycleRule{Id: "removed", Enabled: true}, &clusterpb.LifecycleRule{Id: "unchanged", Enabled: true}
+	saved := new(Map).applyRows(20, []*clusterpb.Row{
+		newUserRow(NewInitialAdministrator()), newBucketRow(&clusterpb.Bucket{Id: deletedID, Name: "reused"}),
+		newBucketRow(&clusterpb.Bucket{Id: oldID, Name: "old", CopiesPerSite: 1, LifecycleRules: []*clusterpb.LifecycleRule{removed, unchanged}}),
+	})
+	known := new(Map).applyRows(laterID, []*clusterpb.Row{
+		newBucketRow(&clusterpb.Bucket{Id: laterID, Name: "reused", OwnerId: laterID - 1}),
+		newBucketRow(&clusterpb.Bucket{Id: oldID, Name: "old", CopiesPerSite: 2, Versioning: clusterpb.Versioning_VERSIONING_ENABLED, LifecycleRules: []*clusterpb.LifecycleRule{unchanged}}),
+	})
+	amended := saved.applyRows(saved.version, append(listBucketChanges(saved, known), listLaterBuckets(saved, known)...))
+	old := amended.GetBucket("old")
+	require.False(t, old.LifecycleRules[0].Enabled)
+	require.True(t, old.LifecycleRules[1].Enabled)
+	require.EqualValues(t, 2, old.CopiesPerSite)
+	require.Equal(t, clusterpb.Versioning_VERSIONING_ENABLED, old.Versioning)
+	require.EqualValues(t, laterID, amended.GetBucket("reused").Id)
+	require.EqualValues(t, AdministratorID, amended.GetBucket("reused").OwnerId)
+	require.EqualValues(t, deletedID, amended.GetBucket("deleted-11").Id)
+
+	amended = saved.applyRows(saved.version, listBucketChanges(saved, known.applyRows(19, nil)))
+	require.False(t, amended.GetBucket("old").LifecycleRules[1].Enabled, "the known map is older")
+}

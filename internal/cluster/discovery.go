@@ -113,12 +113,29 @@ func (m *Member) setPeer(node *clusterpb.Node) {
 	}
 }
 
-// prepareDiscovery loads the saved topology, unless it is absent or damaged, and serves the node's own.
-func (m *Member) prepareDiscovery(seeds []MetadataNode) error {
-	content, _ := os.ReadFile(m.topologyPath) // Peers replace an unreadable file.
+// readDeltaFile returns nil for an absent, unreadable or damaged file, which the next save replaces.
+func readDeltaFile(path string) *clusterpb.MapDelta {
+	content, _ := os.ReadFile(path)
 	if delta := new(clusterpb.MapDelta); len(content) > topologyFileHeaderBytes && content[0] == topologyFileFormat &&
 		binary.BigEndian.Uint32(content[1:]) == crc32.ChecksumIEEE(content[topologyFileHeaderBytes:]) &&
 		delta.UnmarshalVT(content[topologyFileHeaderBytes:]) == nil {
+		return delta
+	}
+	return nil
+}
+
+func writeDeltaFile(path string, delta *clusterpb.MapDelta) error {
+	payload, err := delta.MarshalVT()
+	if err != nil {
+		return err
+	}
+	header := binary.BigEndian.AppendUint32([]byte{topologyFileFormat}, crc32.ChecksumIEEE(payload))
+	return durable.ReplaceFile(vfs.Default, path, append(header, payload...))
+}
+
+// prepareDiscovery loads the saved topology, unless it is absent or damaged, and serves the node's own.
+func (m *Member) prepareDiscovery(seeds []MetadataNode) error {
+	if delta := readDeltaFile(m.topologyPath); delta != nil {
 		if m.adoptTopology(delta); m.refusal != nil {
 			return m.refusal
 		}
@@ -148,12 +165,7 @@ func (m *Member) saveTopology(topology *Map) {
 	if m.topologyPath == "" || topology.topologyVersion <= m.savedTopologyVersion {
 		return
 	}
-	payload, err := topology.buildTopologyDelta().MarshalVT()
-	if err == nil {
-		header := binary.BigEndian.AppendUint32([]byte{topologyFileFormat}, crc32.ChecksumIEEE(payload))
-		err = durable.ReplaceFile(vfs.Default, m.topologyPath, append(header, payload...))
-	}
-	if err != nil {
+	if err := writeDeltaFile(m.topologyPath, topology.buildTopologyDelta()); err != nil {
 		m.logger.Debug("saving the topology failed", "error", err)
 		return
 	}

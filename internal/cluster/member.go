@@ -34,6 +34,8 @@ type MemberConfig struct {
 	Keyring *pki.Keyring
 	// TopologyPath, if set, is the file in which the node saves the location of the Raft groups.
 	TopologyPath string
+	// KnownMapPath, if set, is the file in which a gateway saves the rows that amend a restored backup.
+	KnownMapPath string
 	// Seeds are further nodes that can tell that location.
 	Seeds []MetadataNode
 	// DisableWarming opens no connection to a storage node in advance. It lets 1,000 members fit in one test process.
@@ -66,8 +68,8 @@ type Member struct {
 	changed     signal
 
 	// topologyHint is a topology from a peer or from topologyPath. See discovery.go.
-	topologyHint atomic.Pointer[Map]
-	topologyPath string
+	topologyHint               atomic.Pointer[Map]
+	topologyPath, knownMapPath string
 	// savedTopologyVersion belongs to saveMutex.
 	savedTopologyVersion uint64
 	saveMutex            sync.Mutex
@@ -116,7 +118,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	m := &Member{
 		config: config.Cluster, id: peer.ID, self: self, incarnation: rand.Uint64(), creationTime: time.Now(),
 		withCredentials: self.HasRole(clusterpb.Role_ROLE_GATEWAY) || self.HasRole(clusterpb.Role_ROLE_SCHEDULER),
-		transport:       config.Transport, logger: config.Logger, topologyPath: config.TopologyPath, keyring: config.Keyring,
+		transport:       config.Transport, logger: config.Logger, topologyPath: config.TopologyPath, knownMapPath: config.KnownMapPath, keyring: config.Keyring,
 		registered: make(chan struct{}), refused: make(chan struct{}), disableWarming: config.DisableWarming,
 	}
 	if m.logger == nil {
@@ -140,6 +142,7 @@ func (m *Member) Start() {
 	m.goroutines.Go(m.runWatch)
 	m.goroutines.Go(m.runRefreshes)
 	m.goroutines.Go(m.runDiscovery)
+	m.goroutines.Go(m.runKnownMapSaves)
 	m.goroutines.Go(m.runCredentialRefreshes)
 	m.goroutines.Go(m.runRegistration)
 	m.goroutines.Go(m.runDuplicateDetection)

@@ -58,6 +58,8 @@ type markKeeper struct {
 	store *blob.Store
 	// changed wakes the goroutine that saves the marks.
 	changed chan struct{}
+	// onRecovery, if set, runs under the mutex when a shard's mark reaches a later generation.
+	onRecovery func()
 
 	mutex sync.Mutex
 	// marks is indexed by group. An element is replaced, never modified.
@@ -69,9 +71,9 @@ type markKeeper struct {
 }
 
 // startMarkKeeper precedes the arrival of any copy. It runs even if maintenance is disabled, as the groups wait for it.
-func (s *Service) startMarkKeeper(store *blob.Store) *markKeeper {
+func (s *Service) startMarkKeeper(store *blob.Store, onRecovery func()) *markKeeper {
 	k := &markKeeper{
-		Service: s, store: store, changed: make(chan struct{}, 1),
+		Service: s, store: store, onRecovery: onRecovery, changed: make(chan struct{}, 1),
 		keptSequences: copySet{}, unrenewed: map[consensus.GroupID]bool{}, reporting: map[rpc.NodeID]bool{},
 	}
 	file, saved := openMarkFile(s.config.FS, s.config.Directory)
@@ -217,10 +219,28 @@ func (k *markKeeper) acceptSuccessors(report *consensuspb.MarkReport, reply *con
 			if k.store != nil && !isContinuous(previous, successor) {
 				k.keepCopies(shardID)
 			}
+			if k.onRecovery != nil && getGeneration(successor) > getGeneration(previous) {
+				k.onRecovery()
+			}
 		}
 		k.marks[group] = successor
 		wait.Notify(k.changed)
 	}
+}
+
+func getGeneration(mark *consensuspb.Mark) uint64 {
+	generation, _ := consensus.SplitTerm(mark.Term)
+	return generation
+}
+
+// sumShardGenerations counts the forced recoveries and restores of shards that this node has seen.
+func (k *markKeeper) sumShardGenerations() (sum uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, mark := range k.marks[cluster.GetShardGroup(0):] {
+		sum += getGeneration(mark)
+	}
+	return sum
 }
 
 // isContinuous reports whether the history of successor is known to have every write that a holder of previous has stored.

@@ -42,7 +42,7 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 		return nil
 	}
 	isRoutine := !w.needsReconciliation.Swap(false) && w.hasReconciled.Load()
-	shardCount := w.objects.Metadata.GetShardCount()
+	shardCount, generationSum := w.objects.Metadata.GetShardCount(), w.marks.sumShardGenerations()
 	pool, rows := w.newRestorationPool(), &pacer{}
 	var err error
 	missingCount := 0
@@ -59,8 +59,9 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 		return err
 	}
 	w.hasReconciled.Store(true)
+	w.reconciledGenerationSum.Store(generationSum)
 	w.reconciliation.postpone(minReconciliationInterval, w.config.ScrubInterval)
-	if w.needsReconciliation.Load() {
+	if w.needsReconciliation.Load() && generationSum == w.marks.sumShardGenerations() {
 		wait.Pause(ctx, minReconciliationInterval) // A queue has overflowed, and would again.
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -326,6 +327,12 @@ func TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage(t *testing.T) {
 		require.Zero(t, report.OrphanCount)
 		assert.EqualValues(c, 2, report.KeptCount)
 	})
+	for _, name := range f.listStorageNodes() {
+		plan, err := f.client.RemoveNode(f.ctx, name, api.ChangeRequest{})
+		require.NoError(t, err)
+		hasCopy := f.GetNode(name).Store.GetUsage().CopyCount > 0
+		require.Equal(t, hasCopy, strings.Contains(strings.Join(plan.Problems, "; "), "mobula admin salvage"), "the removal of %s", name)
+	}
 	var createdCount int64
 	for _, name := range f.listStorageNodes() {
 		report, err := f.client.SalvageCopies(f.ctx, api.SalvageRequest{Bucket: bucketName, Node: name})

@@ -84,6 +84,30 @@ func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *
 	return page, nil
 }
 
+// HasKeptCopies reports whether a storage node has a kept copy that no record references and that is not queued for deletion.
+func HasKeptCopies(ctx context.Context, objects *object.Service, node rpc.NodeID) (bool, error) {
+	if hasKept, err := hasKeptBlobs(ctx, objects, node); !hasKept {
+		return false, err
+	}
+	for shardID := range objects.Metadata.GetShardCount() {
+		if _, err := drainGarbage(ctx, objects, shardID); err != nil {
+			return false, err
+		}
+	}
+	return hasKeptBlobs(ctx, objects, node)
+}
+
+func hasKeptBlobs(ctx context.Context, objects *object.Service, node rpc.NodeID) (bool, error) {
+	for after := (&blobpb.WriteID{}); after != nil; {
+		page, err := ListKeptMethod.Call(ctx, objects.Member.GetTransport(), node, after)
+		if err != nil || len(page.Blobs) > 0 {
+			return err == nil, err
+		}
+		after = page.Next
+	}
+	return false, nil
+}
+
 // findContent returns the current version of key if it has the size and checksum of content, and otherwise nil.
 func findContent(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, content *blobpb.Blob) (*metadatapb.Object, error) {
 	current, err := objects.GetObject(ctx, bucket, key)

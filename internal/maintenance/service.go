@@ -108,7 +108,7 @@ func Start(config Config, objects *object.Service, isShardLeader func(shardID ui
 	if store != nil {
 		s.startStorageWorker(store)
 	} else if config.ConfirmsWrites {
-		s.startMarkKeeper(nil)
+		s.startMarkKeeper(nil, nil)
 	}
 	if isShardLeader != nil {
 		s.startShardWorkers(isShardLeader)

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type storageWorker struct {
 	needsReconciliation atomic.Bool
 	wakeReconciliation  chan struct{}
 	hasReconciled       atomic.Bool
+	// reconciledGenerationSum is markKeeper.sumShardGenerations before the last complete reconciliation.
+	reconciledGenerationSum atomic.Uint64
 	// undecided receives the copies that the next sweep must classify again.
 	undecided copyList
 
@@ -44,9 +47,15 @@ type storageWorker struct {
 }
 
 func (s *Service) startStorageWorker(store *blob.Store) {
-	w := &storageWorker{Service: s, store: store, marks: s.startMarkKeeper(store), wakeReconciliation: make(chan struct{}, 1), repairs: repairQueue{wake: make(chan struct{}, 1)}}
+	w := &storageWorker{Service: s, store: store, wakeReconciliation: make(chan struct{}, 1), repairs: repairQueue{wake: make(chan struct{}, 1)}}
+	// A restored record may name a copy that has since been moved or deleted.
+	w.marks = s.startMarkKeeper(store, w.requestReconciliation)
 	member, reachability := s.objects.Member, s.startReachabilityCheck()
 	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
+		// This precedes the count of repairs, which then includes those that the reconciliation has found.
+		if status.ReconciledGenerationSum = w.reconciledGenerationSum.Load(); s.config.Disabled {
+			status.ReconciledGenerationSum = math.MaxUint64
+		}
 		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
 		reachability.annotateStatus(status)
 		if duration, err := store.GetDiskFailure(); err != nil {

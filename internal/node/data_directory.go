@@ -19,6 +19,7 @@ import (
 const (
 	identityFileName       = "identity"
 	topologyFileName       = "topology"
+	knownMapFileName       = "known-map"
 	consensusDirectoryName = "consensus"
 	auditDirectoryName     = "audit"
 	blobDirectoryName      = "blobs"

@@ -3,6 +3,7 @@ package topology
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/devcluster"
 	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
@@ -48,8 +50,35 @@ func TestRestoreKeepsTheLaterRemovalAndReturnOfASite(t *testing.T) {
 	f.requireObjects(f.West)
 }
 
+func (f *topologyFixture) listKnownMapPaths() (paths []string) {
+	for _, node := range f.Status.Nodes {
+		if slices.Contains(node.Roles, "gateway") {
+			paths = append(paths, filepath.Join(node.DataDirectory, "known-map"))
+		}
+	}
+	return paths
+}
+
+// waitForKnownMaps returns once every gateway has saved the current map.
+func (f *topologyFixture) waitForKnownMaps() {
+	const headerBytes = 5
+	version := f.waitForHealth().MapVersion
+	harness.WaitUntil(f.t, func(t *assert.CollectT) {
+		for _, path := range f.listKnownMapPaths() {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			var saved clusterpb.MapDelta
+			require.NoError(t, saved.UnmarshalVT(content[headerBytes:]))
+			assert.GreaterOrEqual(t, saved.Version, version)
+			for _, row := range saved.Rows {
+				assert.Empty(t, row.GetAccessKey().GetSealedSecret())
+			}
+		}
+	})
+}
+
 // restoreAfterKeyRotation returns the errors of a request with a key that was revoked after the backup, and with its successor.
-func (f *topologyFixture) restoreAfterKeyRotation(restartsAll bool) (revokedErr, successorErr error) {
+func (f *topologyFixture) restoreAfterKeyRotation(loseMetadata func()) (revokedErr, successorErr error) {
 	t, ctx, directory := f.t, f.t.Context(), f.t.TempDir()
 	revoked, err := f.East.CreateUser(ctx, api.User{Name: "alice"})
 	require.NoError(t, err)
@@ -57,12 +86,8 @@ func (f *topologyFixture) restoreAfterKeyRotation(restartsAll bool) (revokedErr,
 	successor, err := f.East.AddAccessKey(ctx, "alice")
 	require.NoError(t, err)
 	require.NoError(t, f.East.RevokeAccessKey(ctx, revoked.AccessKey))
-	// A status request refreshes the gateway's map.
-	for endpoint := range slices.Chunk(f.Status.Endpoints[east], 1) {
-		_, err := f.NewClient(client.Config{Endpoints: endpoint}).GetClusterStatus(ctx)
-		require.NoError(t, err)
-	}
-	f.destroyMetadata(restartsAll)
+	f.waitForKnownMaps()
+	loseMetadata()
 	f.runAdmin("restore", directory, "--no-salvage")
 	f.waitForHealth()
 	createBucket := func(accessKey, secretKey, name string) error {
@@ -72,14 +97,72 @@ func (f *topologyFixture) restoreAfterKeyRotation(restartsAll bool) (revokedErr,
 }
 
 func TestRestoreKeepsAKeyRotationThatItsGatewayKnows(t *testing.T) {
-	revokedErr, successorErr := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}).restoreAfterKeyRotation(false)
+	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
+	revokedErr, successorErr := f.restoreAfterKeyRotation(func() { f.destroyMetadata(false) })
 	require.ErrorContains(t, revokedErr, "InvalidAccessKeyId")
 	require.NoError(t, successorErr)
 }
 
-func TestKnownBugRestoreThroughARestartedGatewayRevivesAKey(t *testing.T) {
+func TestRestoreThroughARestartedGatewayRevivesNoKey(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
+	revokedErr, _ := f.restoreAfterKeyRotation(func() { f.destroyMetadata(true) })
+	require.ErrorContains(t, revokedErr, "InvalidAccessKeyId")
+}
+
+func TestRestoreOfTheControlGroupKeepsLaterBucketsAndVersioning(t *testing.T) {
+	f, ctx, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.Context(), t.TempDir()
+	f.runAdmin("backup", directory)
+	require.NoError(t, f.East.SetVersioning(ctx, topologyBucket, client.VersioningEnabled))
+	require.NoError(t, f.East.CreateBucket(ctx, "later"))
+	_, err := f.East.PutObject(ctx, "later", "key", []byte("data"), client.PutOptions{})
+	require.NoError(t, err)
+	f.waitForKnownMaps()
+	// A graceful stop flushes the shards' databases, so they need no log.
+	require.NoError(t, f.Stop(ctx, east, west, witness))
+	for _, node := range f.Status.Nodes {
+		for _, name := range []string{"group-0", "log"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "consensus", name)))
+		}
+	}
+	require.NoError(t, f.Start(ctx, east, west, witness))
+	f.runAdmin("restore", directory, "--no-salvage")
+	f.waitForHealth()
+	versioning, err := f.East.GetVersioning(ctx, topologyBucket)
+	require.NoError(t, err)
+	require.Equal(t, client.VersioningEnabled, versioning)
+	content, _, err := f.West.GetObject(ctx, "later", "key")
+	require.NoError(t, err)
+	require.Equal(t, "data", string(content))
+}
+
+func TestRestoreIsNotHealthyUntilMovedCopiesAreRepaired(t *testing.T) {
+	const drained = "west-storage-1"
+	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.TempDir()
+	for range 30 {
+		require.NoError(t, f.putNewObject(t.Context(), f.East, 100))
+	}
+	f.runAdmin("backup", directory)
+	f.runAdmin("node", "drain", drained, "--yes")
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		_, err := f.East.CollectGarbage(f.t.Context())
+		assert.NoError(t, err)
+		assert.Zero(t, findNode(status, drained).CopyCount)
+	})
+	f.runAdmin("restore", directory, "--accept-data-loss", "--yes", "--no-salvage")
+	f.waitForHealth()
+	require.NoError(t, f.checkCopies(east, west))
+}
+
+func TestKnownBugRestoreThroughAnEmptiedGatewayRevivesAKey(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
+	revokedErr, _ := f.restoreAfterKeyRotation(func() {
+		f.destroyMetadata(true)
+		for _, path := range f.listKnownMapPaths() {
+			require.NoError(t, os.Remove(path))
+		}
+	})
 	var violation error
-	if revokedErr, _ := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}).restoreAfterKeyRotation(true); revokedErr == nil {
+	if revokedErr == nil {
 		violation = errors.New("a revoked key has created a bucket")
 	}
 	testenv.ExpectBug(t, "K7", violation)

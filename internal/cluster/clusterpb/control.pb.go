@@ -1814,6 +1814,60 @@ func (x *WatchResponse) GetLiveness() *LivenessDelta {
 	return nil
 }
 
+// BackupAmendment is what a restoring gateway knows of the lost map. See backup.go.
+type BackupAmendment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Known *MapDelta              `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
+	// A shard does not return to the backup, and so may have objects of later buckets.
+	KeepsLaterBuckets bool `protobuf:"varint,2,opt,name=keeps_later_buckets,json=keepsLaterBuckets,proto3" json:"keeps_later_buckets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *BackupAmendment) Reset() {
+	*x = BackupAmendment{}
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupAmendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupAmendment) ProtoMessage() {}
+
+func (x *BackupAmendment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupAmendment.ProtoReflect.Descriptor instead.
+func (*BackupAmendment) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BackupAmendment) GetKnown() *MapDelta {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *BackupAmendment) GetKeepsLaterBuckets() bool {
+	if x != nil {
+		return x.KeepsLaterBuckets
+	}
+	return false
+}
+
 var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
@@ -1954,7 +2008,10 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"urgentOnly\"v\n" +
 	"\rWatchResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x03map\x129\n" +
-	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\blivenessB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
+	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"q\n" +
+	"\x0fBackupAmendment\x12.\n" +
+	"\x05known\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05known\x12.\n" +
+	"\x13keeps_later_buckets\x18\x02 \x01(\bR\x11keepsLaterBucketsB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_control_proto_rawDescOnce sync.Once
@@ -1968,7 +2025,7 @@ func file_internal_cluster_clusterpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*Settings)(nil),          // 0: mobula.cluster.Settings
 	(*Group)(nil),             // 1: mobula.cluster.Group
@@ -1990,66 +2047,68 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*LivenessDelta)(nil),     // 17: mobula.cluster.LivenessDelta
 	(*WatchRequest)(nil),      // 18: mobula.cluster.WatchRequest
 	(*WatchResponse)(nil),     // 19: mobula.cluster.WatchResponse
-	(*Node)(nil),              // 20: mobula.cluster.Node
-	(*User)(nil),              // 21: mobula.cluster.User
-	(*AccessKey)(nil),         // 22: mobula.cluster.AccessKey
-	(*Bucket)(nil),            // 23: mobula.cluster.Bucket
-	(*UserGroup)(nil),         // 24: mobula.cluster.UserGroup
-	(*Grant)(nil),             // 25: mobula.cluster.Grant
-	(*Quota)(nil),             // 26: mobula.cluster.Quota
-	(*AccessChange)(nil),      // 27: mobula.cluster.AccessChange
-	(*NodeStatus)(nil),        // 28: mobula.cluster.NodeStatus
+	(*BackupAmendment)(nil),   // 20: mobula.cluster.BackupAmendment
+	(*Node)(nil),              // 21: mobula.cluster.Node
+	(*User)(nil),              // 22: mobula.cluster.User
+	(*AccessKey)(nil),         // 23: mobula.cluster.AccessKey
+	(*Bucket)(nil),            // 24: mobula.cluster.Bucket
+	(*UserGroup)(nil),         // 25: mobula.cluster.UserGroup
+	(*Grant)(nil),             // 26: mobula.cluster.Grant
+	(*Quota)(nil),             // 27: mobula.cluster.Quota
+	(*AccessChange)(nil),      // 28: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 29: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
 	1,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
-	20, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
-	21, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
-	22, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
-	23, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
-	24, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
-	25, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
-	26, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
+	21, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
+	22, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
+	23, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
+	24, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
+	25, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
+	26, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
+	27, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
 	2,  // 9: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	21, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	22, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	22, // 12: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
+	22, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	23, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	23, // 12: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
 	1,  // 13: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
 	2,  // 14: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	20, // 15: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	20, // 16: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	21, // 15: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	21, // 16: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
 	1,  // 17: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
 	0,  // 18: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	23, // 19: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	24, // 19: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
 	4,  // 20: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
 	4,  // 21: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	23, // 22: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	24, // 22: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
 	5,  // 23: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	22, // 24: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	23, // 24: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
 	6,  // 25: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
-	27, // 26: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	28, // 26: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
 	7,  // 27: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	23, // 28: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
-	23, // 29: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	20, // 30: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	24, // 28: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	24, // 29: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	21, // 30: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
 	2,  // 31: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
 	8,  // 32: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
 	10, // 33: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
 	9,  // 34: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
 	3,  // 35: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	28, // 36: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	28, // 37: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	29, // 36: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	29, // 37: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
 	15, // 38: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
 	16, // 39: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
 	10, // 40: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
 	15, // 41: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
 	3,  // 42: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
 	17, // 43: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	3,  // 44: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -2097,7 +2156,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_control_proto_rawDesc), len(file_internal_cluster_clusterpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

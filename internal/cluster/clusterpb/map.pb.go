@@ -333,6 +333,8 @@ type NodeStatus struct {
 	TasksStopped bool `protobuf:"varint,61,opt,name=tasks_stopped,json=tasksStopped,proto3" json:"tasks_stopped,omitempty"`
 	// The pending repairs whose last attempt found no intact source.
 	SourcelessRepairCount uint64 `protobuf:"varint,62,opt,name=sourceless_repair_count,json=sourcelessRepairCount,proto3" json:"sourceless_repair_count,omitempty"`
+	// The sum of the shards' recovery generations at the start of the last complete comparison.
+	ReconciledGenerationSum uint64 `protobuf:"varint,63,opt,name=reconciled_generation_sum,json=reconciledGenerationSum,proto3" json:"reconciled_generation_sum,omitempty"`
 	// The error of the store's disk while that fails, and for how long it has.
 	StoreProblem             string `protobuf:"bytes,70,opt,name=store_problem,json=storeProblem,proto3" json:"store_problem,omitempty"`
 	StoreFailureMilliseconds uint64 `protobuf:"varint,71,opt,name=store_failure_milliseconds,json=storeFailureMilliseconds,proto3" json:"store_failure_milliseconds,omitempty"`
@@ -471,6 +473,13 @@ func (x *NodeStatus) GetTasksStopped() bool {
 func (x *NodeStatus) GetSourcelessRepairCount() uint64 {
 	if x != nil {
 		return x.SourcelessRepairCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReconciledGenerationSum() uint64 {
+	if x != nil {
+		return x.ReconciledGenerationSum
 	}
 	return 0
 }
@@ -914,7 +923,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x11task_memory_bytes\x18\b \x01(\x04R\x0ftaskMemoryBytes\x12&\n" +
 	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1a\n" +
-	"\bcordoned\x18= \x01(\bR\bcordoned\"\xa5\x05\n" +
+	"\bcordoned\x18= \x01(\bR\bcordoned\"\xe1\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -934,7 +943,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"lacks_gawk\x18) \x01(\bR\tlacksGawk\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x12#\n" +
 	"\rtasks_stopped\x18= \x01(\bR\ftasksStopped\x126\n" +
-	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\x12#\n" +
+	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\x12:\n" +
+	"\x19reconciled_generation_sum\x18? \x01(\x04R\x17reconciledGenerationSum\x12#\n" +
 	"\rstore_problem\x18F \x01(\tR\fstoreProblem\x12<\n" +
 	"\x1astore_failure_milliseconds\x18G \x01(\x04R\x18storeFailureMilliseconds\"\x85\x01\n" +
 	"\vProgramList\x12<\n" +

@@ -188,6 +188,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.ReconciledGenerationSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconciledGenerationSum))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.SourcelessRepairCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourcelessRepairCount))
 		i--
@@ -770,6 +777,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.SourcelessRepairCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourcelessRepairCount))
+	}
+	if m.ReconciledGenerationSum != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReconciledGenerationSum))
 	}
 	l = len(m.StoreProblem)
 	if l > 0 {
@@ -1585,6 +1595,25 @@ func (m *NodeStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourcelessRepairCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconciledGenerationSum", wireType)
+			}
+			m.ReconciledGenerationSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReconciledGenerationSum |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3350,6 +3379,25 @@ func (m *NodeStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourcelessRepairCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconciledGenerationSum", wireType)
+			}
+			m.ReconciledGenerationSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReconciledGenerationSum |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

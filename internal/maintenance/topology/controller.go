@@ -168,7 +168,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	if v.GetPlacementEpoch() != c.fencedEpoch || !v.hasConverged() {
 		return nil
 	}
-	if isRepairing, err := c.isRepairing(ctx, v.Map, site); isRepairing || err != nil {
+	if isRepairing, err := c.isRepairing(ctx, v, site); isRepairing || err != nil {
 		return err
 	}
 	// A leader with the older map would still confirm writes without the site.
@@ -184,10 +184,10 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 }
 
 // isRepairing reports whether a storage node of site that a record names may have lost copies since their scan.
-func (c *Controller) isRepairing(ctx context.Context, clusterMap *cluster.Map, site string) (bool, error) {
-	counts, err := countReferencedCopies(ctx, c.objects.Metadata, listStorageNodes(clusterMap, func(node *clusterpb.Node) bool {
+func (c *Controller) isRepairing(ctx context.Context, v view, site string) (bool, error) {
+	counts, err := countReferencedCopies(ctx, c.objects.Metadata, listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 		status := c.member.GetNodeStatus(rpc.NodeID(node.Id))
-		return node.Site == site && (!c.member.IsStoreLive(rpc.NodeID(node.Id)) || status.GetReconciling() || status.GetPendingRepairCount() > 0)
+		return node.Site == site && (!c.member.IsStoreLive(rpc.NodeID(node.Id)) || v.isReconciling(status) || status.GetPendingRepairCount() > 0)
 	}), 1)
 	return len(counts) > 0, err
 }

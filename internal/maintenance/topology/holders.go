@@ -9,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -50,6 +51,16 @@ func countReferencedCopies(ctx context.Context, records *metadata.Client, nodes 
 	return counts, reads.Wait()
 }
 
+// isReconciling reports whether a storage node has yet to compare its disk with the records, since its start or since a shard's recovery.
+func (v view) isReconciling(status *clusterpb.NodeStatus) bool {
+	var generationSum uint64
+	for shardID := range v.GetShardCount() {
+		generation, _ := consensus.SplitTerm(v.findLeader(cluster.GetShardGroup(shardID)).GetTerm())
+		generationSum += generation
+	}
+	return status.GetReconciling() || status.GetReconciledGenerationSum() < generationSum
+}
+
 // unconfirmedHolders are the storage nodes that records name, and whose heartbeats say nothing of the copies that they lack.
 type unconfirmedHolders struct {
 	removed, reconciling map[rpc.NodeID]uint64
@@ -61,7 +72,7 @@ func (a *Administrator) findUnconfirmedHolders(ctx context.Context, v view) (hol
 	}
 	holders.reconciling, err = countReferencedCopies(ctx, a.objects.Metadata, listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 		status := a.member.GetNodeStatus(rpc.NodeID(node.Id))
-		return a.member.IsStoreLive(rpc.NodeID(node.Id)) && status.GetReconciling() && status.GetPendingRepairCount() == 0
+		return a.member.IsStoreLive(rpc.NodeID(node.Id)) && v.isReconciling(status) && status.GetPendingRepairCount() == 0
 	}), 1)
 	return holders, err
 }
@@ -70,6 +81,6 @@ func (h unconfirmedHolders) annotateNode(id rpc.NodeID, node *api.NodeStatus) {
 	if node.State == api.StateRemoved {
 		node.PendingRepairCount, node.SourcelessRepairCount = h.removed[id], 0
 	} else if h.reconciling[id] > 0 && node.Problem == "" {
-		node.Problem = "the copies have not been checked since the start of"
+		node.Problem = "the copies have not been checked since a start or a recovery on"
 	}
 }

@@ -175,6 +175,9 @@ func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequ
 			appendFormatted(&plan.Actions, "continue %s from %s (index %d)", formatGroup(group), v.getName(source.node), source.LastIndex)
 		}
 	}
+	if len(r.uploads) > 0 && r.uploads[0].Group == uint32(cluster.ControlGroup) && a.member.GetKnownMap().GetVersion() == 0 {
+		appendFormatted(&plan.Warnings, "this gateway has lost its copy of the cluster map, so keys and grants that were revoked after the backup return, and lifecycle rules are disabled; use a gateway that has kept its data directory")
+	}
 	if len(undecided) > 0 && !isRollback {
 		appendFormatted(&plan.Warnings, "these groups have no leader and are not known to have lost metadata, so they stay as they are: %s", formatNames(undecided))
 	}
@@ -226,7 +229,7 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 			}
 			request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm}
 			if group == cluster.ControlGroup {
-				if request.Amendment, err = r.EncodeBackupAmendment(); err != nil {
+				if request.Amendment, err = r.EncodeBackupAmendment(a.member.GetKnownMap(), len(r.uploads) < len(v.ListGroups())); err != nil {
 					return err
 				}
 			}
