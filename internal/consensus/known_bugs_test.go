@@ -47,27 +47,9 @@ func TestKnownBugCutOffMajorityServesStaleReadsAfterAForcedRecovery(t *testing.T
 
 func TestKnownBugFrozenClockExtendsALease(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
-	var holder *testNode
-	resumed := make(chan struct{})
-	defer close(resumed)
-	c.waitUntil("a lease holder is frozen", func() bool {
-		holder = c.waitForLeader(fiveVoters...)
-		g, isFrozen := holder.group.Load(), make(chan bool)
-		holder.host.loop.post(func() {
-			lease, isValid := g.getLease()
-			isIdle := isValid && len(lease.unapplied) == 0
-			if isFrozen <- isIdle; isIdle {
-				<-resumed
-			}
-		})
-		return <-isFrozen
+	holder, confirmedCount := c.writePastFrozenHolder(func(lease *leaseView) {
+		lease.expiry, lease.wallExpiry = wait.ReadBootClock()+testTimeout, readWallClock()+testTimeout
 	})
-	confirmedCount := c.write(excludeNames(fiveVoters, holder.name)[0], "key", AllSites)
-	// The nodes share one clock, so the expiry moves instead of the holder's clock standing still.
-	g := holder.group.Load()
-	g.mutex.Lock()
-	g.lease.expiry = wait.ReadBootClock() + testTimeout
-	g.mutex.Unlock()
 	testenv.ExpectBug(t, "K21", checkCount(c.read(holder.name, "key"), confirmedCount))
 }
 

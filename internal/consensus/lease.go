@@ -12,6 +12,7 @@ package consensus
 //   - A new leader has the promises of a majority. It commits nothing until each reported holder
 //     has reached its term, which ends a lease, or the promise has expired.
 //   - A restart forgets promises, so a started replica reports every member for promiseDuration.
+//   - A holder whose wall clock gains on its boot clock may have been frozen, and gives up its lease. No promise ends sooner for that.
 //   - Membership changes are more than promiseDuration apart, so the two majorities intersect.
 //
 // Leases add no packet and no log entry. test/model/leases.pml models this file.
@@ -23,6 +24,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -51,6 +53,8 @@ type leases struct {
 	// pendingGrant awaits its entry. A grant for a request up to releaseClock is void.
 	pendingGrant *consensuspb.LeaseOffer
 	releaseClock bootTime
+	// wallStepClock is the last step of the wall clock. A promise for an offer up to then may have expired.
+	wallStepClock bootTime
 
 	// recentLastIndexes is the end of this leader's log at the latest heartbeats, oldest first.
 	recentLastIndexes [maxHolderLagCount]uint64
@@ -72,6 +76,20 @@ type peerLease struct {
 	holderSince                  bootTime
 	// lastUnfitTime is the last heartbeat, in the loop's time, at which the peer could not be a holder or had recently lagged.
 	lastUnfitTime time.Duration
+}
+
+func readWallClock() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+// readClocks ends every lease of this host if the wall clock shows time that the boot clock has missed.
+func (l *eventLoop) readClocks() {
+	previousOffset, wallClock := l.wallOffset, readWallClock()
+	l.clock = wait.ReadBootClock()
+	if l.wallOffset = wallClock - l.clock; l.wallOffset-previousOffset > driftMargin/2 {
+		for _, r := range l.replicas {
+			r.dropLease()
+			r.wallStepClock = l.clock
+		}
+	}
 }
 
 func (r *replica) isHolder() bool { return slices.Contains(r.holders, uint32(r.self)) }
@@ -199,7 +217,10 @@ func (r *replica) getPromisedClock() bootTime {
 			clocks = append(clocks, r.getPeer(id).echoedClock)
 		}
 	}
-	return getQuorumValue(clocks)
+	if clock := getQuorumValue(clocks); clock > r.wallStepClock {
+		return clock
+	}
+	return 0
 }
 
 func (r *replica) renewOwnLease() {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,6 +45,7 @@ type SpanLister interface {
 // leaseView is what readers need of a lease. The zero value is no lease.
 type leaseView struct {
 	expiry       bootTime
+	wallExpiry   time.Duration
 	term         uint64
 	appliedIndex uint64
 	// unapplied is the log after appliedIndex.
@@ -63,7 +65,7 @@ func (r *replica) buildLeaseView() leaseView {
 		return leaseView{}
 	}
 	log := r.log
-	return leaseView{expiry: r.leaseExpiry, term: r.status.Term, appliedIndex: log.appliedIndex, unapplied: log.entries[log.appliedIndex-log.base.index:]}
+	return leaseView{expiry: r.leaseExpiry, wallExpiry: r.leaseExpiry + r.loop.wallOffset, term: r.status.Term, appliedIndex: log.appliedIndex, unapplied: log.entries[log.appliedIndex-log.base.index:]}
 }
 
 // getLease reads the clock after the lease, so a pause in between cannot make an expired lease valid.
@@ -71,7 +73,7 @@ func (g *Group) getLease() (lease leaseView, isValid bool) {
 	g.mutex.Lock()
 	lease = g.lease
 	g.mutex.Unlock()
-	return lease, lease.expiry != 0 && wait.ReadBootClock() < lease.expiry
+	return lease, lease.expiry != 0 && wait.ReadBootClock() < lease.expiry && readWallClock() < lease.wallExpiry
 }
 
 // Read calls view with state that includes every command committed before the call. view may run more

@@ -32,10 +32,12 @@ type eventLoop struct {
 	// now advances by tickInterval at each tick.
 	now time.Duration
 	// clock is read after the events of this iteration have arrived, and before it sends anything.
-	clock     bootTime
-	dataSites []string
-	replicas  map[GroupID]*replica
-	logs      map[GroupID]*memoryLog
+	clock bootTime
+	// wallOffset is the wall clock less clock. See readClocks.
+	wallOffset time.Duration
+	dataSites  []string
+	replicas   map[GroupID]*replica
+	logs       map[GroupID]*memoryLog
 	// active lists the replicas that had an event in this iteration, and awaitingSend those of the iterations since the last send.
 	active, awaitingSend []*replica
 	outboxes             map[rpc.NodeID]*outbox
@@ -120,7 +122,8 @@ func (l *eventLoop) run() {
 		wait.ClearNotification(l.events.Ready)
 		events, pacedEvents = l.events.Drain(events), l.beginIteration(cause, pacedEvents)
 		events = append(events, pacedEvents...)
-		l.clock, l.dataSites = wait.ReadBootClock(), l.host.config.DataSites()
+		l.readClocks()
+		l.dataSites = l.host.config.DataSites()
 		for _, event := range events {
 			event()
 		}

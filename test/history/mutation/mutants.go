@@ -64,7 +64,7 @@ var historyMutants = []Mutant{
 		// A holder keeps its lease until it hears of the end.
 		Name: "no-lease-expiry",
 		Edits: []Edit{
-			{"internal/consensus/lease_read.go", "wait.ReadBootClock() < lease.expiry", "wait.ReadBootClock() > 0"},
+			{"internal/consensus/lease_read.go", "wait.ReadBootClock() < lease.expiry && readWallClock() < lease.wallExpiry", "wait.ReadBootClock() > 0"},
 			{"internal/consensus/lease_read.go", "r.leaseExpiry <= r.loop.clock", "r.leaseExpiry == 0"},
 		},
 		Checks: lostWriteChecks, Faults: []string{"cut-metadata"},
