@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
@@ -125,4 +128,41 @@ func TestStorageNodeThatCannotBeDialedIsReportedAndRepaired(t *testing.T) {
 	}()
 	f.waitForVerdict(api.HealthDegraded, "advertised address of: "+name)
 	f.waitForCopies(oneCopyPerSite)
+}
+
+// Each of the two stopped nodes has more than a page of copies whose partners are live.
+func TestStatusFindsAnUnreadableObjectBehindManyReadableOnes(t *testing.T) {
+	const first, second = "east-storage-1", "west-storage-1"
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	runWithout := func(east, west string, run func()) {
+		f.StopNode(east)
+		f.StopNode(west)
+		run()
+		f.StartNode(east)
+		f.StartNode(west)
+		f.WaitReady()
+	}
+	putObjects := func(prefix string, count int) func() {
+		return func() {
+			var writes errgroup.Group
+			writes.SetLimit(32)
+			for index := range count {
+				writes.Go(func() error {
+					_, err := f.client.PutObject(f.ctx, bucketName, fmt.Sprint(prefix, index), []byte("data"), client.PutOptions{})
+					return err
+				})
+			}
+			require.NoError(t, writes.Wait())
+		}
+	}
+	runWithout("east-storage-2", second, putObjects("first-", 1001))
+	runWithout(first, "west-storage-2", putObjects("second-", 1001))
+	runWithout(first, second, func() {
+		f.waitUntil(func(c *assert.CollectT) {
+			status := f.readStatus()
+			assert.Equal(c, []string{"nodes down: " + first + ", " + second}, status.Problems)
+		})
+	})
+	runWithout("east-storage-2", "west-storage-2", putObjects("unreadable-", 1))
+	runWithout(first, second, func() { f.waitForVerdict(api.HealthUnavailable, "objects with no copy on a live node: at least 1") })
 }

@@ -19,21 +19,21 @@ const changeTimeout = 100 * time.Second
 func (h *handler) chooseAuthenticator(c *call) *auth.Authenticator {
 	member := h.objects.Member
 	if credentials := member.GetInitialAdministrator(); credentials != nil && member.GetMapAge() == math.MaxInt64 &&
-		slices.Contains(recoveryPatterns, c.Pattern) && topology.NewAdministrator(h.objects).IsControlGroupLost(c.Context()) {
+		slices.Contains(recoveryPatterns, c.Pattern) && h.administrator.IsControlGroupLost(c.Context()) {
 		return auth.NewInitialAuthenticator(credentials, h.authenticator)
 	}
 	return h.authenticator
 }
 
 func (h *handler) getClusterStatus(c *call) (*api.ClusterStatus, error) {
-	return topology.NewAdministrator(h.objects).GetStatus(c.Context()), nil
+	return h.administrator.GetStatus(c.Context()), nil
 }
 
 func (h *handler) withChange(change func(*topology.Administrator, context.Context, string, *api.ChangeRequest) (*api.ChangePlan, error)) operation {
 	return withBody(maxBodyBytes, func(c *call, request *api.ChangeRequest) (*api.ChangePlan, error) {
 		ctx, cancel := context.WithTimeout(c.Context(), changeTimeout)
 		defer cancel()
-		plan, err := change(topology.NewAdministrator(h.objects), ctx, c.PathValue("name"), request)
+		plan, err := change(h.administrator, ctx, c.PathValue("name"), request)
 		if request.Apply {
 			h.logger.Info("topology change requested", "user", c.user.Name, "path", c.URL.Path, "force", request.Force, "error", err)
 		}
@@ -42,5 +42,5 @@ func (h *handler) withChange(change func(*topology.Administrator, context.Contex
 }
 
 func (h *handler) setBucketSettings(c *call, settings *api.BucketSettings) (*api.BucketSettings, error) {
-	return settings, topology.NewAdministrator(h.objects).SetBucket(c.Context(), c.PathValue("name"), settings)
+	return settings, h.administrator.SetBucket(c.Context(), c.PathValue("name"), settings)
 }

@@ -5,7 +5,6 @@ import (
 	"strconv"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -22,7 +21,7 @@ func (h *handler) listBackupRoutes() []route {
 }
 
 func (h *handler) beginBackup(c *call) (*api.Backup, error) {
-	return topology.NewAdministrator(h.objects).BeginBackup(c.Context())
+	return h.administrator.BeginBackup(c.Context())
 }
 
 func (c *call) parseGroup() (uint32, error) {
@@ -39,7 +38,7 @@ func (h *handler) readBackupChunk(c *call) (*api.BackupChunk, error) {
 		return nil, err
 	}
 	query := c.URL.Query()
-	return topology.NewAdministrator(h.objects).ReadBackupChunk(c.Context(), c.PathValue("id"), group, query.Get("node"), query.Get("start"))
+	return h.administrator.ReadBackupChunk(c.Context(), c.PathValue("id"), group, query.Get("node"), query.Get("start"))
 }
 
 func (h *handler) writeRestoreChunk(c *call, chunk *api.RestoreChunk) (*api.BackupGroup, error) {
@@ -47,11 +46,11 @@ func (h *handler) writeRestoreChunk(c *call, chunk *api.RestoreChunk) (*api.Back
 	if err != nil {
 		return nil, err
 	}
-	return &api.BackupGroup{Group: group, Node: chunk.Node}, topology.NewAdministrator(h.objects).WriteRestoreChunk(c.Context(), c.PathValue("id"), group, chunk)
+	return &api.BackupGroup{Group: group, Node: chunk.Node}, h.administrator.WriteRestoreChunk(c.Context(), c.PathValue("id"), group, chunk)
 }
 
 func (h *handler) restoreBackup(c *call, request *api.RestoreRequest) (*api.RestorePlan, error) {
 	ctx, cancel := context.WithTimeout(c.Context(), changeTimeout)
 	defer cancel()
-	return topology.NewAdministrator(h.objects).RestoreBackup(ctx, request)
+	return h.administrator.RestoreBackup(ctx, request)
 }

@@ -37,6 +37,7 @@ type handler struct {
 	authenticator *auth.Authenticator
 	objects       *object.Service
 	jobs          *job.Service
+	administrator *topology.Administrator
 	admission     *admission.Controller
 	logger        *slog.Logger
 }
@@ -106,7 +107,7 @@ func (h *handler) listRoutes() []route {
 
 // NewHandler returns the handler of every path under /_mobula/.
 func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service, limits *admission.Controller, logger *slog.Logger) http.Handler {
-	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, admission: limits, logger: logger}
+	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, administrator: topology.NewAdministrator(objects), admission: limits, logger: logger}
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {
 		name := route.method + " " + route.path

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -19,6 +20,8 @@ import (
 type Administrator struct {
 	objects *object.Service
 	member  *cluster.Member
+	// copyScan is shared by the calls of GetStatus.
+	copyScan atomic.Pointer[copyScan]
 }
 
 // NewAdministrator returns the Administrator of a gateway.

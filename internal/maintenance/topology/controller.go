@@ -185,9 +185,10 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 
 // isRepairing reports whether a storage node of site that a record names may have lost copies since their scan.
 func (c *Controller) isRepairing(ctx context.Context, v view, site string) (bool, error) {
+	generationSum := v.sumShardGenerations()
 	counts, err := countReferencedCopies(ctx, c.objects.Metadata, listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 		status := c.member.GetNodeStatus(rpc.NodeID(node.Id))
-		return node.Site == site && (!c.member.IsStoreLive(rpc.NodeID(node.Id)) || v.isReconciling(status) || status.GetPendingRepairCount() > 0)
+		return node.Site == site && (!c.member.IsStoreLive(rpc.NodeID(node.Id)) || isReconciling(status, generationSum) || status.GetPendingRepairCount() > 0)
 	}), 1)
 	return len(counts) > 0, err
 }

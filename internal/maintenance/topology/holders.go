@@ -52,13 +52,17 @@ func countReferencedCopies(ctx context.Context, records *metadata.Client, nodes 
 }
 
 // isReconciling reports whether a storage node has yet to compare its disk with the records, since its start or since a shard's recovery.
-func (v view) isReconciling(status *clusterpb.NodeStatus) bool {
-	var generationSum uint64
+func isReconciling(status *clusterpb.NodeStatus, generationSum uint64) bool {
+	return status.GetReconciling() || status.GetReconciledGenerationSum() < generationSum
+}
+
+// sumShardGenerations counts the forced recoveries and restores of the shards that have a leader.
+func (v view) sumShardGenerations() (generationSum uint64) {
 	for shardID := range v.GetShardCount() {
 		generation, _ := consensus.SplitTerm(v.findLeader(cluster.GetShardGroup(shardID)).GetTerm())
 		generationSum += generation
 	}
-	return status.GetReconciling() || status.GetReconciledGenerationSum() < generationSum
+	return generationSum
 }
 
 // unconfirmedHolders are the storage nodes that records name, and whose heartbeats say nothing of the copies that they lack.
@@ -70,9 +74,10 @@ func (a *Administrator) findUnconfirmedHolders(ctx context.Context, v view) (hol
 	if holders.removed, err = countReferencedCopies(ctx, a.objects.Metadata, listStorageNodes(v.Map, isRemoved), sampledCopyCount); err != nil {
 		return holders, err
 	}
+	generationSum := v.sumShardGenerations()
 	holders.reconciling, err = countReferencedCopies(ctx, a.objects.Metadata, listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 		status := a.member.GetNodeStatus(rpc.NodeID(node.Id))
-		return a.member.IsStoreLive(rpc.NodeID(node.Id)) && v.isReconciling(status) && status.GetPendingRepairCount() == 0
+		return a.member.IsStoreLive(rpc.NodeID(node.Id)) && isReconciling(status, generationSum) && status.GetPendingRepairCount() == 0
 	}), 1)
 	return holders, err
 }

@@ -3,20 +3,38 @@ package topology
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-const (
-	// A status examines at most sampledCopyCount copies for each of maxSampleCount pairs of a lost node and a shard.
-	sampledCopyCount = 1000
-	maxSampleCount   = 64
-)
+// sampledCopyCount is the size of the pages in which a status reads a lost node's copies in one shard.
+const sampledCopyCount = 1000
+
+// copyScan is the progress of a search for blobs without a live copy, which successive status requests continue.
+// No such blob can arise behind a cursor while only nodes that were already lost at startTime are lost.
+type copyScan struct {
+	startTime     time.Time
+	generationSum uint64
+	lost          []rpc.NodeID
+	// cursors maps a scanKey to a scanCursor.
+	cursors sync.Map
+}
+
+type scanKey struct {
+	shard uint32
+	node  rpc.NodeID
+}
+
+type scanCursor struct {
+	after      *blobpb.WriteID
+	isComplete bool
+}
 
 // listLostHolders returns each data site's dead or removed storage nodes, the shortest list first.
 // A blob that has no copy on a live node has one in every list. It need not have one in a joining site, which is left out.
@@ -33,51 +51,67 @@ func (a *Administrator) listLostHolders(v view) (lists [][]rpc.NodeID) {
 	return lists
 }
 
-// countBlobsWithoutLiveCopy returns a lower bound, which isExact if a sample was complete. It costs nothing while a data site has all its nodes.
-func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v view) (count int64, isExact bool) {
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	for _, suspects := range a.listLostHolders(v) {
-		if count, isExact = a.sampleCopies(ctx, v, suspects); count > 0 || isExact {
-			break
-		}
+// resumeScan starts again after a recovery of a shard, or unless each of lost has been lost since before the writes that the scan has missed.
+func (a *Administrator) resumeScan(v view, lost []rpc.NodeID) *copyScan {
+	scan := a.copyScan.Load()
+	if scan == nil || scan.generationSum != v.sumShardGenerations() || slices.ContainsFunc(lost, func(id rpc.NodeID) bool {
+		return !slices.Contains(scan.lost, id) || !isRemoved(v.GetNode(id)) && a.member.GetStoreDownDuration(id) < time.Since(scan.startTime)+object.RequestTimeout
+	}) {
+		scan = &copyScan{startTime: time.Now(), generationSum: v.sumShardGenerations(), lost: lost}
+		a.copyScan.Store(scan)
 	}
-	return count, isExact
+	return scan
 }
 
-func (a *Administrator) sampleCopies(ctx context.Context, v view, suspects []rpc.NodeID) (count int64, isExact bool) {
-	var found, sampleCount atomic.Int64
+// countBlobsWithoutLiveCopy returns a lower bound, which isExact if the scan has ended. It costs nothing while a data site has all its nodes.
+func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v view) (count int64, isExact bool) {
+	lists := a.listLostHolders(v)
+	if len(lists) == 0 {
+		return 0, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	scan, suspects := a.resumeScan(v, slices.Concat(lists...)), lists[0]
+	var found atomic.Int64
 	var isPartial atomic.Bool
-	var samples errgroup.Group
+	var shards sync.WaitGroup
 	for shardID := range v.GetShardCount() {
-		samples.Go(func() error {
+		shards.Go(func() {
 			for _, node := range suspects {
-				if sampleCount.Load() >= maxSampleCount {
+				count, isComplete := a.continueScan(ctx, scan, scanKey{shardID, node}, suspects)
+				if found.Add(count); !isComplete {
 					isPartial.Store(true)
-					return nil
-				}
-				records, err := a.objects.Metadata.ListCopies(ctx, shardID, node, nil, sampledCopyCount)
-				if err != nil {
-					return err
-				}
-				if len(records) > 0 {
-					sampleCount.Add(1)
-				}
-				if len(records) >= sampledCopyCount {
-					isPartial.Store(true)
-				}
-				for _, record := range records {
-					// A blob with several suspect holders counts at the first of them.
-					first := slices.IndexFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return slices.Contains(suspects, rpc.NodeID(stored.Node)) })
-					if first >= 0 && rpc.NodeID(record.Blob.Copies[first].Node) == node &&
-						!slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsStoreLive(rpc.NodeID(stored.Node)) }) {
-						found.Add(1)
-					}
 				}
 			}
-			return nil
 		})
 	}
-	err := samples.Wait()
-	return found.Load(), err == nil && !isPartial.Load()
+	shards.Wait()
+	return found.Load(), !isPartial.Load()
+}
+
+// continueScan stops at the first page that has a blob without a live copy, so that the next request reads it again.
+func (a *Administrator) continueScan(ctx context.Context, scan *copyScan, key scanKey, suspects []rpc.NodeID) (count int64, isComplete bool) {
+	saved, _ := scan.cursors.Load(key)
+	for cursor, _ := saved.(scanCursor); !cursor.isComplete; scan.cursors.Store(key, cursor) {
+		records, err := a.objects.Metadata.ListCopies(ctx, key.shard, key.node, cursor.after, sampledCopyCount)
+		if err != nil {
+			return 0, false
+		}
+		hasUnreadable := false
+		for _, record := range records {
+			cursor.after = record.Copy.Id
+			if slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsStoreLive(rpc.NodeID(stored.Node)) }) {
+				continue
+			}
+			// A blob with several suspect holders counts at the first of them.
+			first := slices.IndexFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return slices.Contains(suspects, rpc.NodeID(stored.Node)) })
+			if hasUnreadable = true; first >= 0 && rpc.NodeID(record.Blob.Copies[first].Node) == key.node {
+				count++
+			}
+		}
+		if cursor.isComplete = len(records) == 0; hasUnreadable {
+			return count, len(records) < sampledCopyCount
+		}
+	}
+	return 0, true
 }
