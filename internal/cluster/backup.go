@@ -1,6 +1,6 @@
 package cluster
 
-// A backup of the map may predate a site's removal or return, a revocation, or a change of a bucket. The gateway that restores it
+// A backup or an old replica of the map may predate a site's removal or return, a revocation, or a change of a bucket. The gateway that restores it
 // sends what it knows, and the backup is amended before it becomes the map, so no node acts on the outdated rows.
 // A gateway saves that knowledge, without the secret keys, because it may restart between the loss and the restore.
 
@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -88,19 +89,30 @@ func (m *Map) listAllGrants() []*clusterpb.Grant {
 
 // amendBackup is the control group's consensus.GroupConfig.PrepareBackup.
 func amendBackup(batch *pebble.Batch, encoded []byte) error {
-	amendment, machine := &clusterpb.BackupAmendment{}, newStateMachine(func() {})
-	if err := amendment.UnmarshalVT(encoded); err != nil {
-		return err
-	}
+	machine := newStateMachine(func() {})
 	if err := machine.Load(batch); err != nil {
 		return err
 	}
-	saved, known := machine.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
+	return machine.amendMap(batch, machine.working.version, encoded)
+}
+
+// EncodeAmendmentCommand returns the command that applies amendment to a control group which continues from an old replica.
+func EncodeAmendmentCommand(amendment []byte) ([]byte, error) {
+	return (&clusterpb.Command{FormatVersion: format.Current, Operation: &clusterpb.Command_AmendMap{AmendMap: amendment}}).MarshalVT()
+}
+
+// amendMap leaves an empty map empty. The order of its rows varies, but not their result.
+func (s *stateMachine) amendMap(batch *pebble.Batch, version uint64, encoded []byte) error {
+	amendment := &clusterpb.BackupAmendment{}
+	if err := amendment.UnmarshalVT(encoded); err != nil || s.working.version == 0 {
+		return err
+	}
+	saved, known := s.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
 	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known))
 	if amendment.KeepsLaterBuckets {
 		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
 	}
-	return machine.writeRows(batch, saved.version, rows)
+	return s.writeRows(batch, version, rows)
 }
 
 // isSuccessorOf reports whether m has every change of earlier. In another epoch, a row may be absent because it was lost.

@@ -111,15 +111,15 @@ func (m *Member) InspectHosts(ctx context.Context, nodes []rpc.NodeID, suspended
 }
 
 // PromoteReplica calls consensus.Host.PromoteReplica on node.
-func (m *Member) PromoteReplica(ctx context.Context, node rpc.NodeID, id consensus.GroupID, highestTerm uint64) error {
-	_, err := promoteMethod.Call(ctx, m.transport, node, &clusterpb.PromoteRequest{Group: uint32(id), HighestTerm: highestTerm})
+func (m *Member) PromoteReplica(ctx context.Context, node rpc.NodeID, id consensus.GroupID, highestTerm uint64, commands ...[]byte) error {
+	_, err := promoteMethod.Call(ctx, m.transport, node, &clusterpb.PromoteRequest{Group: uint32(id), HighestTerm: highestTerm, Commands: commands})
 	return err
 }
 
 // serveHost registers the handlers of InspectHosts and PromoteReplica.
 func (m *Member) serveHost(host *consensus.Host) {
 	promoteMethod.Handle(m.transport, func(ctx context.Context, _ rpc.NodeID, request *clusterpb.PromoteRequest) (*rpc.Empty, error) {
-		return &rpc.Empty{}, host.PromoteReplica(ctx, consensus.GroupID(request.Group), request.HighestTerm)
+		return &rpc.Empty{}, host.PromoteReplica(ctx, consensus.GroupID(request.Group), request.HighestTerm, request.Commands...)
 	})
 	inspectMethod.Handle(m.transport, func(ctx context.Context, _ rpc.NodeID, request *clusterpb.InspectRequest) (*clusterpb.HostReport, error) {
 		inspections, err := host.InspectGroups(ctx, rpc.ConvertIDs[consensus.GroupID](request.SuspendedGroups))

@@ -147,6 +147,9 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	if err := format.CheckVersion("a control command", commandVersion); err != nil {
 		return nil, err
 	}
+	if amendment := command.GetAmendMap(); amendment != nil {
+		return nil, s.amendMap(batch, s.working.version+1, amendment)
+	}
 	if outcome, exists, err := findEarlierOutcome(batch, command); err != nil || exists {
 		return outcome, err
 	}

@@ -143,8 +143,8 @@ func (h *Host) InspectGroups(ctx context.Context, suspended []GroupID) ([]Inspec
 }
 
 // PromoteReplica makes a suspended replica the only member of its group, in the generation after that of highestTerm.
-// The caller has chosen the most current of the surviving logs. The replica then fails with ErrResetRequired.
-func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint64) error {
+// The caller has chosen the most current of the surviving logs. commands are applied before the epoch begins. The replica then fails with ErrResetRequired.
+func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint64, commands ...[]byte) error {
 	return h.runOnLoop(ctx, func(done chan<- error) {
 		r := h.loop.replicas[id]
 		if r == nil || h.loop.now >= r.suspensionDeadline || r.needsSnapshot() {
@@ -160,6 +160,11 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 		}
 		r.group.logger.Warn("forced recovery: this replica becomes the only member", "last_index", r.log.getLastIndex())
 		log, previousIndex := r.log, r.log.getLastIndex()
+		for _, command := range commands {
+			data := appendField(make([]byte, commandHeaderBytes), command)
+			encodeCommandHeader(data, 0, 0)
+			entries = append(entries, &raftpb.Entry{Term: &term, Index: new(previousIndex + 1 + uint64(len(entries))), Type: raftpb.EntryNormal.Enum(), Data: data})
+		}
 		log.replaceAfter(previousIndex, entries)
 		log.term, log.vote, log.commit = term, raft.None, log.getLastIndex()
 		h.loop.write(log.buildRecord(previousIndex), func(_ uint64, err error) { done <- err })

@@ -341,3 +341,44 @@ func TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage(t *testing.T) {
 	}
 	require.EqualValues(t, 1, createdCount)
 }
+
+// The copy is deleted as a move after the backup would have.
+func TestRestoreIsHealthyOnlyOnceMissingCopiesAreRepaired(t *testing.T) {
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{}), t.TempDir()
+	f.putObject("key", []byte("data"))
+	f.waitForVerdict(api.HealthHealthy, "")
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	moved := f.getBlob("key").Copies[0]
+	require.NoError(t, f.GetNode(f.getNodeName(moved)).Store.DeleteCopies([]*blobpb.WriteID{moved.Id}))
+	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	f.waitForVerdict(api.HealthHealthy, "")
+	f.checkCopies(t, oneCopyPerSite)
+}
+
+func TestRestoreFromAnOldReplicaRevivesNoKeyOrLifecycleRule(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	revoked, err := f.client.CreateUser(f.ctx, api.User{Name: "alice"})
+	require.NoError(t, err)
+	_, err = f.objects.Member.SetLifecycle(f.ctx, f.bucket.Id, []*clusterpb.LifecycleRule{{Id: "removed", Enabled: true, NoncurrentDays: 1}})
+	require.NoError(t, err)
+	backup := t.TempDir()
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(directory)))
+	})
+	f.WaitReady()
+	require.NoError(t, f.client.RevokeAccessKey(f.ctx, revoked.AccessKey))
+	_, err = f.objects.Member.SetLifecycle(f.ctx, f.bucket.Id, nil)
+	require.NoError(t, err)
+	f.putObject("after", []byte("after"))
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(filepath.Join(backup, name), directory))
+	})
+	f.restoreMetadata()
+	restored := f.objects.Member.GetMap()
+	require.NotZero(t, restored.GetVersion()>>32, "the map is of a new epoch")
+	require.Nil(t, restored.GetAccessKey(revoked.AccessKey))
+	require.False(t, restored.GetBucket(bucketName).LifecycleRules[0].Enabled)
+}

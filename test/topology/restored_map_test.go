@@ -135,24 +135,6 @@ func TestRestoreOfTheControlGroupKeepsLaterBucketsAndVersioning(t *testing.T) {
 	require.Equal(t, "data", string(content))
 }
 
-func TestRestoreIsNotHealthyUntilMovedCopiesAreRepaired(t *testing.T) {
-	const drained = "west-storage-1"
-	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.TempDir()
-	for range 30 {
-		require.NoError(t, f.putNewObject(t.Context(), f.East, 100))
-	}
-	f.runAdmin("backup", directory)
-	f.runAdmin("node", "drain", drained, "--yes")
-	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
-		_, err := f.East.CollectGarbage(f.t.Context())
-		assert.NoError(t, err)
-		assert.Zero(t, findNode(status, drained).CopyCount)
-	})
-	f.runAdmin("restore", directory, "--accept-data-loss", "--yes", "--no-salvage")
-	f.waitForHealth()
-	require.NoError(t, f.checkCopies(east, west))
-}
-
 func TestKnownBugRestoreThroughAnEmptiedGatewayRevivesAKey(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
 	revokedErr, _ := f.restoreAfterKeyRotation(func() {

@@ -754,6 +754,7 @@ type Command struct {
 	//	*Command_SetVersioning
 	//	*Command_SetLifecycle
 	//	*Command_SetNodeCordon
+	//	*Command_AmendMap
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1009,6 +1010,15 @@ func (x *Command) GetSetNodeCordon() *Node {
 	return nil
 }
 
+func (x *Command) GetAmendMap() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AmendMap); ok {
+			return x.AmendMap
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1098,6 +1108,11 @@ type Command_SetNodeCordon struct {
 	SetNodeCordon *Node `protobuf:"bytes,60,opt,name=set_node_cordon,json=setNodeCordon,proto3,oneof"`
 }
 
+type Command_AmendMap struct {
+	// An encoded BackupAmendment. Only a promotion appends it.
+	AmendMap []byte `protobuf:"bytes,42,opt,name=amend_map,json=amendMap,proto3,oneof"`
+}
+
 func (*Command_RegisterNode) isCommand_Operation() {}
 
 func (*Command_SetNodeState) isCommand_Operation() {}
@@ -1135,6 +1150,8 @@ func (*Command_SetVersioning) isCommand_Operation() {}
 func (*Command_SetLifecycle) isCommand_Operation() {}
 
 func (*Command_SetNodeCordon) isCommand_Operation() {}
+
+func (*Command_AmendMap) isCommand_Operation() {}
 
 // Outcome is the result of a command's first application.
 type Outcome struct {
@@ -1930,7 +1947,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xc6\v\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xe5\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -1959,7 +1976,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopology\x12?\n" +
 	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
 	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycle\x12>\n" +
-	"\x0fset_node_cordon\x18< \x01(\v2\x14.mobula.cluster.NodeH\x00R\rsetNodeCordonB\v\n" +
+	"\x0fset_node_cordon\x18< \x01(\v2\x14.mobula.cluster.NodeH\x00R\rsetNodeCordon\x12\x1d\n" +
+	"\tamend_map\x18* \x01(\fH\x00R\bamendMapB\v\n" +
 	"\toperation\"\xa1\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -2149,6 +2167,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_SetVersioning)(nil),
 		(*Command_SetLifecycle)(nil),
 		(*Command_SetNodeCordon)(nil),
+		(*Command_AmendMap)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

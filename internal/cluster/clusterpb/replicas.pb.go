@@ -341,6 +341,7 @@ type PromoteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	HighestTerm   uint64                 `protobuf:"varint,2,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
+	Commands      [][]byte               `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +390,13 @@ func (x *PromoteRequest) GetHighestTerm() uint64 {
 	return 0
 }
 
+func (x *PromoteRequest) GetCommands() [][]byte {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 var File_internal_cluster_clusterpb_replicas_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_replicas_proto_rawDesc = "" +
@@ -429,10 +437,11 @@ const file_internal_cluster_clusterpb_replicas_proto_rawDesc = "" +
 	"\vhalt_reason\x18\x1f \x01(\tR\n" +
 	"haltReason\x12\x1b\n" +
 	"\tmark_term\x18  \x01(\x04R\bmarkTerm\x12$\n" +
-	"\x0eis_behind_mark\x18! \x01(\bR\fisBehindMark\"I\n" +
+	"\x0eis_behind_mark\x18! \x01(\bR\fisBehindMark\"e\n" +
 	"\x0ePromoteRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
-	"\fhighest_term\x18\x02 \x01(\x04R\vhighestTermB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
+	"\fhighest_term\x18\x02 \x01(\x04R\vhighestTerm\x12\x1a\n" +
+	"\bcommands\x18\x03 \x03(\fR\bcommandsB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_replicas_proto_rawDescOnce sync.Once

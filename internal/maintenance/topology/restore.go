@@ -215,6 +215,14 @@ func (v view) chooseUploadTarget(group consensus.GroupID, fallback rpc.NodeID) r
 }
 
 func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backupID uint64) error {
+	amendment, err := r.EncodeBackupAmendment(a.member.GetKnownMap(), len(r.uploads) < len(r.ListGroups()))
+	if err != nil {
+		return err
+	}
+	amendmentCommand, err := cluster.EncodeAmendmentCommand(amendment)
+	if err != nil {
+		return err
+	}
 	v := readView(ctx, a.member, r.Map, r.groups)
 	var promotions errgroup.Group
 	for _, group := range r.groups {
@@ -223,15 +231,14 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 			if err != nil {
 				return err
 			}
+			request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm}
+			var commands [][]byte
+			if group == cluster.ControlGroup {
+				request.Amendment, commands = amendment, [][]byte{amendmentCommand}
+			}
 			index := slices.IndexFunc(r.uploads, func(upload api.BackupGroup) bool { return upload.Group == uint32(group) })
 			if index < 0 {
-				return a.member.PromoteReplica(ctx, source.node, group, highestTerm)
-			}
-			request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm}
-			if group == cluster.ControlGroup {
-				if request.Amendment, err = r.EncodeBackupAmendment(a.member.GetKnownMap(), len(r.uploads) < len(v.ListGroups())); err != nil {
-					return err
-				}
+				return a.member.PromoteReplica(ctx, source.node, group, highestTerm, commands...)
 			}
 			_, err = consensus.InstallBackupMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node), request)
 			return err
