@@ -178,7 +178,10 @@ func (g *Group) stop(ctx context.Context) error {
 	case <-handedOver:
 	case <-ctx.Done():
 	}
-	g.host.loop.call(func() { g.replica.stop(errStopped) })
+	g.host.loop.call(func() {
+		g.replica.sendFarewell()
+		g.replica.stop(errStopped)
+	})
 	g.cancel()
 	g.goroutines.Wait()
 	return errors.Join(g.restoreTarget.close(), g.store.close())

@@ -53,7 +53,7 @@ func TestKnownBugFrozenClockExtendsALease(t *testing.T) {
 	testenv.ExpectBug(t, "K21", checkCount(c.read(holder.name, "key"), confirmedCount))
 }
 
-func TestKnownBugRestartDuringASiteLossStopsReads(t *testing.T) {
+func TestKnownBugCrashDuringASiteLossStopsReads(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
 	c.write("east-1", "key", AllSites)
 	c.crash("west-1", "west-2", "east-1")

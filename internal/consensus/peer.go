@@ -44,6 +44,7 @@ type peer struct {
 	stateHash *consensuspb.StateHash
 	peerProgress
 	peerLease
+	peerFarewell
 }
 
 // peerProgress is a leader's record of one peer in one term.
@@ -194,6 +195,9 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 		if r.isLeader() && r.status.SilentSite != "" {
 			r.status.SilentSite = r.findSilentSite()
 		}
+	}
+	if envelope.Farewell != nil {
+		p.receiveFarewell(envelope.Farewell)
 	}
 	if envelope.ProbeReply != nil {
 		r.receiveProbeReply(p, envelope.ProbeReply)

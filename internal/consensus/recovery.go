@@ -7,7 +7,7 @@ package consensus
 // ends when the replies cover every majority that the replica can have been part of, or when a
 // leader has confirmed its term with a majority that excludes the replica. From then on the
 // replica follows no leader below the highest term reported, votes only above that term, and only
-// for a log at least as current as the best one reported. It campaigns once its own log is.
+// for a log at least as current as the best one reported. It campaigns once its own log is. farewell.go has a third way to end a probe.
 //
 // A vote or acknowledgement of the previous incarnation may still be in flight, or counted toward
 // a majority that is not yet complete and that the probe therefore cannot see. Any such majority
@@ -213,6 +213,9 @@ func (r *replica) answerProbe(p *peer, incarnation uint64) {
 func (r *replica) sendProbeReply(p *peer, incarnation uint64, leaderConfirmed bool) {
 	reply := r.buildProbeReply()
 	reply.Incarnation, reply.LeaderConfirmed = incarnation, leaderConfirmed
+	if p.successor == incarnation {
+		reply.Farewell = p.farewell
+	}
 	p.getEnvelope().ProbeReply = reply
 }
 
@@ -245,7 +248,11 @@ func (r *replica) evaluateProbe() probeProgress {
 	if r.isAwaitingMarks() {
 		return probeInsufficient
 	}
-	return r.evaluateReplies()
+	progress := r.evaluateReplies()
+	if progress == probeInsufficient && r.findFarewell() != nil {
+		return probeSufficient
+	}
+	return progress
 }
 
 func (r *replica) evaluateReplies() probeProgress {
@@ -260,6 +267,12 @@ func (r *replica) checkProbe() {
 
 func (r *replica) finishProbe() {
 	term, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
+	if farewell := r.findFarewell(); farewell != nil && r.evaluateReplies() == probeInsufficient {
+		term, r.isVerified = max(term, farewell.Term), true
+		if last := (entryID{term: farewell.LastTerm, index: farewell.LastIndex}); best.isBehind(last) {
+			best = last
+		}
+	}
 	r.hasProbedLeader = slices.ContainsFunc(slices.Collect(maps.Values(r.recoveryProbe)), (*consensuspb.ProbeReply).GetHasLeader)
 	r.isVerified = r.isVerified || r.isVouchedFor()
 	r.recoveryProbe, r.probeEntry = nil, best
@@ -318,6 +331,7 @@ func (r *replica) fencePeer(p *peer, incarnation uint64) {
 	}
 	r.seenIncarnations[incarnation] = true
 	p.incarnation = incarnation
+	p.recordIncarnation(incarnation)
 	p.epoch++
 	if possible := p.possibleIncarnations; !slices.Contains(possible, incarnation) {
 		p.possibleIncarnations = append(possible[max(len(possible)+1-maxPossibleIncarnations, 0):], incarnation)

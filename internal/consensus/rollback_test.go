@@ -9,7 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 )
 
-func (c markedCluster) waitForVerification(names ...string) {
+func (c *testCluster) waitForVerification(names ...string) {
 	for _, name := range names {
 		c.waitUntil(name+" is verified", func() (isVerified bool) {
 			c.nodes[name].inspect(func(r *replica) { isVerified = r.isVerified })

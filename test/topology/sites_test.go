@@ -156,3 +156,20 @@ func TestSiteIsRemovedWithoutForceWhileOnlyTheWitnessHearsItsLeaders(t *testing.
 	f.runAdmin("site", "remove", west, "--yes")
 	f.requireLoneSiteService(east, east, witness)
 }
+
+func TestGracefulRestartDuringASiteLossKeepsReads(t *testing.T) {
+	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2, NodeArguments: []string{"--replica-rebuild-delay=1h"}}), t.Context()
+	restarted := f.findControlReplica(east)
+	require.NoError(t, f.Kill(ctx, west))
+	waitForReads := func() {
+		f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+			assert.Equal(t, api.HealthReadOnly, status.Health)
+		})
+		f.requireObjects(f.East)
+	}
+	waitForReads()
+	require.NoError(t, f.Stop(ctx, restarted))
+	require.NoError(t, f.Start(ctx, restarted))
+	waitForReads()
+	f.runAdmin("site", "remove", west, "--yes")
+}

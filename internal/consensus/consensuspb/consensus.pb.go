@@ -133,7 +133,8 @@ type Envelope struct {
 	// The sender leads, and is not the only voter. It is set after a forced recovery only.
 	LeadsOtherVoters bool `protobuf:"varint,41,opt,name=leads_other_voters,json=leadsOtherVoters,proto3" json:"leads_other_voters,omitempty"`
 	// The sender has restarted, and too few running peers have vouched for its log. See rollback.go.
-	Unverified bool `protobuf:"varint,42,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Unverified bool      `protobuf:"varint,42,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Farewell   *Farewell `protobuf:"bytes,43,opt,name=farewell,proto3" json:"farewell,omitempty"`
 	// The sender's term. It holds no lease of an earlier one.
 	Term       uint64      `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	Notice     *Notice     `protobuf:"bytes,21,opt,name=notice,proto3" json:"notice,omitempty"`
@@ -320,6 +321,13 @@ func (x *Envelope) GetUnverified() bool {
 		return x.Unverified
 	}
 	return false
+}
+
+func (x *Envelope) GetFarewell() *Farewell {
+	if x != nil {
+		return x.Farewell
+	}
+	return nil
 }
 
 func (x *Envelope) GetTerm() uint64 {
@@ -885,9 +893,11 @@ type ProbeReply struct {
 	// The sender has finished its own probe.
 	Participating bool `protobuf:"varint,10,opt,name=participating,proto3" json:"participating,omitempty"`
 	// The highest mark that the sender has collected, and the node that holds it.
-	Mark          *Mark  `protobuf:"bytes,11,opt,name=mark,proto3" json:"mark,omitempty"`
-	MarkHolder    string `protobuf:"bytes,12,opt,name=mark_holder,json=markHolder,proto3" json:"mark_holder,omitempty"`
-	HasLeader     bool   `protobuf:"varint,13,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	Mark       *Mark  `protobuf:"bytes,11,opt,name=mark,proto3" json:"mark,omitempty"`
+	MarkHolder string `protobuf:"bytes,12,opt,name=mark_holder,json=markHolder,proto3" json:"mark_holder,omitempty"`
+	HasLeader  bool   `protobuf:"varint,13,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// That of the asker's predecessor, if the sender knows of no incarnation in between.
+	Farewell      *Farewell `protobuf:"bytes,14,opt,name=farewell,proto3" json:"farewell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +1002,98 @@ func (x *ProbeReply) GetHasLeader() bool {
 	return false
 }
 
+func (x *ProbeReply) GetFarewell() *Farewell {
+	if x != nil {
+		return x.Farewell
+	}
+	return nil
+}
+
+// Farewell is the final state of an incarnation that has stopped gracefully. See farewell.go.
+type Farewell struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation     uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term            uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm        uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex       uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	MembershipIndex uint64                 `protobuf:"varint,5,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	Recipients      []uint32               `protobuf:"fixed32,6,rep,packed,name=recipients,proto3" json:"recipients,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Farewell) Reset() {
+	*x = Farewell{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Farewell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Farewell) ProtoMessage() {}
+
+func (x *Farewell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
+func (*Farewell) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Farewell) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Farewell) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Farewell) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Farewell) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Farewell) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *Farewell) GetRecipients() []uint32 {
+	if x != nil {
+		return x.Recipients
+	}
+	return nil
+}
+
 // Mark names an entry that was committed and durable in every data site. Index 0 names none. See marks.go.
 type Mark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1013,7 +1115,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1127,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1140,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetGroup() uint32 {
@@ -1106,7 +1208,7 @@ type MarkReport struct {
 
 func (x *MarkReport) Reset() {
 	*x = MarkReport{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1220,7 @@ func (x *MarkReport) String() string {
 func (*MarkReport) ProtoMessage() {}
 
 func (x *MarkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1233,7 @@ func (x *MarkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReport.ProtoReflect.Descriptor instead.
 func (*MarkReport) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MarkReport) GetHolder() string {
@@ -1178,7 +1280,7 @@ type MarkList struct {
 
 func (x *MarkList) Reset() {
 	*x = MarkList{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1292,7 @@ func (x *MarkList) String() string {
 func (*MarkList) ProtoMessage() {}
 
 func (x *MarkList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1305,7 @@ func (x *MarkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkList.ProtoReflect.Descriptor instead.
 func (*MarkList) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MarkList) GetMarks() []*Mark {
@@ -1223,7 +1325,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1337,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1350,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StateHash) GetIndex() uint64 {
@@ -1277,7 +1379,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1391,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1404,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1346,7 +1448,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1460,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1473,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppliedState) GetFormatVersion() uint32 {
@@ -1447,7 +1549,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1561,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1574,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogFrame) GetRecords() []*LogRecord {
@@ -1501,7 +1603,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1615,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1628,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogRecord) GetGroup() uint32 {
@@ -1598,7 +1700,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1712,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1725,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotRequest) GetGroup() uint32 {
@@ -1666,7 +1768,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1780,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1793,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetChunkNumber() uint64 {
@@ -1730,7 +1832,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1844,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1857,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupRequest) GetGroup() uint32 {
@@ -1796,7 +1898,7 @@ type BackupState struct {
 
 func (x *BackupState) Reset() {
 	*x = BackupState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1910,7 @@ func (x *BackupState) String() string {
 func (*BackupState) ProtoMessage() {}
 
 func (x *BackupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1923,7 @@ func (x *BackupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupState.ProtoReflect.Descriptor instead.
 func (*BackupState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupState) GetTerm() uint64 {
@@ -1851,7 +1953,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1965,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1978,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1906,7 +2008,7 @@ type RestoreChunk struct {
 
 func (x *RestoreChunk) Reset() {
 	*x = RestoreChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2020,7 @@ func (x *RestoreChunk) String() string {
 func (*RestoreChunk) ProtoMessage() {}
 
 func (x *RestoreChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2033,7 @@ func (x *RestoreChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreChunk.ProtoReflect.Descriptor instead.
 func (*RestoreChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestoreChunk) GetGroup() uint32 {
@@ -1982,7 +2084,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2096,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2109,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InstallRequest) GetGroup() uint32 {
@@ -2047,7 +2149,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
 	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\x12&\n" +
 	"\x0flate_tick_count\x18\f \x01(\rR\rlateTickCount\x12\x17\n" +
-	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xb1\b\n" +
+	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xe9\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -2077,7 +2179,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x12leads_other_voters\x18) \x01(\bR\x10leadsOtherVoters\x12\x1e\n" +
 	"\n" +
 	"unverified\x18* \x01(\bR\n" +
-	"unverified\x12\x12\n" +
+	"unverified\x126\n" +
+	"\bfarewell\x18+ \x01(\v2\x1a.mobula.consensus.FarewellR\bfarewell\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x120\n" +
 	"\x06notice\x18\x15 \x01(\v2\x18.mobula.consensus.NoticeR\x06notice\x12=\n" +
 	"\vlease_offer\x18\x16 \x01(\v2\x1c.mobula.consensus.LeaseOfferR\n" +
@@ -2127,7 +2230,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
-	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xf9\x02\n" +
+	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xb1\x03\n" +
 	"\n" +
 	"ProbeReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -2145,7 +2248,18 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vmark_holder\x18\f \x01(\tR\n" +
 	"markHolder\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\r \x01(\bR\thasLeader\"\xb9\x01\n" +
+	"has_leader\x18\r \x01(\bR\thasLeader\x126\n" +
+	"\bfarewell\x18\x0e \x01(\v2\x1a.mobula.consensus.FarewellR\bfarewell\"\xc7\x01\n" +
+	"\bFarewell\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12)\n" +
+	"\x10membership_index\x18\x05 \x01(\x04R\x0fmembershipIndex\x12\x1e\n" +
+	"\n" +
+	"recipients\x18\x06 \x03(\aR\n" +
+	"recipients\"\xb9\x01\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2243,7 +2357,7 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Packet)(nil),          // 0: mobula.consensus.Packet
 	(*Envelope)(nil),        // 1: mobula.consensus.Envelope
@@ -2255,46 +2369,49 @@ var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Entry)(nil),           // 7: mobula.consensus.Entry
 	(*Proposal)(nil),        // 8: mobula.consensus.Proposal
 	(*ProbeReply)(nil),      // 9: mobula.consensus.ProbeReply
-	(*Mark)(nil),            // 10: mobula.consensus.Mark
-	(*MarkReport)(nil),      // 11: mobula.consensus.MarkReport
-	(*MarkList)(nil),        // 12: mobula.consensus.MarkList
-	(*StateHash)(nil),       // 13: mobula.consensus.StateHash
-	(*Membership)(nil),      // 14: mobula.consensus.Membership
-	(*AppliedState)(nil),    // 15: mobula.consensus.AppliedState
-	(*LogFrame)(nil),        // 16: mobula.consensus.LogFrame
-	(*LogRecord)(nil),       // 17: mobula.consensus.LogRecord
-	(*SnapshotRequest)(nil), // 18: mobula.consensus.SnapshotRequest
-	(*SnapshotChunk)(nil),   // 19: mobula.consensus.SnapshotChunk
-	(*BackupRequest)(nil),   // 20: mobula.consensus.BackupRequest
-	(*BackupState)(nil),     // 21: mobula.consensus.BackupState
-	(*BackupChunk)(nil),     // 22: mobula.consensus.BackupChunk
-	(*RestoreChunk)(nil),    // 23: mobula.consensus.RestoreChunk
-	(*InstallRequest)(nil),  // 24: mobula.consensus.InstallRequest
+	(*Farewell)(nil),        // 10: mobula.consensus.Farewell
+	(*Mark)(nil),            // 11: mobula.consensus.Mark
+	(*MarkReport)(nil),      // 12: mobula.consensus.MarkReport
+	(*MarkList)(nil),        // 13: mobula.consensus.MarkList
+	(*StateHash)(nil),       // 14: mobula.consensus.StateHash
+	(*Membership)(nil),      // 15: mobula.consensus.Membership
+	(*AppliedState)(nil),    // 16: mobula.consensus.AppliedState
+	(*LogFrame)(nil),        // 17: mobula.consensus.LogFrame
+	(*LogRecord)(nil),       // 18: mobula.consensus.LogRecord
+	(*SnapshotRequest)(nil), // 19: mobula.consensus.SnapshotRequest
+	(*SnapshotChunk)(nil),   // 20: mobula.consensus.SnapshotChunk
+	(*BackupRequest)(nil),   // 21: mobula.consensus.BackupRequest
+	(*BackupState)(nil),     // 22: mobula.consensus.BackupState
+	(*BackupChunk)(nil),     // 23: mobula.consensus.BackupChunk
+	(*RestoreChunk)(nil),    // 24: mobula.consensus.RestoreChunk
+	(*InstallRequest)(nil),  // 25: mobula.consensus.InstallRequest
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: mobula.consensus.Packet.envelopes:type_name -> mobula.consensus.Envelope
 	6,  // 1: mobula.consensus.Envelope.messages:type_name -> mobula.consensus.Message
 	8,  // 2: mobula.consensus.Envelope.proposals:type_name -> mobula.consensus.Proposal
 	9,  // 3: mobula.consensus.Envelope.probe_reply:type_name -> mobula.consensus.ProbeReply
-	13, // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
-	2,  // 5: mobula.consensus.Envelope.notice:type_name -> mobula.consensus.Notice
-	3,  // 6: mobula.consensus.Envelope.lease_offer:type_name -> mobula.consensus.LeaseOffer
-	4,  // 7: mobula.consensus.Envelope.lease_reply:type_name -> mobula.consensus.LeaseReply
-	5,  // 8: mobula.consensus.Envelope.promises:type_name -> mobula.consensus.Promise
-	7,  // 9: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
-	14, // 10: mobula.consensus.ProbeReply.membership:type_name -> mobula.consensus.Membership
-	10, // 11: mobula.consensus.ProbeReply.mark:type_name -> mobula.consensus.Mark
-	10, // 12: mobula.consensus.Mark.later:type_name -> mobula.consensus.Mark
-	10, // 13: mobula.consensus.MarkReport.marks:type_name -> mobula.consensus.Mark
-	10, // 14: mobula.consensus.MarkList.marks:type_name -> mobula.consensus.Mark
-	14, // 15: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
-	17, // 16: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
-	7,  // 17: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
+	10, // 5: mobula.consensus.Envelope.farewell:type_name -> mobula.consensus.Farewell
+	2,  // 6: mobula.consensus.Envelope.notice:type_name -> mobula.consensus.Notice
+	3,  // 7: mobula.consensus.Envelope.lease_offer:type_name -> mobula.consensus.LeaseOffer
+	4,  // 8: mobula.consensus.Envelope.lease_reply:type_name -> mobula.consensus.LeaseReply
+	5,  // 9: mobula.consensus.Envelope.promises:type_name -> mobula.consensus.Promise
+	7,  // 10: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
+	15, // 11: mobula.consensus.ProbeReply.membership:type_name -> mobula.consensus.Membership
+	11, // 12: mobula.consensus.ProbeReply.mark:type_name -> mobula.consensus.Mark
+	10, // 13: mobula.consensus.ProbeReply.farewell:type_name -> mobula.consensus.Farewell
+	11, // 14: mobula.consensus.Mark.later:type_name -> mobula.consensus.Mark
+	11, // 15: mobula.consensus.MarkReport.marks:type_name -> mobula.consensus.Mark
+	11, // 16: mobula.consensus.MarkList.marks:type_name -> mobula.consensus.Mark
+	15, // 17: mobula.consensus.AppliedState.membership:type_name -> mobula.consensus.Membership
+	18, // 18: mobula.consensus.LogFrame.records:type_name -> mobula.consensus.LogRecord
+	7,  // 19: mobula.consensus.LogRecord.entries:type_name -> mobula.consensus.Entry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_consensuspb_consensus_proto_init() }
@@ -2308,7 +2425,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

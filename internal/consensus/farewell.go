@@ -1,0 +1,90 @@
+package consensus
+
+// A restarted replica cannot trust its disk, and during the loss of a site too few peers answer its probe. So a replica that
+// stops gracefully leaves its final term and log position in the memory of some peers. That covers all its votes and
+// acknowledgements, and the next incarnation takes it in place of the missing replies.
+//
+// An incarnation in between would have voted and acknowledged more. But the recipients intersect every set of peers that can end
+// a probe, and each gives the farewell only to the first incarnation that it learns of afterwards. So all recipients must return it.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// peerFarewell is the farewell of a peer, and the incarnation that has followed it or 0.
+type peerFarewell struct {
+	farewell  *consensuspb.Farewell
+	successor uint64
+}
+
+// sendFarewell directly precedes the stop. Its recipients are the voters that outlast the loss of the other data site.
+func (r *replica) sendFarewell() {
+	if r.status.Failure != nil || r.isRecovering() || !r.isVerified || !r.isVoter(r.self) {
+		return
+	}
+	r.handleReady()
+	site, last := r.chooseFarewellSite(), r.log.getLastID()
+	farewell := &consensuspb.Farewell{Incarnation: r.group.incarnation, Term: r.log.term, LastTerm: last.term, LastIndex: last.index, MembershipIndex: r.membership.Index}
+	for _, id := range r.status.Voters {
+		if voterSite := r.getSite(id); id != r.self && (voterSite == site || !slices.Contains(r.loop.dataSites, voterSite)) {
+			farewell.Recipients = append(farewell.Recipients, uint32(id))
+		}
+	}
+	if len(farewell.Recipients) >= len(r.status.Voters)/2 {
+		for _, id := range farewell.Recipients {
+			r.getPeer(rpc.NodeID(id)).getEnvelope().Farewell = farewell
+		}
+	}
+}
+
+// chooseFarewellSite returns the replica's own site or, for the witness, the site from which it has heard last.
+func (r *replica) chooseFarewellSite() string {
+	if site := r.getSite(r.self); slices.Contains(r.loop.dataSites, site) {
+		return site
+	}
+	return r.getSite(slices.MaxFunc(r.status.Voters, func(a, b rpc.NodeID) int {
+		return cmp.Compare(r.peers[a].getLiveDeadline(), r.peers[b].getLiveDeadline())
+	}))
+}
+
+func (p *peer) getLiveDeadline() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return p.liveDeadline
+}
+
+func (p *peer) receiveFarewell(farewell *consensuspb.Farewell) {
+	// Otherwise a later incarnation may be known already.
+	if len(p.possibleIncarnations) == 1 {
+		p.peerFarewell = peerFarewell{farewell: farewell}
+	}
+}
+
+func (f *peerFarewell) recordIncarnation(incarnation uint64) {
+	switch {
+	case f.farewell == nil || incarnation == f.farewell.Incarnation || incarnation == f.successor:
+	case f.successor == 0:
+		f.successor = incarnation
+	default:
+		*f = peerFarewell{}
+	}
+}
+
+// findFarewell returns the farewell of this replica's predecessor if all its recipients have returned it, and otherwise nil.
+func (r *replica) findFarewell() *consensuspb.Farewell {
+	_, _, membership := r.recoveryProbe.summarize(r.buildProbeReply())
+	for _, reply := range r.recoveryProbe {
+		if farewell := reply.Farewell; farewell != nil && farewell.MembershipIndex == membership.Index && !slices.ContainsFunc(farewell.Recipients, func(id uint32) bool {
+			return r.recoveryProbe[rpc.NodeID(id)].GetFarewell().GetIncarnation() != farewell.Incarnation
+		}) {
+			return farewell
+		}
+	}
+	return nil
+}

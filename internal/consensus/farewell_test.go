@@ -1,0 +1,77 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// stopGracefully returns once each of recipients has the node's farewell.
+func (c *testCluster) stopGracefully(name string, recipients ...string) {
+	node := c.nodes[name]
+	c.waitForVerification(name)
+	require.NoError(c.t, node.host.Close())
+	for _, recipient := range recipients {
+		c.waitUntil(recipient+" has the farewell", func() (hasFarewell bool) {
+			c.nodes[recipient].inspect(func(r *replica) {
+				hasFarewell = r.getPeer(node.id).farewell.GetIncarnation() == node.group.Load().incarnation
+			})
+			return hasFarewell
+		})
+	}
+	node.transport.Close()
+	node.host = nil
+}
+
+func (c *testCluster) isIsolated(name string) (isIsolated bool) {
+	c.nodes[name].inspect(func(r *replica) { isIsolated = r.isIsolated })
+	return isIsolated
+}
+
+func TestGracefulRestartsDuringASiteLossKeepTheQuorum(t *testing.T) {
+	c, survivors := startTestCluster(t, fiveVoters, false), []string{"east-1", "east-2", "witness-1"}
+	c.waitForLeader(fiveVoters...)
+	count := c.write("east-1", "key", AllSites)
+	c.crash("west-1", "west-2")
+	for range 2 {
+		for _, name := range survivors {
+			c.waitForPreferredLeader(survivors...)
+			c.stopGracefully(name, excludeNames(survivors, name)...)
+			c.start(name)
+			require.GreaterOrEqual(t, c.read(name, "key"), count)
+		}
+	}
+}
+
+// The only other surviving holder of the entry is the restarted replica, whose disk has lost it.
+func TestFarewellKeepsAnOldDiskFromElectingALogWithoutItsEntry(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.preferredLeader.Store(uint32(c.nodes["west-1"].id))
+	c.waitForPreferredLeader(fiveVoters...)
+	c.waitForVerification(fiveVoters...)
+	oldDisk := c.nodes["east-1"].disk.CrashClone(vfs.CrashCloneCfg{})
+	c.Partition([2]string{"east-2", "west-1"}, [2]string{"east-2", "west-2"}, [2]string{"witness-1", "west-1"}, [2]string{"witness-1", "west-2"})
+	count := c.write("west-1", "key", AllSites)
+	c.stopGracefully("east-1", "east-2", "witness-1")
+	c.crash("west-1", "west-2")
+	c.nodes["east-1"].disk = oldDisk
+	c.start("east-1")
+	c.waitUntil("the probe has ended", func() bool { return !c.isIsolated("east-1") })
+	require.Never(t, func() bool {
+		answer, err := c.nodes["east-2"].readCounter(t.Context(), "key")
+		return err == nil && answer < count
+	}, 3*time.Second, heartbeatInterval)
+}
+
+func TestFarewellServesOnlyTheNextIncarnation(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.waitForLeader(fiveVoters...)
+	c.stopGracefully("east-1", "east-2", "witness-1")
+	c.start("east-1")
+	c.write("east-1", "key", AllSites)
+	c.crash("east-1", "west-1", "west-2")
+	c.start("east-1")
+	require.Never(t, func() bool { return !c.isIsolated("east-1") }, 2*time.Second, heartbeatInterval)
+}
