@@ -1,17 +1,29 @@
-# K5: a rollback after every mark goes unnoticed (open)
+# K5: a rollback after every mark goes unnoticed
 
 **Found by** a model's review of the code and the documents.
 
-**Symptom.** Four or five replicas return to a moment after every mark, and the confirming gateways have crashed. The last writes are lost. A test of N58 met
-this once, when it erased four disks and the gateways' marks just after a write.
+**Symptom.** Four or five replicas return to a moment after every mark, and the confirming gateways have crashed. The last writes are lost. Their copies were
+then deleted as orphans, and a fifth replica that still had the writes was overwritten.
 
 **Cause.** Marks are saved up to 0.5 s after a write is confirmed.
 
-**Why it is open.** All options were reasoned, and none was built. The disks that remain equal those of a run without the last writes, so no rule at the restart
-can tell the two apart.
+**Fix.** Partial, in `internal/consensus/rollback.go`.
 
-- A gateway could sync its mark before each reply. That puts its disk into every write, and helps only if every election also waits for every gateway, so one
-  dead gateway would stop a restart.
-- An election could wait for all five replicas, which would protect an intact fifth. Then one dead metadata node would stop a restart.
+- A leader that counted the vote of a replica for which too few running peers have vouched starts its term with an even nonce. The database records the last
+  such entry, and a storage node whose mark passes it keeps its copies. `admin salvage` recovers them by name. This also covers the starts without valid marks.
+- A replica that has committed an entry which its leader's log or snapshot lacks accepts neither, and halts the group like a late mark.
 
-**Test.** `TestKnownBugRollbackAfterEveryMarkLosesAWrite`.
+**Cost.** After a restart of most metadata nodes at once, the copies of the writes that were then in flight stay until `admin gc --delete-kept`. A node's mark
+file grows by about 20 bytes for each writer and shard of its copies.
+
+**Still open.** The records of those writes are lost, and the group answers without them. No rule at the restart can prevent that, because the disks equal those of
+a run without the last writes. Two options were reasoned and not built:
+
+- A gateway could sync its mark before each reply. That helps only if every election also waits for every gateway, so one dead gateway would stop a restart.
+- An election could wait for all five replicas. Then one dead metadata node would stop a restart.
+
+The fifth replica is protected only for entries that it knew to be committed: a longer log is normal after a power loss. An append does not show the conflict if
+the rolled-back group repeats the term of that entry.
+
+**Test.** `TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage`, `TestRolledBackGroupHaltsAndKeepsAnIntactReplica` and `TestOnlyARestartOfMostReplicasIsAGap`.
+`TestKnownBugRollbackAfterEveryMarkLosesAWrite` shows the rest.

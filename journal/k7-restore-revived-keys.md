@@ -1,21 +1,30 @@
-# K7: a restore revived revoked keys
+# K7: a restore revived revoked keys and removed lifecycle rules
 
 **Found by** a model's review of the code and the documents.
 
-**Symptom.** A key that was revoked after a backup worked again after the restore.
+**Symptom.** A key that was revoked after a backup worked again after the restore. A removed lifecycle rule would have deleted versions, versioning was switched off
+again, and the objects of later buckets were unreachable in shards that had lost nothing.
 
 **Cause.** The restored map was the backup's.
 
-**Fix.** The restoring gateway sends the keys, grants and groups of its cached map. If that is newer than the backup and of the same epoch, the backup's users
-get their current keys, and lose the grants and memberships that have been removed, before the database is installed. The last administrator key always stays.
-No cost.
+**Fix.** The restoring gateway sends what it knows of the lost map, which [amends the old one](n116-restore-from-a-replica-was-not-amended.md) before any node acts on it.
+Each gateway saves that knowledge in `known-map`, so it survives a restart. The file has no secrets, because the gateway's disk has the key that opens them.
 
-**Still open.** These remain:
+| Row | After the restore |
+| --- | --- |
+| Keys, grants, group members | Removed if the known map is later and of the same epoch, and lacks them. The last administrator key always stays. |
+| Lifecycle rules | Disabled unless the known map has the same rule |
+| Versioning, copies per site | The setting that keeps more |
+| Later buckets | Kept, unless every group returns to the backup |
 
-- A restarted gateway has no cached map. Saving one would put every gateway's disk among the copies of the sealed secrets.
+**Cost.** A gateway writes and syncs the file after each change of the map, at most five times a second. After its restart, a key that was added since the backup is lost
+while its predecessor stays revoked, so that user needs a new one.
+
+**Still open.**
+
+- A gateway that has lost its disk too, or was down at the revocation, revives the key. So does a backup from before an earlier recovery: there an absent row may have been lost.
 - An object that was deleted after the backup is listed without bytes. Dropping its record would make it look like one whose holders are only late or damaged.
-- The objects of a bucket that the restored map lacks stay unreachable, and the map cannot tell whether it was deleted or lost.
 - Salvage lacks headers, tags and outputs of up to 256 bytes, which exist only in the lost records.
 
-**Test.** `TestRestoreKeepsAKeyRotationThatItsGatewayKnows` and `TestAmendedBackupAllowsNothingThatTheKnownMapDenies`.
-`TestKnownBugRestoreThroughARestartedGatewayRevivesAKey` shows the first open case.
+**Test.** `TestRestoreKeepsAKeyRotationThatItsGatewayKnows`, `TestRestoreThroughARestartedGatewayRevivesNoKey`, `TestRestoreOfTheControlGroupKeepsLaterBucketsAndVersioning` and the
+two `TestAmendedBackup...`. `TestKnownBugRestoreThroughAnEmptiedGatewayRevivesAKey` shows the first open case.
