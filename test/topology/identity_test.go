@@ -102,3 +102,29 @@ func TestNodeWithAnotherClusterConfigurationExits(t *testing.T) {
 		require.Empty(t, findNode(f.waitForHealth(), "foreign-"+role).Name)
 	}
 }
+
+func TestNodeWithARevokedKeyCannotJoin(t *testing.T) {
+	f, oldDirectory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
+	var names []string
+	for _, node := range f.Status.Nodes {
+		names = append(names, node.Name)
+	}
+	revokedCommand, currentCommand := f.reserveNode("revoked", "storage"), f.reserveNode("current", "storage")
+	directory := currentCommand[slices.Index(currentCommand, "--config")+1]
+	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(directory)))
+	f.runAdmin("cert", "rotate-node", "--dir", directory)
+	f.runAdmin("cert", "revoke-node", "--dir", directory)
+	// A restart loads the files at once, and closes the connections of the old key.
+	require.NoError(t, f.Stop(t.Context(), names...))
+	require.NoError(t, f.Start(t.Context(), names...))
+	f.startWrapped("revoked", setFlags(revokedCommand, "--config", oldDirectory))
+	f.startWrapped("current", currentCommand)
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		log, err := os.ReadFile(f.GetLogPath("revoked"))
+		require.NoError(t, err)
+		assert.Contains(t, string(log), "tls: bad certificate")
+	})
+	status := f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) { assert.True(t, findNode(status, "current").Live) })
+	require.Empty(t, findNode(status, "revoked").Name)
+	f.requireObjects(f.West)
+}
