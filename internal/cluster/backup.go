@@ -93,7 +93,7 @@ func amendBackup(batch *pebble.Batch, encoded []byte) error {
 	if err := machine.Load(batch); err != nil {
 		return err
 	}
-	return machine.amendMap(batch, machine.working.version, encoded)
+	return machine.amendMap(batch, encoded)
 }
 
 // EncodeAmendmentCommand returns the command that applies amendment to a control group which continues from an old replica.
@@ -102,7 +102,7 @@ func EncodeAmendmentCommand(amendment []byte) ([]byte, error) {
 }
 
 // amendMap leaves an empty map empty. The order of its rows varies, but not their result.
-func (s *stateMachine) amendMap(batch *pebble.Batch, version uint64, encoded []byte) error {
+func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte) error {
 	amendment := &clusterpb.BackupAmendment{}
 	if err := amendment.UnmarshalVT(encoded); err != nil || s.working.version == 0 {
 		return err
@@ -112,7 +112,7 @@ func (s *stateMachine) amendMap(batch *pebble.Batch, version uint64, encoded []b
 	if amendment.KeepsLaterBuckets {
 		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
 	}
-	return s.writeRows(batch, version, rows)
+	return s.writeRows(batch, saved.version, rows)
 }
 
 // isSuccessorOf reports whether m has every change of earlier. In another epoch, a row may be absent because it was lost.

@@ -148,7 +148,8 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 		return nil, err
 	}
 	if amendment := command.GetAmendMap(); amendment != nil {
-		return nil, s.amendMap(batch, s.working.version+1, amendment)
+		// The version stays, so that IsBucketDeleted does not take a lost bucket for a deleted one before the epoch begins.
+		return nil, s.amendMap(batch, amendment)
 	}
 	if outcome, exists, err := findEarlierOutcome(batch, command); err != nil || exists {
 		return outcome, err
