@@ -51,6 +51,8 @@ type Server struct {
 	// replicas is indexed by shard; an element is nil without a local replica.
 	replicas  []atomic.Pointer[replica]
 	fillMutex wait.Mutex
+	// amendJob, if set, changes each active job of a backup that is being restored.
+	amendJob atomic.Pointer[func(*metadatapb.Job) error]
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -130,6 +132,18 @@ func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 	return err
 }
 
+// SetJobAmender makes a restore pass each active job of the backup to amend, before any scheduler can read it.
+func (s *Server) SetJobAmender(amend func(*metadatapb.Job) error) { s.amendJob.Store(&amend) }
+
+func (s *Server) prepareBackup(shardID uint32, batch *pebble.Batch) error {
+	if amend := s.amendJob.Load(); amend != nil {
+		if err := shard.AmendActiveJobs(shardID, batch, *amend); err != nil {
+			return err
+		}
+	}
+	return shard.ResolveRestoredWrites(shardID, batch)
+}
+
 func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	groupID, machine := cluster.GetShardGroup(shardID), newReplicaMachine(shardID)
 	group, err := s.host.StartGroup(consensus.GroupConfig{
@@ -139,7 +153,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 		GetPreferredLeader: func() rpc.NodeID { return s.member.GetTopology().GetPreferredLeader(groupID) },
 		StateMachine:       machine,
 		EncodeClockCommand: machine.encodeClockCommand,
-		PrepareBackup:      func(batch *pebble.Batch, _ []byte) error { return shard.ResolveRestoredWrites(shardID, batch) },
+		PrepareBackup:      func(batch *pebble.Batch, _ []byte) error { return s.prepareBackup(shardID, batch) },
 	})
 	if err != nil {
 		return fmt.Errorf("start shard %d: %w", shardID, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 )
@@ -140,6 +141,7 @@ func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 		role.control.Close()
 		return nil, errors.Join(fmt.Errorf("start the metadata shards: %w", err), role.host.Close())
 	}
+	role.shards.SetJobAmender(job.CancelOverwritingJob)
 	role.controller = topology.StartController(n.Objects, role.control.IsLeader, n.config.ReplicaRebuildDelay, n.logger)
 	return role, nil
 }

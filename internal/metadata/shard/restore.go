@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -34,4 +35,22 @@ func ResolveRestoredWrites(shardID uint32, batch *pebble.Batch) error {
 	}
 	m.pending.assignSlot()
 	return m.FinishBatch(batch)
+}
+
+// AmendActiveJobs stores each active job of a backup as amend leaves it.
+func AmendActiveJobs(shardID uint32, batch *pebble.Batch, amend func(*metadatapb.Job) error) (err error) {
+	m := NewMachine(shardID)
+	if err := m.Load(batch); err != nil {
+		return err
+	}
+	m.batch = batch
+	var keys [][]byte
+	m.scanPrefix([]byte{tableActiveJob}, func(key, _ []byte) { keys = append(keys, makeNameKey(tableJob, string(key[1:]))) })
+	for _, key := range keys {
+		if job := getRow[metadatapb.Job](&m.rowReader, key); job != nil {
+			err = errors.Join(err, amend(job))
+			m.putRow(key, job)
+		}
+	}
+	return errors.Join(err, m.err, m.FinishBatch(batch))
 }
