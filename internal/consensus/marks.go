@@ -119,10 +119,10 @@ func (r *replica) isAwaitingMarks() bool {
 	return true
 }
 
-// updateBlocker logs a cause that outlasts the start.
+// updateBlocker logs a cause that outlasts the start. A replica that a forced recovery has emptied is expected to be behind the marks.
 func (r *replica) updateBlocker() {
 	r.status.Blocker, r.status.IsBehindMark = r.describeBlocker()
-	if r.status.IsBehindMark && !r.hasLoggedLoss && r.loop.now > r.leaderDeadline {
+	if r.status.IsBehindMark && !r.hasLoggedLoss && r.loop.now > r.leaderDeadline && GetEpoch(r.log.getLastID().term) == r.getEpoch() {
 		r.hasLoggedLoss = true
 		r.group.logger.Error("the replica does not serve", "reason", r.status.Blocker)
 	}

@@ -291,3 +291,19 @@ func TestReplicaWaitsOnlyForAMarkOfItsOwnHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestSupersededReplicaLogsNoLoss(t *testing.T) {
+	c := startTestCluster(t, threeVoters, false)
+	c.crash("west-1", "witness-1")
+	c.nodes["east-1"].inspect(func(r *replica) {
+		term := r.log.term
+		r.hasSeenLeader, r.isIsolated, r.hasProbedLeader, r.recoveryProbe = false, false, false, nil
+		r.markEntry, r.leaderDeadline, r.peerLeaderDeadline = entryID{term: term + 1, index: 1000}, -1, 0
+		r.log.term = chooseEpochTerm(term, r.status.Voters, r.self)
+		r.updateBlocker()
+		assert.False(t, r.hasLoggedLoss)
+		r.log.term = term
+		r.updateBlocker()
+		assert.True(t, r.hasLoggedLoss)
+	})
+}
