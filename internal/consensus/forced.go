@@ -17,10 +17,12 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -238,6 +240,20 @@ func (h *Host) ResetGroup(id GroupID) error {
 		return err
 	}
 	return h.moveRestoredDatabase(id)
+}
+
+// DeleteSupersededMethod deletes the databases that ResetGroup has kept.
+var DeleteSupersededMethod = rpc.NewMethod[rpc.Empty, rpc.Empty]("consensus.deleteSuperseded", rpc.Bulk).ForControlPlane()
+
+func (h *Host) deleteSuperseded(context.Context, rpc.NodeID, *rpc.Empty) (*rpc.Empty, error) {
+	fs := h.config.FS
+	names, err := fs.List(h.config.Directory)
+	for _, name := range names {
+		if strings.Contains(name, supersededSuffix) {
+			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(h.config.Directory, name)))
+		}
+	}
+	return &rpc.Empty{}, err
 }
 
 // HasGroup reports whether the disk holds a replica of the group.

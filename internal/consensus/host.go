@@ -124,6 +124,7 @@ func OpenHost(config Config) (*Host, error) {
 	snapshotMethod.Handle(config.Transport, h.snapshots.serveChunk)
 	MarksMethod.Handle(config.Transport, h.serveMarks)
 	confirmAppliedMethod.Handle(config.Transport, h.confirmApplied)
+	DeleteSupersededMethod.Handle(config.Transport, h.deleteSuperseded)
 	h.serveBackups()
 	return h, nil
 }

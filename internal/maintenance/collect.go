@@ -10,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -20,7 +21,7 @@ const maxConcurrentSweeps = 32
 
 // Collect deletes everything that can never be read again and compacts the live storage nodes, without
 // delays or throttling. It expires the writers of nodes that refuse connections. It restores and moves no copy.
-// deleteKept includes the copies that were kept at a restore and that no record references; see marks.go.
+// deleteKept includes the copies that were kept at a restore and that no record references (see marks.go), and the superseded databases.
 func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*api.CollectionReport, error) {
 	clusterMap, err := objects.RefreshMap(ctx)
 	if err != nil {
@@ -71,12 +72,12 @@ func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*ap
 		return nil, err
 	}
 
-	sweeps, ctx := errgroup.WithContext(ctx)
+	sweeps, sweepContext := errgroup.WithContext(ctx)
 	sweeps.SetLimit(maxConcurrentSweeps)
 	for id, node := range liveNodes {
 		if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			sweeps.Go(func() error {
-				response, err := sweepMethod.Call(ctx, transport, id, &maintenancepb.SweepRequest{DeleteKept: deleteKept})
+				response, err := sweepMethod.Call(sweepContext, transport, id, &maintenancepb.SweepRequest{DeleteKept: deleteKept})
 				orphanCount.Add(response.GetOrphanCount())
 				keptCount.Add(response.GetKeptCount())
 				return annotateWithNode(err, node)
@@ -87,7 +88,12 @@ func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*ap
 		return nil, err
 	}
 	report.GarbageCount, report.OrphanCount, report.KeptCount = garbageCount.Load(), orphanCount.Load(), keptCount.Load()
-	return report, nil
+	return report, forEachNode(liveNodes, func(id rpc.NodeID, node *clusterpb.Node) (err error) {
+		if deleteKept && node.HasRole(clusterpb.Role_ROLE_METADATA) {
+			_, err = consensus.DeleteSupersededMethod.Call(ctx, transport, id, &rpc.Empty{})
+		}
+		return annotateWithNode(err, node)
+	})
 }
 
 func annotateWithNode(err error, node *clusterpb.Node) error {

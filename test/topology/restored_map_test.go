@@ -2,7 +2,6 @@ package topology
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -150,19 +149,21 @@ func TestKnownBugRestoreThroughAnEmptiedGatewayRevivesAKey(t *testing.T) {
 	testenv.ExpectBug(t, "K7", violation)
 }
 
-func TestKnownBugRestoreLeaksSupersededDatabases(t *testing.T) {
+func TestDeleteKeptDeletesSupersededDatabases(t *testing.T) {
 	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
 	f.runAdmin("backup", directory)
 	f.runAdmin("restore", directory, "--accept-data-loss", "--yes", "--no-salvage")
 	f.waitForHealth()
-	f.runAdmin("gc", "--delete-kept")
-	paths, err := filepath.Glob(filepath.Join(f.GetDataDirectory("witness-metadata-1"), "consensus", "*.superseded-*"))
-	require.NoError(t, err)
-	var violation error
-	if len(paths) > 0 {
-		violation = fmt.Errorf("%d superseded databases remain", len(paths))
+	listSuperseded := func() []string {
+		paths, err := filepath.Glob(filepath.Join(f.GetDataDirectory("witness-metadata-1"), "consensus", "*.superseded-*"))
+		require.NoError(t, err)
+		return paths
 	}
-	testenv.ExpectBug(t, "K31", violation)
+	f.runAdmin("gc")
+	require.NotEmpty(t, listSuperseded())
+	f.runAdmin("gc", "--delete-kept")
+	require.Empty(t, listSuperseded())
+	f.requireObjects(f.West)
 }
 
 func TestRestoreEndsWhenTheBackupLacksItsKey(t *testing.T) {
