@@ -11,7 +11,6 @@ it had found a leader and its peers had since become silent.
 
 **Cost.** One lookup for each copy that is deleted during a first reconciliation.
 
-**Unchanged.** `admin status` exits with 0 for every verdict, because the released documents promise that to scripts. When its sample of copies is incomplete,
-it says so and is not `healthy`.
+**Unchanged.** `admin status` exits with 0 for every verdict, because the released documents promise that to scripts.
 
 **Test.** `TestReplicaOutsideARunningGroupReportsNoLoss`. The reconciliation's count has no test, because it needs a deletion between two steps of one call.

@@ -15,4 +15,4 @@ signed permissions for each task's inputs and outputs. That was not attempted.
 
 **Cost.** None.
 
-**Test.** `TestRevokedNodeKeyIsRefused`; `TestKnownBugStorageCertificateDeletesAnotherNodesCopy` shows the rest.
+**Test.** `TestRevokedNodeKeyIsRefused` and, on real processes, `TestNodeWithARevokedKeyCannotJoin`; `TestKnownBugStorageCertificateDeletesAnotherNodesCopy` shows the rest.

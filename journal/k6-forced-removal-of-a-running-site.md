@@ -7,7 +7,8 @@
 **Why it is open.** By reasoning: no message reaches that site, and for it the state equals the loss of the other site, in which it must serve reads. Refusing
 the removal would leave no way on after a real loss.
 
-`--accept-data-loss` stays necessary for a restarted replica, whose disk cannot be told from an old one (K5). For a storage node above 1 GiB, `node drain`
+A replica that [restarts gracefully](k27-restart-during-a-site-loss.md) while the witness runs now rejoins, so that removal needs neither `--force` nor `--accept-data-loss`.
+The flag stays necessary after a crash: that disk cannot be told from an old one (K5), and may have been the only holder of a confirmed write in its site. For a storage node above 1 GiB, `node drain`
 verifies every copy and needs no such flag.
 
 **Review.** The exemption for a replica that is being added was read again. It applies only if the running process saw, with a fresh map, that it had no

@@ -42,7 +42,7 @@ func newRemovalCommand(use, summary, forceUsage string, change changeFunction) *
 		request.AcceptDataLoss = acceptDataLoss
 		return change(c, ctx, name, request)
 	})
-	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "with --force, proceed although a confirmed write can be lost")
+	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "proceed although a confirmed write can be lost")
 	return command
 }
 
