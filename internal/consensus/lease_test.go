@@ -148,7 +148,7 @@ func TestLeaseReadWaitsOnlyForItsKeys(t *testing.T) {
 	g, data := node.group.Load(), make([]byte, commandHeaderBytes)
 	encodeCommandHeader(data, 1, 1)
 	g.mutex.Lock()
-	g.lease = leaseView{expiry: wait.ReadBootClock() + time.Hour, term: 2, appliedIndex: g.status.AppliedIndex, unapplied: []*raftpb.Entry{{Data: appendField(data, []byte("key=x"))}}}
+	g.lease = leaseView{expiry: wait.ReadBootClock() + time.Hour, wallExpiry: readWallClock() + time.Hour, term: 2, appliedIndex: g.status.AppliedIndex, unapplied: []*raftpb.Entry{{Data: appendField(data, []byte("key=x"))}}}
 	g.mutex.Unlock()
 	for _, key := range []string{"ke", "key\x00", "other"} {
 		require.Zero(t, c.read(node.name, key))
