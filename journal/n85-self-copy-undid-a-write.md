@@ -6,6 +6,6 @@
 
 **Cause.** The commit did not check that the source was still current.
 
-**Fix.** The commit names the source's blob. If that has been replaced, the gateway starts again, and answers 503 after five attempts. `If-Match` would not do: its 412 is stored as the invocation's outcome.
+**Fix.** The commit names the source's blob and tags. If either has changed, the gateway starts again, and answers 503 after five attempts. `If-Match` would not do: its 412 is stored as the invocation's outcome.
 
-**Test.** `TestCopyOntoItsOwnKeyKeepsAConcurrentWrite`.
+**Test.** `TestCopyOntoItsOwnKeyKeepsAConcurrentWrite` and `TestCopyOntoItsOwnKeyKeepsConcurrentTags`.

@@ -87,7 +87,7 @@ func (c *Client) sendAttempt(ctx context.Context, ticket *Ticket, mutation *meta
 // RefuseAttempts fences the attempt of ctx and the earlier ones of its invocation. Unless key's shard still serves bucket,
 // it does so in all shards. bucket may be nil. If one of them has written a version of key, the error is an *AlreadyAppliedError.
 func (c *Client) RefuseAttempts(ctx context.Context, bucket *metadatapb.BucketRef, key string) error {
-	refusal := &metadatapb.Mutation_RefuseAttempts{RefuseAttempts: &metadatapb.RefuseAttempts{Key: key}}
+	refusal := &metadatapb.Mutation_RefuseAttempts{RefuseAttempts: &metadatapb.RefuseAttempts{Key: key, ChecksAnySuccess: true}}
 	if bucket != nil && key != "" {
 		if err := c.applyWithoutBlob(ctx, key, &metadatapb.Mutation{Bucket: bucket, Operation: refusal}); !errors.Is(err, ErrStaleBucket) {
 			return err

@@ -26,12 +26,12 @@ type CopyRequest struct {
 	AnnounceVersion func(versionID string)
 }
 
-// DeriveCondition returns the condition of the commit. A copy onto its own key fails with metadata.ErrPartChanged if source has been replaced.
+// DeriveCondition returns the condition of the commit. A copy onto its own key fails with metadata.ErrPartChanged if source has been replaced or tagged.
 func (r CopyRequest) DeriveCondition(source *metadatapb.Object) *metadatapb.Condition {
 	if r.SourceBucket.Id != r.Bucket.Id || r.SourceKey != r.Key || r.SourceVersionID != "" {
 		return r.Condition
 	}
-	condition := &metadatapb.Condition{SourceBlobId: source.Blob.GetId()}
+	condition := &metadatapb.Condition{SourceBlobId: source.Blob.GetId(), SourceAttributes: &metadatapb.Attributes{Tags: source.Attributes.GetTags()}}
 	proto.Merge(condition, r.Condition)
 	return condition
 }

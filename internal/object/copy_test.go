@@ -25,3 +25,16 @@ func TestCopyOntoItsOwnKeyKeepsAConcurrentWrite(t *testing.T) {
 	f.requireContent(f.west, "key", "new")
 	require.ErrorIs(t, err, metadata.ErrPartChanged)
 }
+
+func TestCopyOntoItsOwnKeyKeepsConcurrentTags(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "data", nil))
+	_, err := f.east.CopyObject(t.Context(), object.CopyRequest{
+		SourceBucket: f.bucket, SourceKey: "key", Bucket: f.bucket, Key: "key",
+		Prepare: func(source *metadatapb.Object) (*metadatapb.Attributes, error) {
+			_, err := f.west.SetVersionTags(t.Context(), f.bucket, &metadatapb.SetTags{Key: "key", Tags: []*metadatapb.Pair{{Name: "a", Value: "b"}}})
+			return source.Attributes, err
+		},
+	})
+	require.ErrorIs(t, err, metadata.ErrPartChanged)
+}

@@ -170,6 +170,19 @@ func testOriginalOfARefusedDuplicate(_ *testing.T, f *fixture) {
 	f.requireStatus(404, "GET", "-new/key", "")
 }
 
+func testAppliedWriteIsNotRefusedAfterItsBucket(_ *testing.T, f *fixture) {
+	f.putObject("key", []byte("data"))
+	deletions := map[int]*call{204: f.newCall("DELETE", "/key", ""), 200: f.newCall("POST", "?delete", "<Delete><Object><Key>key</Key></Object></Delete>")}
+	for status, deletion := range deletions {
+		deletion.requireAttempt(1, status)
+	}
+	f.requireStatus(204, "DELETE", "", "")
+	for _, deletion := range deletions {
+		deletion.requireAttempt(2, 503)
+	}
+	f.newCall("DELETE", "/key", "").requireAttempt(2, 404)
+}
+
 func testBatchDeletionOfOneKeyTwice(t *testing.T, f *fixture) {
 	f.requireStatus(200, "PUT", "?versioning", enableVersioning)
 	formatEntry := func(content string) string {

@@ -248,6 +248,7 @@ func TestAPI(t *testing.T) {
 		"refused duplicates":     testOriginalOfARefusedDuplicate,
 		"one key twice":          testBatchDeletionOfOneKeyTwice,
 		"retried copy":           testRetriedCopyHasNoWrongChecksum,
+		"retry without a bucket": testAppliedWriteIsNotRefusedAfterItsBucket,
 		"skewed clocks":          testSkewedClocksWithoutAnID,
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"resent map changes":     testResentMapChanges,

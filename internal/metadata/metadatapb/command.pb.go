@@ -566,9 +566,11 @@ func (x *UnidentifiedRequest) GetRetriesUnavailable() bool {
 type RefuseAttempts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key in which an earlier attempt may have written a version, or empty.
-	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The outcome is CODE_ATTEMPT_VOID if another attempt has succeeded without writing a version. Earlier entries leave it unset.
+	ChecksAnySuccess bool `protobuf:"varint,2,opt,name=checks_any_success,json=checksAnySuccess,proto3" json:"checks_any_success,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RefuseAttempts) Reset() {
@@ -606,6 +608,13 @@ func (x *RefuseAttempts) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *RefuseAttempts) GetChecksAnySuccess() bool {
+	if x != nil {
+		return x.ChecksAnySuccess
+	}
+	return false
 }
 
 // AdmitAttempt asks for Outcome.admitted_ms.
@@ -2984,9 +2993,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\rsigned_unix_s\x18\x02 \x01(\x03R\vsignedUnixS\x12\x19\n" +
 	"\bbegun_ms\x18\x03 \x01(\x03R\abegunMs\x12\x17\n" +
 	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\x12/\n" +
-	"\x13retries_unavailable\x18\x05 \x01(\bR\x12retriesUnavailable\"\"\n" +
+	"\x13retries_unavailable\x18\x05 \x01(\bR\x12retriesUnavailable\"P\n" +
 	"\x0eRefuseAttempts\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\x0e\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x12checks_any_success\x18\x02 \x01(\bR\x10checksAnySuccess\"\x0e\n" +
 	"\fAdmitAttempt\"\x9f\x01\n" +
 	"\n" +
 	"Resolution\x12\x16\n" +

@@ -609,9 +609,11 @@ type Condition struct {
 	// If set, the shard applies one PutObject of the job with this ID, and rejects the others with CODE_RESULT_EXISTS.
 	PublicationId string `protobuf:"bytes,90,opt,name=publication_id,json=publicationId,proto3" json:"publication_id,omitempty"`
 	// A copy onto its own key fails with CODE_PART_CHANGED unless this blob is still current.
-	SourceBlobId  *blobpb.WriteID `protobuf:"bytes,70,opt,name=source_blob_id,json=sourceBlobId,proto3" json:"source_blob_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceBlobId *blobpb.WriteID `protobuf:"bytes,70,opt,name=source_blob_id,json=sourceBlobId,proto3" json:"source_blob_id,omitempty"`
+	// If set, it fails likewise unless the version still has the tags of these attributes.
+	SourceAttributes *Attributes `protobuf:"bytes,71,opt,name=source_attributes,json=sourceAttributes,proto3" json:"source_attributes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -689,6 +691,13 @@ func (x *Condition) GetPublicationId() string {
 func (x *Condition) GetSourceBlobId() *blobpb.WriteID {
 	if x != nil {
 		return x.SourceBlobId
+	}
+	return nil
+}
+
+func (x *Condition) GetSourceAttributes() *Attributes {
+	if x != nil {
+		return x.SourceAttributes
 	}
 	return nil
 }
@@ -1467,7 +1476,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x81\x02\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xcb\x02\n" +
 	"\tCondition\x12$\n" +
 	"\x0emust_not_exist\x18\x01 \x01(\bR\fmustNotExist\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12#\n" +
@@ -1475,7 +1484,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x06job_id\x18\x04 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tjob_epoch\x18\x05 \x01(\x04R\bjobEpoch\x12%\n" +
 	"\x0epublication_id\x18Z \x01(\tR\rpublicationId\x12:\n" +
-	"\x0esource_blob_id\x18F \x01(\v2\x14.mobula.blob.WriteIDR\fsourceBlobId\"\xa5\x01\n" +
+	"\x0esource_blob_id\x18F \x01(\v2\x14.mobula.blob.WriteIDR\fsourceBlobId\x12H\n" +
+	"\x11source_attributes\x18G \x01(\v2\x1b.mobula.metadata.AttributesR\x10sourceAttributes\"\xa5\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +
@@ -1589,20 +1599,21 @@ var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
 	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
 	6,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
 	18, // 9: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
-	4,  // 10: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	19, // 11: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
-	2,  // 12: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
-	0,  // 13: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	0,  // 14: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	5,  // 15: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	18, // 16: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 17: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	15, // 18: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 10: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
+	4,  // 11: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
+	19, // 12: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	2,  // 13: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
+	0,  // 14: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
+	0,  // 15: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	5,  // 16: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	18, // 17: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 18: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	15, // 19: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }

@@ -253,7 +253,14 @@ func (m *Machine) refuseAttempts(mutation *metadatapb.Mutation) *metadatapb.Outc
 			return m.getFencedOutcome(attempt, fence)
 		}
 	}
-	outcome, _ := m.findEarlierVersion(mutation)
+	outcome, found := m.findEarlierVersion(mutation)
+	if !found && mutation.GetRefuseAttempts().ChecksAnySuccess {
+		for key, fence := range m.readFences(attempt) {
+			if len(key) > numberKeySize && fence.Outcome.GetCode() == metadatapb.Code_CODE_OK {
+				return newVoidOutcome("another attempt of the request has been applied, but this one cannot be answered, as after the deletion of its bucket")
+			}
+		}
+	}
 	return outcome
 }
 

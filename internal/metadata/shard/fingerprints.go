@@ -10,7 +10,6 @@ package shard
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -115,7 +114,7 @@ func (m *Machine) changesContent(mutation *metadatapb.Mutation) bool {
 	default:
 		request := mutation.GetSetTags()
 		current := m.findVersion(bucketID, request.Key, request.VersionId)
-		return current != nil && !slices.EqualFunc(current.Attributes.GetTags(), request.Tags, func(a, b *metadatapb.Pair) bool { return proto.Equal(a, b) })
+		return current != nil && !hasTags(current, request.Tags)
 	}
 }
 

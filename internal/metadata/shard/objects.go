@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -41,6 +43,9 @@ func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metad
 	if id := condition.GetSourceBlobId(); id != nil && !blobpb.IsSameWrite(current.GetBlob().GetId(), id) {
 		return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
 	}
+	if source := condition.GetSourceAttributes(); source != nil && !hasTags(current, source.Tags) {
+		return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
+	}
 	etag := condition.GetEtag()
 	if current == nil {
 		if etag != "" {
@@ -51,6 +56,10 @@ func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metad
 		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
 	}
 	return nil
+}
+
+func hasTags(version *metadatapb.Object, tags []*metadatapb.Pair) bool {
+	return slices.EqualFunc(version.GetAttributes().GetTags(), tags, func(a, b *metadatapb.Pair) bool { return a.Name == b.Name && a.Value == b.Value })
 }
 
 func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.Object, condition *metadatapb.Condition) *metadatapb.Outcome {
