@@ -15,7 +15,7 @@ and proves by its retry that it is there: the retry follows the refused request 
 | --- | --- |
 | Refuse whatever was signed before the key's current version | It compares the clocks of all writers. Concurrent writers would fail at each full second, and a slow upload after its last byte |
 | Add the client's address to the fingerprint | A failover usually changes the proxy, and so the address |
-| Refuse an equal signing time at once, for every client | `curl` scripts write, delete and write again within a second, and do not retry. Only rclone and s5cmd are refused that early |
+| Refuse an equal signing time at once, for every client | `curl` scripts write, delete and write again within a second, and do not retry. Only s5cmd is refused that early; [rclone was too](n131-rclone-failed-on-repeated-writes.md) |
 | Refuse also if the content would not change | Parallel uploads of one file to one key would succeed once a second |
 
 **Measured** with the tester's checker for 45 s under faults, with about 1,200 resends without an ID whose first request arrives up to 15 s late:

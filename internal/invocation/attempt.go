@@ -85,8 +85,8 @@ func (a *Attempt) IdentifyByHeaders(request *http.Request, scope ...string) {
 	if a.ID == 0 || strings.HasSuffix(request.Header.Get(numberHeader), "max=1") {
 		source := request.Header.Get("X-Amz-Copy-Source")
 		a.HeaderHash, a.IsCopy, a.BegunAt = hashID(request.UserAgent()+"\n"+source, scope), source != "", time.Now()
-		// s5cmd identifies itself as version 1 of the AWS SDK for Go.
-		a.RetriesUnavailable = strings.HasPrefix(request.UserAgent(), "rclone/") || strings.HasPrefix(request.UserAgent(), "aws-sdk-go/1.")
+		// s5cmd identifies itself as version 1 of the AWS SDK for Go. Some of rclone's commands do not retry.
+		a.RetriesUnavailable = strings.HasPrefix(request.UserAgent(), "aws-sdk-go/1.")
 	}
 }
 

@@ -29,6 +29,15 @@ func TestHeaders(t *testing.T) {
 	require.NotEqual(t, beginAttempt("id", "", "a", "b").ID, beginAttempt("id", "", "ab", "").ID)
 }
 
+func TestOnlyS5cmdIsKnownToRetry(t *testing.T) {
+	for program, expected := range map[string]bool{"aws-sdk-go/1.44.298": true, "aws-sdk-go-v2/1.41.0": false, "rclone/v1.73.3": false, "curl/7.88.1": false} {
+		request, attempt := httptest.NewRequest("PUT", "/", nil), new(Attempt)
+		request.Header.Set("User-Agent", program)
+		attempt.IdentifyByHeaders(request)
+		require.Equal(t, expected, attempt.RetriesUnavailable, program)
+	}
+}
+
 func TestCheckClientSeesSilenceAndClose(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

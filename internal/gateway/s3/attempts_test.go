@@ -343,12 +343,11 @@ func testDelayedRequestsWithoutAStableID(t *testing.T, f *fixture) {
 		require.Nil(t, f.requireObject("key", []byte("later")).TagCount)
 	}
 
-	for _, program := range []string{"rclone/v1.73.3", "aws-sdk-go/1.44.298 (go1.23.4; linux; amd64) S3Manager"} {
-		signedAt := time.Now()
-		for _, expected := range []int{200, 503} {
-			require.Equal(t, expected, f.sendRequest(f.newRequestSignedAt(signedAt, "PUT", "/key", "same second", "User-Agent", program)).status, program)
-			f.putObject("key", []byte("later"))
-		}
+	signedAt := time.Now()
+	for _, expected := range []int{200, 503} {
+		request := f.newRequestSignedAt(signedAt, "PUT", "/key", "same second", "User-Agent", "aws-sdk-go/1.44.298 (go1.23.4; linux; amd64) S3Manager")
+		require.Equal(t, expected, f.sendRequest(request).status)
+		f.putObject("key", []byte("later"))
 	}
 
 	// The PUT of an absent key is staged.
