@@ -71,7 +71,7 @@ func listMatches(in *invocation, pattern objectName, recursive bool, list listFu
 			return list(in, pattern, recursive, visit)
 		}
 	}
-	selections, err := glob.ResolveUnambiguous(pattern.key, keys)
+	selections, err := glob.ResolveUnambiguousFunc(pattern.key, keys, func(selection glob.Selection, key string) bool { return findMatch(selection, key) != "" })
 	if err != nil {
 		return prefixError(pattern.String(), err)
 	}

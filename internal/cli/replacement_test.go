@@ -59,3 +59,15 @@ func TestListAndRemoveRejectAmbiguousGlobs(t *testing.T) {
 	}
 	require.Equal(t, 4, strings.Count(runLine(t, "ls -r s3://runs/"), "\n"))
 }
+
+func TestAmbiguityOfAGlobCoversDirectories(t *testing.T) {
+	startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "out/*", "out/run1/a", "lab/a/s[1]/scratch", "lab/a/s1/keep", "run*/a", "run1/a", "only*/a")
+	for _, command := range []string{"ls", "rm -r --glob"} {
+		for _, pattern := range []string{"out/*", "lab/*/s[1]", "run*"} {
+			requireRefusal(t, command+" s3://runs/"+pattern, "ambiguous")
+		}
+	}
+	runLine(t, "rm -r --glob s3://runs/only*")
+	require.Equal(t, 6, strings.Count(runLine(t, "ls -r s3://runs/"), "\n"))
+}

@@ -100,7 +100,7 @@ func (r *remover) deleteMatches(patterns []objectName) error {
 		if !glob.IsPattern(text) {
 			text = glob.Escape(text)
 		}
-		selections, err := glob.ResolveUnambiguous(text, keys)
+		selections, err := glob.ResolveUnambiguousFunc(text, keys, r.isSelected)
 		if err != nil {
 			return prefixError(pattern.String(), err)
 		}

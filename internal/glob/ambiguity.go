@@ -39,7 +39,7 @@ func escapeClasses(text string) iter.Seq[string] {
 }
 
 // checkLiteralBrackets fails if a stored key is omitted only because its own brackets were read as a class, as s[1].fq is by **/s[1].fq.
-func checkLiteralBrackets(selections []Selection, keys Keys) error {
+func checkLiteralBrackets(selections []Selection, keys Keys, isSelected func(Selection, string) bool) error {
 	inspectedCount := 0
 	for _, selection := range selections {
 		if selection.Glob == "" {
@@ -57,7 +57,7 @@ func checkLiteralBrackets(selections []Selection, keys Keys) error {
 				if inspectedCount++; err != nil || inspectedCount > maxInspectedKeyCount {
 					return err
 				}
-				if literal.Matches(key) && !isDirectory(key) && !slices.ContainsFunc(selections, func(s Selection) bool { return s.Matches(key) }) {
+				if isSelected(literal, key) && !isDirectory(key) && !slices.ContainsFunc(selections, func(s Selection) bool { return isSelected(s, key) }) {
 					return fmt.Errorf("%w: it is ambiguous, because its brackets are a character class, which omits the stored key %q; "+
 						"write %s for such keys, or braces for the class", ErrInvalid, key, escaped)
 				}

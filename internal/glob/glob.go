@@ -135,31 +135,38 @@ func parseAlternative(text string) (Selection, error) {
 // ResolveUnambiguous is Resolve for a caller that must not read more than was named. If text has a wildcard and is also
 // a stored key or directory, it selects that if the glob adds nothing, and fails otherwise.
 func ResolveUnambiguous(text string, keys Keys) ([]Selection, error) {
+	return ResolveUnambiguousFunc(text, keys, Selection.Matches)
+}
+
+// ResolveUnambiguousFunc is ResolveUnambiguous for a caller that takes the keys for which isSelected is true.
+func ResolveUnambiguousFunc(text string, keys Keys, isSelected func(Selection, string) bool) ([]Selection, error) {
 	selections, resolveErr := Resolve(text, keys)
 	if resolveErr != nil && !errors.Is(resolveErr, ErrInvalid) {
 		return nil, resolveErr
 	} else if !strings.ContainsAny(text, wildcards) {
-		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys))
+		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys, isSelected))
 	}
 	literal := Selection{Prefix: text, Text: text}
 	var exists bool
 	var err error
 	if literal.IsKey() {
-		exists, err = keys.HasKey(text)
+		if exists, err = keys.HasKey(text); err == nil && !exists && isSelected(literal, text+"/name") {
+			exists, err = HasPrefix(keys, text+"/")
+		}
 	} else {
 		exists, err = HasPrefix(keys, text)
 	}
 	if err != nil {
 		return nil, err
 	} else if !exists {
-		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys))
+		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys, isSelected))
 	}
 	for _, selection := range selections {
 		for key, err := range keys.ListKeys(selection.Prefix) {
 			if err != nil {
 				return nil, err
 			}
-			if selection.Matches(key) && !literal.Matches(key) && !isDirectory(key) {
+			if isSelected(selection, key) && !isSelected(literal, key) && !isDirectory(key) {
 				return nil, fmt.Errorf("%w: it is ambiguous, because it is a stored name and also matches %q; write %s for that name alone, or rename it",
 					ErrInvalid, key, Escape(text))
 			}
