@@ -2,7 +2,7 @@ package s3
 
 import (
 	"net/http"
-	"slices"
+	"regexp"
 	"strings"
 
 	"github.com/mobula-store/mobula/api"
@@ -12,8 +12,8 @@ import (
 // reservedSegment starts the paths of the gateway's own endpoints. It is no valid bucket name, but may start a virtual-hosted key.
 const reservedSegment = "_mobula"
 
-// s3ClientNames occur in the user agents of programs that send only S3 requests.
-var s3ClientNames = []string{"aws-sdk", "aws-cli", "botocore", "rclone", "s5cmd", "htslib", "minio", "s3fs"}
+// s3ClientPattern matches the user agents of programs that send only S3 requests.
+var s3ClientPattern = regexp.MustCompile(`(?i)aws-sdk|botocore|\b(aws-cli|rclone|s5cmd|htslib|minio-\w+|s3fs)/`)
 
 // IsAPICall reports whether request is for the JSON API. The bucket and key of an S3 request are often a third party's
 // text, so the path never decides alone: the request must declare its addressing, or its host must be unable to name a bucket.
@@ -25,8 +25,7 @@ func (h *Handler) IsAPICall(request *http.Request) bool {
 		return true
 	}
 	// An S3 client reaches this path only through the bucket name "_mobula".
-	userAgent := strings.ToLower(request.UserAgent())
-	isSDK := request.Header.Get("Amz-Sdk-Invocation-Id") != "" || slices.ContainsFunc(s3ClientNames, func(name string) bool { return strings.Contains(userAgent, name) })
+	isSDK := request.Header.Get("Amz-Sdk-Invocation-Id") != "" || s3ClientPattern.MatchString(request.UserAgent())
 	return !isSDK && isEndpointName(normalizeHostName(request.Host), h.domains)
 }
 

@@ -85,6 +85,10 @@ func testS3RequestsNeverCallTheAPI(t *testing.T, f *fixture) {
 		require.Contains(t, f.sendRequest(request).body, "InvalidBucketName", userAgent)
 	}
 
+	request = f.newHostRequest(administrator, "GET", "127.0.0.1", api.PathPrefix+"admin/users", nil)
+	request.Header.Set("User-Agent", "MinION-uploader/1.0")
+	require.Contains(t, f.sendRequest(request).body, victim)
+
 	// Whoever holds a signed S3 request cannot add the declaration.
 	request = f.newHostRequest(administrator, "DELETE", "absent.localhost", path, nil)
 	request.Header.Set(api.AddressingHeader, api.PathStyle)
