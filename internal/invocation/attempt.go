@@ -90,6 +90,14 @@ func (a *Attempt) IdentifyByHeaders(request *http.Request, scope ...string) {
 	}
 }
 
+// IdentifyBatch extends HeaderHash by the targets of a request that has several. Such a request
+// may be refused in part, which a client does not retry.
+func (a *Attempt) IdentifyBatch(targets []string) {
+	if a.HeaderHash != 0 {
+		a.HeaderHash, a.RetriesUnavailable = hashID(strconv.FormatUint(a.HeaderHash, 16), targets), false
+	}
+}
+
 // GetAttempt returns ctx's attempt, or nil.
 func GetAttempt(ctx context.Context) *Attempt {
 	attempt, _ := ctx.Value(attemptKey{}).(*Attempt)

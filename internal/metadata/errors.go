@@ -30,6 +30,10 @@ var (
 // writer has expired, so sending it again cannot succeed; a new write needs a new ticket and new copies.
 var ErrTicketExpired = rpc.Errorf(rpc.NotReady, "write ticket is closed or its writer has expired")
 
+// ErrOvertaken is transient, but the mutation was not applied and never will be.
+var ErrOvertaken = rpc.Errorf(rpc.NotReady, "an identical request that was signed no earlier has been answered, and the key has changed since; "+
+	"this one may be a delayed duplicate, so sign it again and retry after 1 s")
+
 var (
 	errHoldLapsed      = errors.New("snapshot hold has lapsed")
 	errTooManyDeferred = rpc.Errorf(rpc.Overloaded, "too many writes wait for job snapshots or staged writes")
@@ -43,6 +47,7 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_STALE_BUCKET:        ErrStaleBucket,
 	metadatapb.Code_CODE_STALE_PLACEMENT:     ErrStalePlacement,
 	metadatapb.Code_CODE_LATE:                errLate,
+	metadatapb.Code_CODE_OVERTAKEN:           ErrOvertaken,
 	metadatapb.Code_CODE_OVERLOADED:          errTooManyDeferred,
 	metadatapb.Code_CODE_SEQUENCE_CLOSED:     ErrTicketExpired,
 	metadatapb.Code_CODE_WRITER_EXPIRED:      ErrTicketExpired,

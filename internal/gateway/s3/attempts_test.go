@@ -368,6 +368,25 @@ func testDelayedRequestsWithoutAStableID(t *testing.T, f *fixture) {
 	f.requireAbsent("key")
 }
 
+// A 503 would make the client send the entries again that have been applied.
+func testPartlyOvertakenBatchDeletion(t *testing.T, f *fixture) {
+	signedAt := time.Now()
+	sendBatch := func(age time.Duration, keys ...string) reply {
+		body := "<Delete><Object><Key>" + strings.Join(keys, "</Key></Object><Object><Key>") + "</Key></Object></Delete>"
+		actual := f.sendRequest(f.newRequestSignedAt(signedAt.Add(-age), "POST", "?delete", body, "User-Agent", "aws-sdk-go/1.44.298"))
+		require.Equal(t, 200, actual.status, actual.body)
+		return actual
+	}
+	sendBatch(0, "lock")
+	f.putObject("lock", []byte("held"))
+	sendBatch(time.Minute, "lock", "result")
+	f.requireAbsent("lock")
+
+	f.putObject("lock", []byte("held"))
+	require.Contains(t, sendBatch(10*time.Minute, "lock", "result").body, "<Error><Key>lock</Key><Code>ServiceUnavailable</Code>")
+	f.requireObject("lock", []byte("held"))
+}
+
 func testSkewedClocksWithoutAnID(t *testing.T, f *fixture) {
 	sendPut := func(skew time.Duration, body string) int {
 		return f.sendRequest(f.newRequestSignedAt(time.Now().Add(skew), "PUT", "/key", body)).status

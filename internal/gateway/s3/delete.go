@@ -2,11 +2,13 @@ package s3
 
 import (
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/mobula-store/mobula/internal/gateway/admission"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -96,8 +98,13 @@ func (e *exchange) deleteObjects() error {
 	}
 	versions := make([]*metadatapb.Object, len(request.Objects))
 	entryCounts := map[[2]string]int{}
+	var targets []string
 	for _, entry := range request.Objects {
 		entryCounts[[2]string{entry.Key, entry.VersionID}]++
+		targets = append(targets, entry.Key, entry.VersionID)
+	}
+	if len(request.Objects) > 1 {
+		e.attempt.IdentifyBatch(targets)
 	}
 	var deletions sync.WaitGroup
 	for index := range request.Objects {
@@ -118,12 +125,14 @@ func (e *exchange) deleteObjects() error {
 	e.auditDeletions(request.Objects, outcomes)
 
 	// Clients retry a 503 but overlook errors inside a 200, so an unknown outcome fails the whole request.
+	// An overtaken entry has a known outcome, and a resend without an ID would apply the others twice.
+	hasSuccess := slices.Contains(outcomes, nil)
 	for _, err := range outcomes {
-		if err == nil {
+		if err == nil || hasSuccess && errors.Is(err, metadata.ErrOvertaken) {
 			continue
 		}
 		failure := classifyError(err)
-		if isUnknownOutcome(failure) || failure.Code == "NoSuchBucket" && !slices.Contains(outcomes, nil) {
+		if isUnknownOutcome(failure) || failure.Code == "NoSuchBucket" && !hasSuccess {
 			return err
 		}
 	}

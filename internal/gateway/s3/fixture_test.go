@@ -249,6 +249,7 @@ func TestAPI(t *testing.T) {
 		"one key twice":          testBatchDeletionOfOneKeyTwice,
 		"retried copy":           testRetriedCopyHasNoWrongChecksum,
 		"retry without a bucket": testAppliedWriteIsNotRefusedAfterItsBucket,
+		"overtaken batch":        testPartlyOvertakenBatchDeletion,
 		"skewed clocks":          testSkewedClocksWithoutAnID,
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"resent map changes":     testResentMapChanges,

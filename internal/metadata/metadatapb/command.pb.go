@@ -119,6 +119,8 @@ const (
 	Code_CODE_ALREADY_APPLIED Code = 71
 	// This attempt is not applied, and the outcome of the others is not known.
 	Code_CODE_ATTEMPT_VOID Code = 72
+	// This unidentified request is not applied, because its resend may have been.
+	Code_CODE_OVERTAKEN Code = 73
 )
 
 // Enum value maps for Code.
@@ -150,6 +152,7 @@ var (
 		51: "CODE_DELETE_MARKER",
 		71: "CODE_ALREADY_APPLIED",
 		72: "CODE_ATTEMPT_VOID",
+		73: "CODE_OVERTAKEN",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -178,6 +181,7 @@ var (
 		"CODE_DELETE_MARKER":       51,
 		"CODE_ALREADY_APPLIED":     71,
 		"CODE_ATTEMPT_VOID":        72,
+		"CODE_OVERTAKEN":           73,
 	}
 )
 
@@ -3192,7 +3196,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\xd8\x04\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\xec\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -3220,7 +3224,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x14CODE_NO_SUCH_VERSION\x102\x12\x16\n" +
 	"\x12CODE_DELETE_MARKER\x103\x12\x18\n" +
 	"\x14CODE_ALREADY_APPLIED\x10G\x12\x15\n" +
-	"\x11CODE_ATTEMPT_VOID\x10HB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
+	"\x11CODE_ATTEMPT_VOID\x10H\x12\x12\n" +
+	"\x0eCODE_OVERTAKEN\x10IB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_command_proto_rawDescOnce sync.Once

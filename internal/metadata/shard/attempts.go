@@ -175,7 +175,7 @@ func (m *Machine) fenceVersion(bucketID uint64, version *metadatapb.Object) {
 func (m *Machine) fenceOutcome(mutation *metadatapb.Mutation, outcome *metadatapb.Outcome) {
 	key := makeFenceKey(mutation)
 	switch code, part := outcome.GetCode(), mutation.GetPutPart().GetPart(); {
-	case code == metadatapb.Code_CODE_ATTEMPT_VOID, code == metadatapb.Code_CODE_UNVERIFIED, code == metadatapb.Code_CODE_PART_CHANGED:
+	case code == metadatapb.Code_CODE_ATTEMPT_VOID, code == metadatapb.Code_CODE_OVERTAKEN, code == metadatapb.Code_CODE_UNVERIFIED, code == metadatapb.Code_CODE_PART_CHANGED:
 		// The client gets a 503, or the gateway starts the completion again.
 		return
 	case mutation.GetCreateUpload() != nil && !m.HasVersion(format.Version3):

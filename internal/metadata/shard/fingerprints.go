@@ -78,8 +78,7 @@ func (m *Machine) mayBeOvertaken(mutation *metadatapb.Mutation) bool {
 // executeUnlessOvertaken is executeMutation, unless mutation may be a delayed request that would undo a later write.
 func (m *Machine) executeUnlessOvertaken(mutation *metadatapb.Mutation) *metadatapb.Outcome {
 	if m.mayBeOvertaken(mutation) && m.changesContent(mutation) && !m.admitRetry(mutation) {
-		return newVoidOutcome("an identical request that was signed no earlier has been answered, and the key has changed since; " +
-			"this one may be a delayed duplicate, so sign it again and retry after 1 s")
+		return newOutcome(metadatapb.Code_CODE_OVERTAKEN)
 	}
 	outcome := m.executeMutation(mutation)
 	// After CODE_PART_CHANGED the gateway starts the same request again.

@@ -33,7 +33,7 @@ func TestOvertakenRequestIsRefusedUnlessItIsARetry(t *testing.T) {
 			require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
 			request := &metadatapb.UnidentifiedRequest{HeaderHash: 1, SignedUnixS: startUnixS + step.signedS, BegunMs: step.arrivalMs}
 			code := f.sendDeletion(&metadatapb.Attempt{DeadlineMs: math.MaxInt64, Unidentified: request})
-			require.Equal(t, step.isRefused, code == metadatapb.Code_CODE_ATTEMPT_VOID, "%s: step %d", name, index)
+			require.Equal(t, step.isRefused, code == metadatapb.Code_CODE_OVERTAKEN, "%s: step %d", name, index)
 			require.Equal(t, step.isRefused, f.getCurrentSequence() != 0, "%s: step %d", name, index)
 		}
 		f.setClock(2*FenceLifetime, startUnixS)
