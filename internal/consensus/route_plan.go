@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -18,6 +20,13 @@ type routePlan struct {
 	overloaded rpc.NodeID
 	// Before hedgeTime, an attempt on a live replica may be waiting for credit.
 	hedgeTime time.Time
+}
+
+// deferHedges lets the only attempt in flight, which began at start, wait for credit.
+func (p *routePlan) deferHedges(ctx context.Context, start time.Time) {
+	if credit.GetWork(ctx).MayWait() {
+		p.hedgeTime = start.Add(credit.MaxWait + hedgeDelay)
+	}
 }
 
 // recordFailure returns the wait before chooseAttempt.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/counter"
-	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -196,9 +195,7 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 	first rpc.NodeID, start time.Time, results chan attemptResult[Response],
 ) attemptResult[Response] {
 	plan := routePlan{router: router, group: group, inFlight: []rpc.NodeID{first}, tried: []rpc.NodeID{first}}
-	if credit.GetWork(ctx).MayWait() {
-		plan.hedgeTime = start.Add(credit.MaxWait + hedgeDelay)
-	}
+	plan.deferHedges(ctx, start)
 	var cause error
 	next := time.NewTimer(hedgeDelay - time.Since(start))
 	defer next.Stop()
@@ -221,6 +218,9 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 				continue
 			}
 			retryCount.Add(1)
+			if len(plan.inFlight) == 1 {
+				plan.deferHedges(ctx, time.Now())
+			}
 			go func() {
 				response, err := attempt(ctx, replica)
 				select {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,22 +59,41 @@ func computeUtilization(before, after cpuTimes, elapsed time.Duration, coreCount
 	return min(utilization, 1)
 }
 
-// readCPUQuota returns the cores that the process's cgroup (version 2) and its ancestors allow, or +Inf. root is the file system at /.
+// readCPUQuota returns the cores that the process's cgroup and its ancestors allow, or +Inf. root is the file system at /.
 func readCPUQuota(root fs.FS) float64 {
 	coreCount := math.Inf(1)
 	membership, _ := fs.ReadFile(root, "proc/self/cgroup") // No cgroup, no quota.
-	_, own, _ := strings.Cut("\n"+string(membership), "\n0::")
-	own, _, _ = strings.Cut(own, "\n")
-	for directory := path.Join("/", own); ; directory = path.Dir(directory) {
-		var quota, period float64
-		limit, _ := fs.ReadFile(root, path.Join("sys/fs/cgroup", directory, "cpu.max"))
-		if _, err := fmt.Sscan(string(limit), &quota, &period); err == nil { // An absent file and "max" set none.
-			coreCount = min(coreCount, quota/period)
+	for line := range strings.SplitSeq(string(membership), "\n") {
+		_, line, _ = strings.Cut(line, ":")
+		controllers, own, _ := strings.Cut(line, ":")
+		mount, fileNames := "sys/fs/cgroup", []string{"cpu.max"}
+		if slices.Contains(strings.Split(controllers, ","), "cpu") {
+			mount, fileNames = "sys/fs/cgroup/cpu", []string{"cpu.cfs_quota_us", "cpu.cfs_period_us"}
+		} else if controllers != "" {
+			continue
 		}
-		if directory == "/" {
-			return coreCount
+		for directory := path.Join("/", own); ; directory = path.Dir(directory) {
+			coreCount = min(coreCount, readQuotaFiles(root, path.Join(mount, directory), fileNames))
+			if directory == "/" {
+				break
+			}
 		}
 	}
+	return coreCount
+}
+
+// readQuotaFiles divides the quota in the named files by the period after it. An absent file, "max" and -1 give +Inf.
+func readQuotaFiles(root fs.FS, directory string, fileNames []string) float64 {
+	var text string
+	for _, name := range fileNames {
+		content, _ := fs.ReadFile(root, path.Join(directory, name))
+		text += string(content) + " "
+	}
+	var quota, period float64
+	if _, err := fmt.Sscan(text, &quota, &period); err != nil || quota < 0 {
+		return math.Inf(1)
+	}
+	return quota / period
 }
 
 // WatchCPU calls RecordCPU until ctx ends. maxCoreCount is the runtime's limit, which rounds a quota up, and to at least two cores.

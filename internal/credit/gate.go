@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/counter"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
-	// MaxWait bounds the wait for credit, so that no class starves: a client's requests in flight proceed at least that often.
+	// MaxWait bounds the wait for credit. The work then starts without it, so that no class starves, unless it is Work.IsRefusable.
 	MaxWait = 2 * time.Second
 	// usageWindow is the time constant of a gate's average usage. It equals the mean age of the spare rate that is added to that.
 	usageWindow = 250 * time.Millisecond
@@ -42,12 +43,15 @@ type level struct {
 	balance float64
 	// queue holds the waiting work, oldest first.
 	queue []*waiter
+	// admissionTime is that of the last work that has started.
+	admissionTime time.Time
 }
 
 type waiter struct {
-	cost     float64
+	work     Work
 	deadline time.Time
-	admitted chan struct{}
+	// outcome receives nil if the work may start.
+	outcome chan error
 }
 
 // NewGate returns the gate of one of the budget's replicas.
@@ -65,27 +69,27 @@ func (g *Gate) advanceTime() (now time.Time) {
 	return now
 }
 
-// Acquire returns once work may start, and Release must then follow. It fails only if ctx ends.
+// Acquire returns once work may start, and Release must then follow. It fails if ctx ends, or with Overloaded if work is refused.
 func (g *Gate) Acquire(ctx context.Context, work Work) error {
 	if !work.MayWait() {
 		return nil
 	}
 	g.mutex.Lock()
 	start, own := g.advanceTime(), &g.levels[work.getRank()]
-	w := &waiter{cost: work.getTotalCost(), deadline: start.Add(MaxWait), admitted: make(chan struct{})}
+	w := &waiter{work: work, deadline: start.Add(MaxWait), outcome: make(chan error, 1)}
 	own.queue = append(own.queue, w)
 	g.admitWaiters(start)
 	g.mutex.Unlock()
 	select {
-	case <-w.admitted:
+	case err := <-w.outcome:
 		waitMicroseconds.Add(time.Since(start).Microseconds())
-		return nil
+		return err
 	case <-ctx.Done():
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		position := slices.Index(own.queue, w)
 		if position < 0 {
-			return nil // It has been admitted meanwhile.
+			return <-w.outcome // It has been decided meanwhile.
 		}
 		own.queue = slices.Delete(own.queue, position, position+1)
 		return ctx.Err()
@@ -114,15 +118,21 @@ func (g *Gate) chargeCost(class Class, cost float64) {
 	}
 }
 
-// admitWaiters starts the work that has credit or is overdue, and schedules its next call. The caller holds mutex.
+// admitWaiters decides the work that has credit or is overdue, and schedules its next call. The caller holds mutex.
 func (g *Gate) admitWaiters(now time.Time) {
 	hasWaiters, delay := false, sampleInterval
 	for class := Input; class < classCount; class++ {
 		l := &g.levels[class]
 		for len(l.queue) > 0 && (g.hasCredit(class) || !now.Before(l.queue[0].deadline)) {
-			g.chargeCost(class, l.queue[0].cost)
-			close(l.queue[0].admitted)
+			w := l.queue[0]
 			l.queue = l.queue[1:]
+			if w.work.IsRefusable && !g.hasCredit(class) && now.Sub(l.admissionTime) < MaxWait {
+				w.outcome <- rpc.Errorf(rpc.Overloaded, "the shard has had no credit for a cost of %d within %v", w.work.Cost, MaxWait)
+				continue
+			}
+			g.chargeCost(class, w.work.getTotalCost())
+			l.admissionTime = now
+			w.outcome <- nil
 		}
 		if hasWaiters = hasWaiters || len(l.queue) > 0; len(l.queue) > 0 && l.balance < 0 {
 			delay = min(time.Duration(-l.balance/g.rate*float64(time.Second))+time.Microsecond, delay)

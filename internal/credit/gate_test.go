@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/fstest"
 	"testing/synctest"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
@@ -92,7 +95,7 @@ func (h *testHost) runLoad(t *testing.T, duration time.Duration, userShare float
 	for class, count := range clientCounts {
 		for range count {
 			requests.Go(func() {
-				for work := (Work{class, h.batchCost}); ctx.Err() == nil; {
+				for work := (Work{Class: class, Cost: h.batchCost}); ctx.Err() == nil; {
 					h.runWrite(ctx, work, time.Duration(work.getTotalCost())*h.costDuration)
 				}
 			})
@@ -198,10 +201,10 @@ func TestOrderOfWaitingWork(t *testing.T) {
 		budget := NewBudget(0)
 		budget.RecordCPU(1, 1)
 		gate := budget.NewGate()
-		require.NoError(t, gate.Acquire(t.Context(), Work{Job, batchCost}))
-		gate.Release(Work{Job, batchCost})
+		require.NoError(t, gate.Acquire(t.Context(), Work{Class: Job, Cost: batchCost}))
+		gate.Release(Work{Class: Job, Cost: batchCost})
 		order := make(chan Work, 4)
-		for _, work := range []Work{{Maintenance, batchCost}, {Job, batchCost}, {Job, maxSmallCost}, {User, batchCost}} {
+		for _, work := range []Work{{Class: Maintenance, Cost: batchCost}, {Class: Job, Cost: batchCost}, {Class: Job, Cost: maxSmallCost}, {Class: User, Cost: batchCost}} {
 			go func() {
 				if gate.Acquire(t.Context(), work) == nil {
 					order <- work
@@ -210,8 +213,44 @@ func TestOrderOfWaitingWork(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		require.Equal(t, []Work{{Job, maxSmallCost}, {User, batchCost}, {Job, batchCost}, {Maintenance, batchCost}}, []Work{<-order, <-order, <-order, <-order})
+		require.Equal(t, []Work{{Class: Job, Cost: maxSmallCost}, {Class: User, Cost: batchCost}, {Class: Job, Cost: batchCost}, {Class: Maintenance, Cost: batchCost}}, []Work{<-order, <-order, <-order, <-order})
 	})
+}
+
+// Each job repeats one commit on a host with no spare CPU. If none completes, the bound in flight lets one start in each MaxWait.
+func TestManyJobsShareTheMinimumShare(t *testing.T) {
+	const jobCount, duration = 1000, 5 * MaxWait
+	for _, isReleased := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := NewBudget(minCPUPercent)
+			budget.RecordCPU(testCoreCount, 1)
+			gate, work := budget.NewGate(), Work{Class: Job, Cost: batchCost, IsRefusable: true}
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			var admittedCount, refusedCount atomic.Int64
+			var jobs sync.WaitGroup
+			for range jobCount {
+				jobs.Go(func() {
+					for ctx.Err() == nil {
+						if err := gate.Acquire(ctx, work); rpc.GetCode(err) == rpc.Overloaded {
+							refusedCount.Add(1)
+						} else if err == nil {
+							if admittedCount.Add(1); isReleased {
+								gate.Release(work)
+							}
+						}
+					}
+				})
+			}
+			jobs.Wait()
+			require.Positive(t, refusedCount.Load())
+			if isReleased {
+				require.InEpsilon(t, minRate*duration.Seconds(), float64(admittedCount.Load())*work.getTotalCost(), 0.05)
+			} else {
+				require.InDelta(t, maxInFlightCost/batchCost+4, admittedCount.Load(), 1)
+			}
+		})
+	}
 }
 
 func TestUtilization(t *testing.T) {
@@ -249,5 +288,20 @@ func TestCPUQuota(t *testing.T) {
 			"sys/fs/cgroup/cpu.max":         {Data: []byte(test.rootLimit)},
 			"sys/fs/cgroup/service/cpu.max": {Data: []byte(test.parentLimit)},
 		}), name)
+	}
+}
+
+func TestCPUQuotaOfCgroupVersion1(t *testing.T) {
+	for membership, expected := range map[string]float64{
+		"2:cpu,cpuacct:/service/node\n1:cpuset:/\n0::/\n": 1.5,
+		"2:cpuacct:/service\n1:cpu:/\n":                   math.Inf(1),
+	} {
+		require.Equal(t, expected, readCPUQuota(fstest.MapFS{
+			"proc/self/cgroup":                            {Data: []byte(membership)},
+			"sys/fs/cgroup/cpu/cpu.cfs_quota_us":          {Data: []byte("-1\n")},
+			"sys/fs/cgroup/cpu/cpu.cfs_period_us":         {Data: []byte("100000\n")},
+			"sys/fs/cgroup/cpu/service/cpu.cfs_quota_us":  {Data: []byte("150000\n")},
+			"sys/fs/cgroup/cpu/service/cpu.cfs_period_us": {Data: []byte("100000\n")},
+		}), membership)
 	}
 }

@@ -25,6 +25,9 @@ const (
 type Work struct {
 	Class Class
 	Cost  uint32
+	// IsRefusable is for work whose client retries without a limit. Past MaxWait it starts only if no work of its rank
+	// has started for that long, so that many clients together do not exceed the minimum share.
+	IsRefusable bool
 }
 
 const (

@@ -196,8 +196,12 @@ func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest,
 		start(reply)
 		return
 	}
+	work.IsRefusable = work.Class == credit.Job // A scheduler repeats a commit until it succeeds.
 	go func() {
-		_ = gate.Acquire(context.Background(), work) // It fails only if the context ends, and waits at most credit.MaxWait.
+		if err := gate.Acquire(context.Background(), work); err != nil { // It waits at most credit.MaxWait.
+			reply(nil, err)
+			return
+		}
 		start(func(response *metadatapb.ProposeResponse, err error) {
 			gate.Release(work)
 			reply(response, err)
