@@ -57,10 +57,10 @@ func (t *Target) exchangeMessages(ctx context.Context, step string, message []by
 	})
 }
 
-// waitForStart returns once Config.StartTime has come and the group's other machines have reached the same step.
-func (t *Target) waitForStart(ctx context.Context, step string) error {
+// waitForStart returns once the group's other machines have reached the same step, and at the earliest warmup before Config.StartTime.
+func (t *Target) waitForStart(ctx context.Context, step string, warmup time.Duration) error {
 	_, err := t.exchangeMessages(ctx, step, nil)
-	wait.Pause(ctx, time.Until(t.config.StartTime))
+	wait.Pause(ctx, time.Until(t.config.StartTime.Add(-warmup)))
 	return err
 }
 

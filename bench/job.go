@@ -70,6 +70,9 @@ func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error
 		if err != nil {
 			return nil, err
 		}
+		if options.RunCount > 1 {
+			report.addUnprefixedOperations(getName(""))
+		}
 		if t.isFollower() {
 			continue
 		}
@@ -120,7 +123,11 @@ func waitForSuccess(ctx context.Context, submitter *client.Client, id string, op
 
 // timeJobBesideWrites returns no status on a follower, which only writes until the job has ended.
 func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, writeRate float64, report *Report, prefix, putName string) (*api.JobStatus, error) {
-	if err := t.waitForStart(ctx, prefix+"start"); err != nil {
+	warmup := writeWarmup
+	if writeRate == 0 {
+		warmup = 0
+	}
+	if err := t.waitForStart(ctx, prefix+"start", warmup); err != nil {
 		return nil, err
 	}
 	stop, writeErr := make(chan struct{}), make(chan error, 1)

@@ -44,7 +44,7 @@ func (t *Target) RunLongTasks(ctx context.Context, options LongTaskOptions) (*Re
 	if err != nil {
 		return nil, err
 	}
-	if err := t.waitForStart(ctx, "start"); err != nil {
+	if err := t.waitForStart(ctx, "start", 0); err != nil {
 		return nil, err
 	}
 	t.logStep("submitting")

@@ -74,7 +74,7 @@ func (t *Target) RunReads(ctx context.Context, options ReadOptions) (*Report, er
 	if err != nil {
 		return nil, err
 	}
-	if err := t.waitForStart(ctx, "start"); err != nil {
+	if err := t.waitForStart(ctx, "start", options.Warmup); err != nil {
 		return nil, err
 	}
 	t.logStep("reading")

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -80,6 +81,27 @@ func (r *Report) recordRequest(scheduled time.Time, err error, names ...string) 
 	}
 }
 
+func (o *Operation) addRequests(other *Operation) {
+	o.latencies.Merge(other.latencies)
+	o.LongestStall = max(o.LongestStall, other.LongestStall)
+	for code, count := range other.Errors {
+		o.Errors[code] += count
+	}
+}
+
+// addUnprefixedOperations adds each operation of one run, whose name has prefix, to the total of all runs, whose name lacks it.
+func (r *Report) addUnprefixedOperations(prefix string) {
+	for name, operation := range maps.Clone(r.Operations) {
+		if name, found := strings.CutPrefix(name, prefix); found {
+			total := r.getOperation(name)
+			total.addRequests(operation)
+			if !operation.start.IsZero() { // The time between the runs must not lower the rate.
+				total.end = total.end.Add(operation.end.Sub(operation.start))
+			}
+		}
+	}
+}
+
 func classifyError(err error) string {
 	if errors.Is(err, errBacklog) {
 		return "ClientBacklog"
@@ -131,12 +153,9 @@ func MergeReports(encodedReports [][]byte) (*Report, error) {
 				return nil, fmt.Errorf("histogram of %q: %w", name, err)
 			}
 			total := merged.getOperation(name)
-			total.latencies.Merge(latencies)
+			operation.latencies = latencies
+			total.addRequests(operation)
 			total.PerSecond += operation.PerSecond
-			total.LongestStall = max(total.LongestStall, operation.LongestStall)
-			for code, count := range operation.Errors {
-				total.Errors[code] += count
-			}
 		}
 	}
 	return merged.computeSummaries()

@@ -48,7 +48,7 @@ func (t *Target) RunTransfer(ctx context.Context, size int64) (*Report, error) {
 	file := &virtualFile{pool: newGenerator(t.config.Seed).bytes[:poolSize-3]}
 	key := fmt.Sprintf("transfer/%d", t.config.ClientIndex)
 	report := t.newReport("transfer")
-	if err := t.waitForStart(ctx, "start"); err != nil {
+	if err := t.waitForStart(ctx, "start", 0); err != nil {
 		return nil, err
 	}
 	t.logStep("uploading %d bytes", size)

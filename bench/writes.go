@@ -73,7 +73,7 @@ func (t *Target) newWriteMix(options WriteOptions) *writeMix {
 // RunWrites runs the write mix and then reads every key back.
 func (t *Target) RunWrites(ctx context.Context, options WriteOptions) (*Report, error) {
 	report, mix := t.newReport("write"), t.newWriteMix(options)
-	if err := t.waitForStart(ctx, "start"); err != nil {
+	if err := t.waitForStart(ctx, "start", options.Warmup); err != nil {
 		return nil, err
 	}
 	endCostWindow := t.startCostWindow(ctx, report, "per_write.")
