@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,7 +22,29 @@ import (
 // MetricsPath is served on Config.MetricsListenAddress.
 const MetricsPath = "/metrics"
 
-const backlogTimeout = 2 * time.Second
+const (
+	backlogTimeout = 2 * time.Second
+	// A scan of the deletion queues serves the scrapes of backlogReuseFactor times its duration, since its cost grows with the queues.
+	backlogReuseFactor = 30
+)
+
+// backlogCache holds the outcome of the last scan of the deletion queues.
+type backlogCache struct {
+	mutex  sync.Mutex
+	count  int64
+	err    error
+	expiry time.Time
+}
+
+func (c *backlogCache) getCount(scan func() (int64, error)) (int64, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if start := time.Now(); !start.Before(c.expiry) {
+		c.count, c.err = scan()
+		c.expiry = time.Now().Add(backlogReuseFactor * time.Since(start))
+	}
+	return c.count, c.err
+}
 
 func (n *Node) startMetrics() error {
 	if n.config.MetricsListenAddress == "" {
@@ -155,15 +178,17 @@ func (n *Node) collectGarbageBacklog(w metricWriter) {
 	if n.getGroupStatuses()[cluster.ControlGroup].Leader != n.transport.Self().ID {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)
-	defer cancel()
-	backlogs, err := maintenance.GetBacklog(ctx, n.Objects)
+	count, err := n.garbageBacklog.getCount(func() (count int64, err error) {
+		ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)
+		defer cancel()
+		backlogs, err := maintenance.GetBacklog(ctx, n.Objects)
+		for _, backlog := range backlogs {
+			count += backlog.GarbageCount
+		}
+		return count, err
+	})
 	if err != nil {
 		return // The series is absent while a shard is unavailable, and the Raft metrics say why.
-	}
-	var count int64
-	for _, backlog := range backlogs {
-		count += backlog.GarbageCount
 	}
 	w.writeGauge("mobula_garbage_pending_copies", "Copies in the shards' deletion queues.", float64(count))
 }

@@ -62,6 +62,7 @@ type Node struct {
 	countUploads  func() int
 	// stopTaskRetries is nil unless the set-up of tasks failed at the start.
 	stopTaskRetries func()
+	garbageBacklog  backlogCache
 	// isStopping is set when Close begins.
 	isStopping atomic.Bool
 
