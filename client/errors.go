@@ -8,6 +8,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 )
@@ -41,6 +43,15 @@ func (e *Error) Error() string {
 		return e.Code
 	}
 	return e.Message + " (" + e.Code + ")"
+}
+
+// getOverloadDelay returns the Retry-After of a SlowDown, and otherwise 0.
+func (e *Error) getOverloadDelay() time.Duration {
+	seconds, err := strconv.ParseUint(e.RetryAfter, 10, 24)
+	if err != nil || e.Code != api.CodeSlowDown {
+		return 0
+	}
+	return time.Duration(seconds) * time.Second
 }
 
 // connectionError is an attempt without a complete reply.

@@ -22,6 +22,8 @@ import (
 const (
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
+	// The delay after SlowDown starts at its Retry-After, and doubles with up to maxOverloadDoublingCount earlier failures.
+	maxOverloadDoublingCount = 2
 	// maxInternalErrorCount bounds the attempts that end in status 500, which is rarely transient.
 	maxInternalErrorCount = 3
 	// maxPreallocatedBytes bounds the buffer that a reply's Content-Length reserves.
@@ -107,9 +109,13 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 		r.firstFailure = time.Now()
 	}
 	// Every endpoint is tried once without a delay, and the backoff doubles with each further round.
-	round := r.failureCount / len(r.client.endpoints)
-	if r.client.config.DisableRetries || round > 0 && time.Since(r.firstFailure) >= r.client.config.RetryTimeout {
+	round, overloadDelay := r.failureCount/len(r.client.endpoints), min(reply.getOverloadDelay()<<min(r.failureCount-1, maxOverloadDoublingCount), r.client.config.RetryTimeout)
+	if r.client.config.DisableRetries || (round > 0 || overloadDelay > 0) && time.Since(r.firstFailure) >= r.client.config.RetryTimeout {
 		return err
+	}
+	// Another gateway has the same servers behind it, so an early retry would add to their overload.
+	if overloadDelay > 0 {
+		return sleep(ctx, overloadDelay+rand.N(overloadDelay))
 	}
 	if round == 0 {
 		return nil

@@ -17,6 +17,8 @@ const (
 	// The heap may grow by scannedGrowthFactor times the bytes that a collection scans, and by at least minHeapGrowthBytes.
 	scannedGrowthFactor = 2
 	minHeapGrowthBytes  = 128 << 20
+	// A byte of a stack counts as stackScanWeight bytes. After an overload, the stacks of thousands of idle connections take most of a collection.
+	stackScanWeight = 8
 	// The scannable bytes include the garbage since the last collection, so the check must follow it closely.
 	heapCheckInterval = 250 * time.Millisecond
 )
@@ -29,14 +31,14 @@ func chooseCollectionPercent(liveBytes, scannedBytes uint64) int {
 
 // limitHeapGrowth adjusts the collector's goal until ctx ends.
 func limitHeapGrowth(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var previousLiveBytes uint64
 	for wait.Sleep(ctx, heapCheckInterval) == nil {
 		metrics.Read(samples)
 		// The live bytes change with each collection only. Setting the goal stops the world.
 		if liveBytes := samples[0].Value.Uint64(); liveBytes != previousLiveBytes {
 			previousLiveBytes = liveBytes
-			debug.SetGCPercent(chooseCollectionPercent(liveBytes, samples[1].Value.Uint64()))
+			debug.SetGCPercent(chooseCollectionPercent(liveBytes, samples[1].Value.Uint64()+stackScanWeight*samples[2].Value.Uint64()))
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (c *Controller) NewTicket(response http.ResponseWriter) Ticket {
 	return Ticket{controller: c, response: response}
 }
 
-// Admit counts the request toward the limit of reads or of writes, or fails with Overloaded.
+// Admit counts the request toward the limit of reads or of writes, or fails with Overloaded after maxQueueDelay.
 func (t *Ticket) Admit(method string) error {
 	selected := t.controller.writes
 	if method == http.MethodGet || method == http.MethodHead {

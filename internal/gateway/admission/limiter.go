@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ const (
 	minConcurrentRequests = 512
 	// targetLatency is ten times that of an idle write, and far below the age at which a leader resolves a staged record.
 	targetLatency = 250 * time.Millisecond
+	// maxQueueDelay bounds the wait for admission. With the wait for the cluster, a request is still answered within 10 s.
+	maxQueueDelay = time.Second
 	// limiterWindow is the shortest time over which completions are counted.
 	limiterWindow = 100 * time.Millisecond
 	// overloadWindowCount consecutive slow windows mean overload. The backlog of a failover completes in fewer.
@@ -23,7 +26,8 @@ const (
 	limitGrowthDivisor = 16
 )
 
-// limiter bounds the requests in progress, so that past capacity the excess is refused instead of queued.
+// limiter bounds the requests in progress. Past capacity the excess waits here, where it costs no CPU, and is then refused.
+// An immediate refusal would return as a retry at once, and refusals would take the cores from the admitted requests.
 // A window is slow if most of its small requests exceeded targetLatency. Under overload the limit becomes
 // the completion rate times targetLatency, which by Little's law brings latency back to that target.
 // A stall completes nothing, and so leaves the limit alone. A request that waits for its client is in no queue
@@ -35,6 +39,8 @@ type limiter struct {
 	limit, count int
 	// maximum and minimum bound limit.
 	maximum, minimum int
+	// queue holds elements of type *waiter, oldest first. Each needs less memory than its connection.
+	queue list.List
 
 	windowStart                             time.Time
 	completedCount, sampledCount, slowCount int
@@ -43,23 +49,73 @@ type limiter struct {
 	runDuration                        time.Duration
 }
 
+// waiter is a request that awaits admission. Its element is nil once it is admitted.
+type waiter struct {
+	start    time.Time
+	element  *list.Element
+	admitted chan struct{}
+}
+
 func newLimiter(maximum int) *limiter {
 	return &limiter{limit: maximum, maximum: maximum, minimum: min(minConcurrentRequests, maximum)}
 }
 
+// admitRequest waits for up to maxQueueDelay.
 func (l *limiter) admitRequest() error {
-	l.mutex.Lock()
-	count := l.count - int(l.clientWaitCount.Load())
-	admitted := count < l.limit
-	if admitted {
-		l.count++
+	w := l.enqueueRequest(time.Now())
+	if w == nil {
+		return nil
 	}
-	l.mutex.Unlock()
-	if !admitted {
-		return rpc.Errorf(rpc.Overloaded, "the gateway is overloaded: %d such requests are in progress", count)
+	timeout := time.NewTimer(maxQueueDelay)
+	defer timeout.Stop()
+	select {
+	case <-w.admitted:
+		return nil
+	case now := <-timeout.C:
+		return l.expireWaiter(w, now)
 	}
-	return nil
 }
+
+// enqueueRequest returns nil if the request is admitted at once.
+func (l *limiter) enqueueRequest(now time.Time) *waiter {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.admitWaiters(now); l.queue.Len() == 0 && l.countActiveRequests() < l.limit {
+		l.count++
+		return nil
+	}
+	w := &waiter{start: now, admitted: make(chan struct{})}
+	w.element = l.queue.PushBack(w)
+	return w
+}
+
+// expireWaiter refuses w, unless it has been admitted or can be now.
+func (l *limiter) expireWaiter(w *waiter, now time.Time) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.admitWaiters(now); w.element == nil {
+		return nil
+	}
+	l.queue.Remove(w.element)
+	return rpc.Errorf(rpc.Overloaded, "the gateway is overloaded: %d such requests are in progress, and %d wait", l.countActiveRequests(), l.queue.Len())
+}
+
+// admitWaiters fills the limit. Behind a backlog the newest request goes first, so that the
+// usual load has its usual latency while the backlog drains. The caller holds mutex.
+func (l *limiter) admitWaiters(now time.Time) {
+	for l.queue.Len() > 0 && l.countActiveRequests() < l.limit {
+		next := l.queue.Front()
+		if now.Sub(next.Value.(*waiter).start) > targetLatency {
+			next = l.queue.Back()
+		}
+		w := l.queue.Remove(next).(*waiter)
+		w.element = nil
+		l.count++
+		close(w.admitted)
+	}
+}
+
+func (l *limiter) countActiveRequests() int { return l.count - int(l.clientWaitCount.Load()) }
 
 // releaseRequest ends an admitted request. Only a small one's latency indicates a queue.
 func (l *limiter) releaseRequest(start, end time.Time, isSmall bool) {
@@ -75,6 +131,7 @@ func (l *limiter) releaseRequest(start, end time.Time, isSmall bool) {
 		l.adjustLimit(min(elapsed, time.Minute))
 		l.windowStart, l.completedCount, l.sampledCount, l.slowCount = end, 0, 0, 0
 	}
+	l.admitWaiters(end)
 }
 
 func (l *limiter) adjustLimit(elapsed time.Duration) {

@@ -1,10 +1,15 @@
 package admission
 
 import (
+	"errors"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // queueModel is a first-in-first-out server behind a limiter, in simulated time.
@@ -12,6 +17,11 @@ type queueModel struct {
 	limiter *limiter
 	now     time.Time
 	starts  []time.Time
+	waiters []*waiter
+	// A refusal takes refusalCost of a request's capacity, and its client retries after retryDelay, unless that is 0.
+	refusalCost, refusalDebt float64
+	retryDelay               time.Duration
+	retryTimes               []time.Time
 }
 
 type queueResult struct {
@@ -23,18 +33,32 @@ type queueResult struct {
 func (m *queueModel) runLoad(duration time.Duration, arrivalRate, capacity int) (result queueResult) {
 	for range duration / time.Millisecond {
 		m.now = m.now.Add(time.Millisecond)
-		for served := 0; served < capacity && len(m.starts) > 0 && m.now.Sub(m.starts[0]) >= 25*time.Millisecond; served++ {
+		served := min(int(m.refusalDebt), capacity)
+		for m.refusalDebt -= float64(served); served < capacity && len(m.starts) > 0 && m.now.Sub(m.starts[0]) >= 25*time.Millisecond; served++ {
 			m.limiter.releaseRequest(m.starts[0], m.now, true)
 			result.completedCount++
 			result.worstLatency = max(result.worstLatency, m.now.Sub(m.starts[0]))
 			m.starts = m.starts[1:]
 		}
-		for range arrivalRate {
-			if m.limiter.admitRequest() == nil {
-				m.starts = append(m.starts, m.now)
-			} else {
+		for ; len(m.waiters) > 0 && m.now.Sub(m.waiters[0].start) >= maxQueueDelay; m.waiters = m.waiters[1:] {
+			if m.limiter.expireWaiter(m.waiters[0], m.now) != nil {
 				result.refusedCount++
+				if m.refusalDebt += m.refusalCost; m.retryDelay > 0 {
+					m.retryTimes = append(m.retryTimes, m.now.Add(m.retryDelay))
+				}
 			}
+		}
+		arrivalCount := arrivalRate
+		for ; len(m.retryTimes) > 0 && !m.retryTimes[0].After(m.now); m.retryTimes = m.retryTimes[1:] {
+			arrivalCount++
+		}
+		for range arrivalCount {
+			if w := m.limiter.enqueueRequest(m.now); w != nil {
+				m.waiters = append(m.waiters, w)
+			}
+		}
+		for len(m.starts) < m.limiter.count {
+			m.starts = append(m.starts, m.now)
 		}
 	}
 	return result
@@ -63,4 +87,35 @@ func TestLimiterRefusesNothingDuringFailover(t *testing.T) {
 	model.runLoad(time.Second, 3, 20)
 	require.Zero(t, model.runLoad(2*time.Second, 3, 0).refusedCount)
 	require.Zero(t, model.runLoad(2*time.Second, 3, 20).refusedCount)
+}
+
+// The clients retry after 25 ms, and a refusal costs a tenth of a write.
+func TestRetriesDoNotSustainAnOverload(t *testing.T) {
+	model := newQueueModel()
+	model.refusalCost, model.retryDelay = 0.1, 25*time.Millisecond
+	model.runLoad(time.Second, 3, 4)
+	require.Positive(t, model.runLoad(5*time.Second, 3, 2).refusedCount)
+	model.runLoad(10*time.Second, 3, 4)
+	require.Equal(t, queueResult{completedCount: 3000, worstLatency: 25 * time.Millisecond}, model.runLoad(time.Second, 3, 4))
+}
+
+func TestOrderOfWaitingRequests(t *testing.T) {
+	for delay, expected := range map[time.Duration]int{targetLatency / 2: 0, 2 * targetLatency: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			l, start := newLimiter(2), time.Now()
+			require.NoError(t, errors.Join(l.admitRequest(), l.admitRequest()))
+			var outcomes [2]error
+			var waiters sync.WaitGroup
+			for index := range outcomes {
+				waiters.Go(func() { outcomes[index] = l.admitRequest() })
+				synctest.Wait()
+			}
+			time.Sleep(delay)
+			l.releaseRequest(start, time.Now(), true)
+			waiters.Wait()
+			require.NoError(t, outcomes[expected])
+			require.Equal(t, rpc.Overloaded, rpc.GetCode(outcomes[1-expected]))
+			require.Equal(t, maxQueueDelay, time.Since(start))
+		})
+	}
 }

@@ -1,12 +1,14 @@
 package shard
 
 // Most writes are of new keys, and looking such a key up visits the batch, each memtable and each level, where it
-// reads a block of the last one. A Bloom filter over tableObject answers instead. It changes no outcome, so each
+// reads a block of the last one. So does each attempt's search for its fences, at a cost that would rise with the length
+// of a load. A Bloom filter over tableObject and tableFence answers instead. It changes no outcome, so each
 // replica has its own. Apply adds every key that it stores, and FillKeyFilter adds the older ones in the background.
 
 import (
 	"hash/maphash"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,7 +19,8 @@ import (
 const (
 	// A full filter has keysPerWord keys in each 64-bit word, and 3% of false positives.
 	keysPerWord = 8
-	// A filter's capacity is 1.5 times the shard's objects, and at least minFilterCapacity. Deleted keys count until it is replaced.
+	// A filter's capacity is 1.5 times the shard's objects and 3 times the fences that its predecessor began with,
+	// and at least minFilterCapacity. Deleted keys count until it is replaced.
 	minFilterCapacity = 1 << 19
 	// minFilterLookupCount spares a shard that is hardly written the scan.
 	minFilterLookupCount = 1 << 10
@@ -25,11 +28,16 @@ const (
 	filterStepRowCount = 1 << 13
 )
 
+// filteredTables is in key order.
+var filteredTables = [...]byte{tableFence, tableObject}
+
 // KeyFilter is a Bloom filter that keeps the four bits of a key in one word. It is safe for concurrent use.
 type KeyFilter struct {
 	seed     maphash.Seed
 	words    []atomic.Uint64
 	keyCount atomic.Int64
+	// initialFenceCount is the number of fences that FillKeyFilter has found.
+	initialFenceCount atomic.Int64
 	// isComplete is set once the filter has every key that preceded it.
 	isComplete atomic.Bool
 }
@@ -59,9 +67,9 @@ type keyFilters struct {
 	lookupCount   int
 }
 
-// isAbsent reports whether key is in tableObject and certainly has no row. It is false for a nil receiver.
+// isAbsent reports whether key is in filteredTables and certainly has no row. It is false for a nil receiver.
 func (f *keyFilters) isAbsent(key []byte) bool {
-	if f == nil || key[0] != tableObject {
+	if f == nil || !slices.Contains(filteredTables[:], key[0]) {
 		return false
 	}
 	if f.lookupCount++; f.current == nil {
@@ -73,7 +81,7 @@ func (f *keyFilters) isAbsent(key []byte) bool {
 
 // addKey precedes the storing of each row.
 func (f *keyFilters) addKey(key []byte) {
-	if key[0] == tableObject {
+	if slices.Contains(filteredTables[:], key[0]) {
 		f.current.addKey(key)
 		f.next.addKey(key)
 	}
@@ -88,22 +96,32 @@ func (m *Machine) rotateFilters() {
 	if f.next != nil || f.lookupCount < minFilterLookupCount || f.current != nil && f.current.keyCount.Load() < int64(len(f.current.words))*keysPerWord {
 		return
 	}
-	var objectCount int64
+	var objectCount, fenceCount int64
+	if f.current != nil {
+		fenceCount = f.current.initialFenceCount.Load()
+	}
 	m.scanPrefix([]byte{tableBucket}, func(key, value []byte) {
 		objectCount += decodeRow[metadatapb.BucketState](&m.rowReader, key, value).ObjectCount
 	})
-	f.next = newKeyFilter(max(objectCount+objectCount/2, minFilterCapacity))
+	f.next = newKeyFilter(max(objectCount+objectCount/2+3*fenceCount, minFilterCapacity))
 }
 
 // FillKeyFilter adds some keys from cursor on to filter, and returns the next cursor, or nil once filter is
 // complete. database must include the state in which filter was published.
 func FillKeyFilter(database pebble.Reader, filter *KeyFilter, cursor []byte) (next []byte, err error) {
 	reader, rowCount := rowReader{reader: database}, 0
-	next = reader.scanRange(selectLaterKey([]byte{tableObject}, cursor), []byte{tableObject + 1}, func(key, _ []byte) bool {
-		filter.addKey(key)
-		rowCount++
-		return rowCount < filterStepRowCount
-	})
+	for _, table := range filteredTables {
+		next = reader.scanRange(selectLaterKey([]byte{table}, cursor), []byte{table + 1}, func(key, _ []byte) bool {
+			if filter.addKey(key); table == tableFence {
+				filter.initialFenceCount.Add(1)
+			}
+			rowCount++
+			return rowCount < filterStepRowCount
+		})
+		if next != nil {
+			break
+		}
+	}
 	if reader.err == nil && next == nil {
 		filter.isComplete.Store(true)
 	}

@@ -51,3 +51,42 @@ func TestKeyFilterHasKeysFromBeforeAndDuringItsFilling(t *testing.T) {
 	require.NoError(t, r.machine.Load(r.database))
 	require.Zero(t, countAbsent("absent/"), "the filter of a replaced database is in use")
 }
+
+func TestKeyFilterCoversFences(t *testing.T) {
+	const fenceCount = minFilterCapacity / 2
+	r, index := newTestReplica(t), uint64(0)
+	putFences := func(firstID, count uint64) {
+		index++
+		r.applyCommand(index, newCommand(t, index, newPut(index, fmt.Sprint("key", index))))
+		for id := range count {
+			r.machine.putFence(makeRefusalKey(firstID+id), testBucketID, nil, nil)
+		}
+		r.commitBatch()
+		r.machine.Publish(index)
+	}
+	countAbsent := func(firstID uint64) (count int) {
+		for id := range uint64(fenceCount) {
+			if r.machine.filters.isAbsent(makeRefusalKey(firstID + id)) {
+				count++
+			}
+		}
+		return count
+	}
+	putFences(fenceCount, fenceCount-10)
+	filter := r.machine.GetPublished().IncompleteFilter
+	require.NotNil(t, filter)
+	cursor, err := FillKeyFilter(r.database, filter, nil)
+	putFences(2*fenceCount-10, 5)
+	for cursor != nil && err == nil {
+		cursor, err = FillKeyFilter(r.database, filter, cursor)
+	}
+	require.NoError(t, err)
+	putFences(2*fenceCount-5, 5)
+	require.Zero(t, countAbsent(fenceCount))
+	require.Greater(t, countAbsent(0), fenceCount*9/10)
+	require.False(t, r.machine.filters.isAbsent(makeKey(tableObject, testBucketID, "key1")))
+
+	filter.keyCount.Store(minFilterCapacity)
+	putFences(0, 0)
+	require.Greater(t, len(r.machine.GetPublished().IncompleteFilter.words), len(filter.words), "the successor has no capacity for the fences")
+}
