@@ -5,33 +5,31 @@ import (
 	"iter"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // maxInspectedKeyCount bounds the listing of checkLiteralBrackets, which precedes a submission.
 const maxInspectedKeyCount = 100_000
 
+// maxEscapedClassCount bounds the subsets that are tried for one key.
+const maxEscapedClassCount = 10
+
 // plainClassPattern matches an escape, or a class that could be part of a name because it has no negation and no special character.
 var plainClassPattern = regexp.MustCompile(`(?s)\\.|\[[^][!^*?\\/:][^][*?\\/]*\]`)
 
-// listingCost is the number of inspected keys that the start of a listing counts as.
-const listingCost = 10
-
-// escapeClasses yields text with all of its plain classes escaped, and then with each one alone.
-func escapeClasses(text string) iter.Seq[string] {
+// escapeStoredClasses yields text with each nonempty subset escaped of those classes that occur literally in key.
+func escapeStoredClasses(text string, classes [][]int, key string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		classes := slices.DeleteFunc(plainClassPattern.FindAllStringIndex(text, -1), func(match []int) bool { return text[match[0]] == '\\' })
-		escapeClass := func(text string, class []int) string {
-			return text[:class[0]] + Escape(text[class[0]:class[1]]) + text[class[1]:]
-		}
-		escaped := text
-		for _, class := range slices.Backward(classes) {
-			escaped = escapeClass(escaped, class)
-		}
-		if len(classes) > 1 && !yield(escaped) {
-			return
-		}
-		for _, class := range classes {
-			if !yield(escapeClass(text, class)) {
+		stored := slices.DeleteFunc(slices.Clone(classes), func(class []int) bool { return !strings.Contains(key, text[class[0]:class[1]]) })
+		stored = stored[:min(len(stored), maxEscapedClassCount)]
+		for subset := 1<<len(stored) - 1; subset > 0; subset-- {
+			escaped := text
+			for index, class := range slices.Backward(stored) {
+				if subset>>index&1 == 1 {
+					escaped = escaped[:class[0]] + Escape(escaped[class[0]:class[1]]) + escaped[class[1]:]
+				}
+			}
+			if !yield(escaped) {
 				return
 			}
 		}
@@ -42,22 +40,21 @@ func escapeClasses(text string) iter.Seq[string] {
 func checkLiteralBrackets(selections []Selection, keys Keys, isSelected func(Selection, string) bool) error {
 	inspectedCount := 0
 	for _, selection := range selections {
-		if selection.Glob == "" {
+		text := selection.Text
+		classes := slices.DeleteFunc(plainClassPattern.FindAllStringIndex(text, -1), func(match []int) bool { return text[match[0]] == '\\' })
+		if selection.Glob == "" || len(classes) == 0 {
 			continue
 		}
-		for escaped := range escapeClasses(selection.Text) {
-			if inspectedCount += listingCost; inspectedCount > maxInspectedKeyCount {
-				return nil
+		for key, err := range keys.ListKeys(selection.Prefix) {
+			if inspectedCount++; err != nil || inspectedCount > maxInspectedKeyCount {
+				return err
 			}
-			literal, err := parseAlternative(escaped)
-			if err != nil {
-				continue
-			}
-			for key, err := range keys.ListKeys(literal.Prefix) {
-				if inspectedCount++; err != nil || inspectedCount > maxInspectedKeyCount {
-					return err
+			for escaped := range escapeStoredClasses(text, classes, key) {
+				if inspectedCount++; inspectedCount > maxInspectedKeyCount {
+					return nil
 				}
-				if isSelected(literal, key) && !isDirectory(key) && !slices.ContainsFunc(selections, func(s Selection) bool { return isSelected(s, key) }) {
+				literal, err := parseAlternative(escaped)
+				if err == nil && isSelected(literal, key) && !isDirectory(key) && !slices.ContainsFunc(selections, func(s Selection) bool { return isSelected(s, key) }) {
 					return fmt.Errorf("%w: it is ambiguous, because its brackets are a character class, which omits the stored key %q; "+
 						"write %s for such keys, or braces for the class", ErrInvalid, key, escaped)
 				}

@@ -19,8 +19,8 @@ func TestClassThatOmitsAStoredNameIsAmbiguous(t *testing.T) {
 }
 
 func TestStoredBracketsBesideAClassAreAmbiguous(t *testing.T) {
-	keys := storedKeys{"lane1/s1.fq", "lane1/s[1].fq", "lane2/s1.fq"}
-	for _, pattern := range []string{"lane[12]/s[1].fq", "lane[12]/s[1].*", "l[a]ne[12]/s[1].fq"} {
+	keys := storedKeys{"lane1/s1.fq", "lane1/s[1].fq", "lane1/s[1]_r[2].fq", "lane2/s1.fq"}
+	for _, pattern := range []string{"lane[12]/s[1].fq", "lane[12]/s[1].*", "l[a]ne[12]/s[1].fq", "lane[12]/s[1]_r[2].fq"} {
 		_, err := ResolveUnambiguous(pattern, keys)
 		assert.ErrorContains(t, err, "ambiguous", pattern)
 	}

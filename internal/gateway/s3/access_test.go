@@ -115,6 +115,7 @@ func testVirtualHosts(t *testing.T, f *fixture) {
 		_, err = virtual.CreateBucket(f.ctx, &awss3.CreateBucketInput{Bucket: created})
 		require.NoError(t, err)
 		require.NoError(t, putObject(virtual, created, "key"))
+		require.NoError(t, putObject(newClient(f.WestURL, "localhost", false), created, "key"))
 		buckets, err := virtual.ListBuckets(f.ctx, &awss3.ListBucketsInput{})
 		require.NoError(t, err)
 		require.Len(t, buckets.Buckets, index+2)
