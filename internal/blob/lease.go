@@ -15,22 +15,26 @@ const (
 	maxLeaseCount = 100_000
 	// defaultRenewalInterval allows several lost renewals within tuning.leaseTimeout.
 	defaultRenewalInterval = 5 * time.Second
+	// A lease's timeout passes in leaseStepCount steps. A pause of this process, during which renewals wait in socket buffers, takes only one.
+	leaseStepCount = 10
 )
 
 // leaseTable holds resources for remote clients, and releases those that are not renewed.
 type leaseTable[Resource interface{ release() }] struct {
 	timeout time.Duration
 	mutex   sync.Mutex
-	leases  map[uint64]lease[Resource]
+	leases  map[uint64]*lease[Resource]
 }
 
 type lease[Resource any] struct {
 	resource Resource
 	timer    *time.Timer
+	// silentStepCount counts the steps since the last renewal.
+	silentStepCount int
 }
 
 func newLeaseTable[Resource interface{ release() }](timeout time.Duration) *leaseTable[Resource] {
-	return &leaseTable[Resource]{timeout: timeout, leases: map[uint64]lease[Resource]{}}
+	return &leaseTable[Resource]{timeout: timeout, leases: map[uint64]*lease[Resource]{}}
 }
 
 // renew extends lease id and reports whether it exists. use, if not nil, runs before the resource can be released.
@@ -39,7 +43,8 @@ func (t *leaseTable[Resource]) renew(id uint64, use func(Resource)) bool {
 	defer t.mutex.Unlock()
 	existing, found := t.leases[id]
 	if found {
-		existing.timer.Reset(t.timeout)
+		existing.silentStepCount = 0
+		existing.timer.Reset(t.timeout / leaseStepCount)
 		if use != nil {
 			use(existing.resource)
 		}
@@ -48,18 +53,33 @@ func (t *leaseTable[Resource]) renew(id uint64, use func(Resource)) bool {
 }
 
 // acquire returns the resource of lease id, which it creates if necessary. create must not block.
-func (t *leaseTable[Resource]) acquire(id uint64, create func() Resource) (Resource, error) {
+func (t *leaseTable[Resource]) acquire(id uint64, create func() Resource) (resource Resource, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	existing, found := t.leases[id]
 	if !found {
 		if len(t.leases) >= maxLeaseCount {
-			return existing.resource, rpc.Errorf(rpc.Overloaded, "node has reached its limit of %d open transfers", maxLeaseCount)
+			return resource, rpc.Errorf(rpc.Overloaded, "node has reached its limit of %d open transfers", maxLeaseCount)
 		}
-		existing = lease[Resource]{create(), time.AfterFunc(t.timeout, func() { t.release(id) })}
+		existing = &lease[Resource]{resource: create(), timer: time.AfterFunc(t.timeout/leaseStepCount, func() { t.countStep(id) })}
 		t.leases[id] = existing
 	}
 	return existing.resource, nil
+}
+
+// countStep releases lease id after its last step.
+func (t *leaseTable[Resource]) countStep(id uint64) {
+	t.mutex.Lock()
+	existing := t.leases[id]
+	hasExpired := existing != nil && existing.silentStepCount == leaseStepCount-1
+	if existing != nil && !hasExpired {
+		existing.silentStepCount++
+		existing.timer.Reset(t.timeout / leaseStepCount)
+	}
+	t.mutex.Unlock()
+	if hasExpired {
+		t.release(id)
+	}
 }
 
 func (t *leaseTable[Resource]) countLeases() int {
@@ -69,15 +89,16 @@ func (t *leaseTable[Resource]) countLeases() int {
 }
 
 // take ends lease id and makes the caller responsible for releasing its resource.
-func (t *leaseTable[Resource]) take(id uint64) (Resource, bool) {
+func (t *leaseTable[Resource]) take(id uint64) (resource Resource, found bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	existing, found := t.leases[id]
 	if found {
 		existing.timer.Stop()
 		delete(t.leases, id)
+		resource = existing.resource
 	}
-	return existing.resource, found
+	return resource, found
 }
 
 func (t *leaseTable[Resource]) release(id uint64) {
