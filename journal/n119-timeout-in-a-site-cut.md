@@ -1,6 +1,6 @@
 # N119: a task failed with `Timeout` during a site cut
 
-**Found by** a model tester, who saw it once.
+**Found by** a model tester, who saw it once. Another reproduced it as N129.
 
 **Symptom.** A task of 3.4 s with `--timeout 5s` and 43 MB of output failed in cuts of 6 s and 15 s.
 

@@ -45,7 +45,11 @@ func TestReuseFindsToolsThatAreNamedIndirectly(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
 	f.putNumbers(1)
-	f.putObjects(map[string]string{"call.bash": "aligner\n"})
+	var barcodes strings.Builder
+	for index := range 60_000 {
+		fmt.Fprintln(&barcodes, index)
+	}
+	f.putObjects(map[string]string{"barcodes": barcodes.String(), "call.bash": "aligner\n"})
 	installVersion := func(version string) (otherDirectory string) {
 		f.installTool("bin/aligner", "#!/bin/sh\necho "+version)
 		return filepath.Dir(f.installTool("envs/bin/variants", "#!/bin/sh\necho "+version))
@@ -56,7 +60,7 @@ func TestReuseFindsToolsThatAreNamedIndirectly(t *testing.T) {
 		spec := f.newSpec(mapPhase(command))
 		switch command {
 		case "bash call.bash":
-			spec.Assets = []api.Asset{{URL: f.getURL("call.bash")}}
+			spec.Assets = []api.Asset{{URL: f.getURL("barcodes")}, {URL: f.getURL("call.bash")}}
 		case "variants":
 			spec.Environment = environment
 		}
@@ -103,6 +107,21 @@ func TestToolThatIsReplacedDuringAJobFailsItsTasks(t *testing.T) {
 	require.NoError(t, err)
 	f.waitForEnd(retryID, api.JobSucceeded)
 	require.Equal(t, "version 2\nversion 2\n", f.readOutputs(retryID))
+}
+
+func TestToolThatIsReplacedDuringAReduceFailsIt(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	f.installTool("bin/aligner", "#!/bin/sh\necho version 1\n")
+	f.cluster.KillNode("west-storage-1")
+	// Only one of the two reducers gets the line.
+	id := f.submitJob(f.newSpec(reducePhase("if grep -q 000; then "+f.gateCommand+"; fi; aligner", 2)))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.EndedReducerCount == 1 })
+	f.installTool("bin/aligner", "#!/bin/sh\necho version 2\n")
+	f.openGate()
+	status, _ := f.waitForEnd(id, api.JobFailed)
+	require.EqualValues(t, 1, status.FailedReducerCount)
 }
 
 // runOnBothSites starts a job whose first input runs in the east, and whose second runs in the west under the scheduler's successor.

@@ -347,17 +347,22 @@ func (p *Publication) withdrawFiles(ctx context.Context, conflictingFile *jobpb.
 		return err
 	}
 	return p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
-		stored, err := findObject(ctx, p.objects, target)
-		if p.isOwnFile(stored, file) {
-			condition := p.newCondition(stored.FormatETag())
-			condition.SourceBlobId = stored.Blob.Id
-			err = p.objects.DeleteObject(ctx, target.bucket, target.key, condition)
-		}
-		if errors.Is(err, metadata.ErrPartChanged) || IsBucketDeleted(err) {
-			return nil
-		}
-		return err
+		return p.deleteFile(ctx, target, func(stored *metadatapb.Object) bool { return p.isOwnFile(stored, file) })
 	})
+}
+
+// deleteFile deletes the version at target that isSelected accepts, and never a later one.
+func (p *Publisher) deleteFile(ctx context.Context, target fileLocation, isSelected func(*metadatapb.Object) bool) error {
+	stored, err := findObject(ctx, p.objects, target)
+	if stored != nil && isSelected(stored) {
+		condition := p.newCondition(stored.FormatETag())
+		condition.SourceBlobId = stored.Blob.Id
+		err = p.objects.DeleteObject(ctx, target.bucket, target.key, condition)
+	}
+	if errors.Is(err, metadata.ErrPartChanged) || IsBucketDeleted(err) {
+		return nil
+	}
+	return err
 }
 
 // Release ends the reservation. The files stay staged.

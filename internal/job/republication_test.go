@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job"
@@ -95,5 +96,29 @@ func TestTaskWhoseResultWasLostKeepsItsIdenticalFiles(t *testing.T) {
 		failure, err := repeated.Reserve(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, conflicts, failure != nil, "%v", failure)
+	}
+}
+
+func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(2)
+	// The cancellation deletes the stored output of in/000, which runs again. The inline one of in/001 is reused.
+	spec := f.newSpec(mapPhase(`mktemp "$MOBULA_OUTPUT_DIR/XXXXXXXX"; if grep -q 000; then seq 200; fi`), reducePhase("sleep 1000", 1))
+	spec.Publish = f.getURL("parts/")
+	id := f.submitJob(spec)
+	for range 3 {
+		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.CurrentPhase == 1 })
+		require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+		_, results := f.waitForEnd(id, api.JobCancelled)
+		var urls []string
+		for _, key := range f.listKeys(f.bucket, "parts/") {
+			urls = append(urls, f.getURL(key))
+		}
+		require.ElementsMatch(t, append(results[0].Files, results[1].Files...), urls)
+		f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
+		var err error
+		id, err = f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+		require.NoError(t, err)
 	}
 }

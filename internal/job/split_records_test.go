@@ -73,11 +73,11 @@ func TestSplitRefusesAHeaderByDefault(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	rows := strings.Repeat("1234567\n", 1000)
 	f.putObjects(map[string]string{
-		"bad/a": "header\n" + rows, "bad/b.gz": compressText("header\n" + rows), "bad/c.csv.gz": compressText("2027\n" + rows),
+		"bad/a": "header\n" + rows, "bad/b.gz": compressText("header\n" + rows), "bad/c.csv.gz": compressText("name\nword\n" + rows),
 		"bad/vcf": "##fileformat=VCFv4.2\n" + rows, "bad/sam": "@HD\tVN:1.6\n@SQ\tSN:1\n" + rows,
 		"in/one-piece.csv": "header\n1\n", "in/one-piece.gz": compressText("header\n1\n"),
 	})
-	spec := f.newSpec(mapPhase("tail -n +2 | wc -l"), reducePhase(sumNumbers, 1))
+	spec := f.newSpec(mapPhase("read; wc -l"), reducePhase(sumNumbers, 1))
 	spec.SplitBytes = 3 << 10
 	require.Equal(t, "2\n", f.runJob(spec))
 	spec.Inputs = []string{f.getURL("bad/")}
@@ -86,15 +86,23 @@ func TestSplitRefusesAHeaderByDefault(t *testing.T) {
 	for _, result := range results[:status.InputCount] {
 		require.Contains(t, result.Error.Message, "header, which only the first piece would get", result.Input)
 	}
-	spec.RecordLines, spec.Phases[0] = 1, mapPhase("grep -c ^1")
+	spec.Phases[0] = mapPhase("grep -c ^1")
 	require.Equal(t, "5000\n", f.runJob(spec))
+	spec.RecordLines, spec.Phases[0] = 1, mapPhase("bash -c 'grep -c ^1'")
+	require.Equal(t, "5000\n", f.runJob(spec))
+
+	f.putObjects(map[string]string{"numbers.tsv": rows})
+	spec.RecordLines, spec.Inputs = 0, []string{f.getURL("numbers.tsv")}
+	require.Equal(t, "1000\n", f.runJob(spec))
+	spec.Phases[0] = mapPhase("tail -n +2 | wc -l")
+	f.runToEnd(spec, api.JobFailed)
 }
 
 func TestKnownBugSplitMissesAHeaderThatLooksLikeARow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	f.putObjects(map[string]string{"in/a": "name\n" + strings.Repeat("GATTACA\n", 1000)})
-	spec := f.newSpec(mapPhase("tail -n +2 | wc -l"), reducePhase(sumNumbers, 1))
+	spec := f.newSpec(mapPhase("read; wc -l"), reducePhase(sumNumbers, 1))
 	spec.SplitBytes = 3 << 10
 	var violation error
 	if output := f.runJob(spec); output != "1000\n" {

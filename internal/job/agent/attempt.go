@@ -106,8 +106,8 @@ func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, erro
 	source := t.task.Input.GetObject().GetBlob()
 	isMap := len(t.job.plan.Stages[0].Commands) > 0
 	result.RemoteInput = isMap && source.GetSize() > 0 && !source.IsInline() && a.findLocalCopy(source) == nil
-	if err == nil && result.Failure == nil && t.task.Stage == 0 {
-		err = a.recordPrograms(t.job, result)
+	if err == nil && result.Failure == nil {
+		err = a.recordPrograms(t.job, t.task.Stage, result)
 	}
 	return result, err
 }

@@ -261,7 +261,7 @@ func (e *execution) startPipedInput(reader, writer io.Closer, produce func(conte
 func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *jobpb.Failure, err error) {
 	j, stage := e.attempt.job, e.plan.Stages[e.attempt.task.Stage]
 	start := time.Now()
-	box, err := e.agent.acquireSandbox(e.ctx, j)
+	box, err := e.agent.acquireSandbox(e.ctx, j, e.attempt.task.Stage)
 	e.attempt.setupDuration = time.Since(start)
 	if err != nil {
 		return nil, err

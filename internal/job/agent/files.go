@@ -114,7 +114,7 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 		replacement.Reused = nil
 		return replacementError{replacement}
 	}
-	programs, err := a.getPrograms(t.job)
+	programs, err := a.getPrograms(t.job, 0)
 	if rpc.IsTransient(err) {
 		return nil, err
 	}

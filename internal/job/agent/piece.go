@@ -167,7 +167,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	if err != nil {
 		return nil, err
 	}
-	if programs, err := a.getPrograms(j); err != nil || programs.checksum != request.ProgramChecksum {
+	if programs, err := a.getPrograms(j, 0); err != nil || programs.checksum != request.ProgramChecksum {
 		return nil, cmp.Or(err, rpc.Errorf(rpc.Conflict, "node %s has other programs than the task's node", a.self.Name))
 	}
 	release := a.acquireIdleSlot(j)
@@ -202,7 +202,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	}
 	defer output.remove()
 	if err == nil && response.Result != nil && response.Result.Failure == nil {
-		err = a.recordPrograms(j, response.Result)
+		err = a.recordPrograms(j, 0, response.Result)
 	}
 	if file := output.getFile("stdout"); err == nil && file.Path != "" {
 		response.StagedOutput, err = a.stageFile(ctx, &attempt{job: j}, file)

@@ -76,13 +76,13 @@ func (p *sandboxPool) closeIdle(isSelected func(idleSandbox) bool) {
 }
 
 // acquireSandbox returns a warm sandbox of the job, or a new one.
-func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandbox, error) {
+func (a *Agent) acquireSandbox(ctx context.Context, j *jobState, stage uint32) (*sandbox.Sandbox, error) {
+	// The checksum precedes the first task, so a program that is replaced later never counts as the new version.
+	if _, err := a.getPrograms(j, stage); err != nil {
+		return nil, err
+	}
 	if warm := a.sandboxes.take(j); warm != nil {
 		return warm, nil
-	}
-	// The checksum precedes the first task, so a program that is replaced later never counts as the new version.
-	if _, err := a.getPrograms(j); err != nil {
-		return nil, err
 	}
 	assets, err := a.getAssets(j)
 	if err != nil {

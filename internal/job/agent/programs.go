@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -28,7 +29,7 @@ type programVersion struct {
 	changeTime syscall.Timespec
 }
 
-// jobPrograms describes the installed files that a job's leading maps, its init, its variables and its scripts name, and those that such scripts name.
+// jobPrograms describes the installed files that a stage's commands, and the job's init, variables and scripts name, and those that such scripts name.
 type jobPrograms struct {
 	checksum uint64
 	// toolChecksum covers only toolChecksums, which has those of the programs in tool directories by path.
@@ -38,32 +39,39 @@ type jobPrograms struct {
 	getChangeTime func() time.Time
 }
 
-// getPrograms returns checksums of zero for a job that runs no map.
-func (a *Agent) getPrograms(j *jobState) (jobPrograms, error) {
+// getPrograms returns checksums of zero for a stage without commands.
+func (a *Agent) getPrograms(j *jobState, stage uint32) (jobPrograms, error) {
 	j.programMutex.Lock()
 	defer j.programMutex.Unlock()
-	if j.programs.checksum != 0 || a.config.Sandboxes == nil || j.shell != nil || len(j.plan.Stages[0].Commands) == 0 {
-		return j.programs, nil
+	commands := j.plan.Stages[stage].Commands
+	if programs, isKnown := j.programsByStage[stage]; isKnown || a.config.Sandboxes == nil || j.shell != nil || len(commands) == 0 {
+		return programs, nil
 	}
 	assets, err := a.getAssets(j)
 	if err != nil {
 		return jobPrograms{}, err
 	}
 	search := programSearch{agent: a, isVisited: map[string]bool{}, jobPrograms: jobPrograms{checksum: 1, toolChecksums: map[string]uint64{}}}
-	search.visitText(j.plan.Init + "\n" + strings.Join(j.plan.Stages[0].Commands, "\n") + "\n" + strings.Join(j.plan.Environment, "\n"))
-	for _, asset := range assets {
-		search.visitScript(asset)
+	search.visitText(strings.Join(slices.Concat([]string{j.plan.Init}, commands, j.plan.Environment), "\n"))
+	// An asset without an extension may be data, whose words must not displace those of the scripts.
+	for _, pattern := range []*regexp.Regexp{scriptNamePattern, bareNamePattern} {
+		for _, asset := range assets {
+			search.visitScript(asset, pattern.MatchString(asset.Name))
+		}
 	}
-	programs, paths := search.programs, search.absolutePaths
-	j.programs = search.jobPrograms
-	j.programs.toolChecksum |= 1
-	j.programs.getChangeTime = sync.OnceValue(func() time.Time { return a.config.Sandboxes.FindLastChange(programs, paths) })
-	return j.programs, nil
+	found, programs, paths, isIncomplete := search.jobPrograms, search.programs, search.absolutePaths, len(search.isVisited) >= maxSearchedWordCount
+	found.toolChecksum |= 1
+	found.getChangeTime = sync.OnceValue(func() time.Time { return a.config.Sandboxes.FindLastChange(programs, paths, isIncomplete) })
+	if j.programsByStage == nil {
+		j.programsByStage = map[uint32]jobPrograms{}
+	}
+	j.programsByStage[stage] = found
+	return found, nil
 }
 
-// recordPrograms completes the successful result of a map, or fails it if a tool was replaced since the job's first task on this node.
-func (a *Agent) recordPrograms(j *jobState, result *jobpb.Result) error {
-	programs, err := a.getPrograms(j)
+// recordPrograms completes a successful result, or fails it if a tool was replaced since the stage's first task on this node.
+func (a *Agent) recordPrograms(j *jobState, stage uint32, result *jobpb.Result) error {
+	programs, err := a.getPrograms(j, stage)
 	result.ProgramChecksum, result.ToolChecksum = programs.checksum, programs.toolChecksum
 	for path, expected := range programs.toolChecksums {
 		if a.readProgramChecksum(path) != expected {
@@ -77,8 +85,11 @@ func (a *Agent) recordPrograms(j *jobState, result *jobpb.Result) error {
 // maxSearchedWordCount bounds the work for scripts that embed data.
 const maxSearchedWordCount = 50_000
 
-// scriptNamePattern matches the assets that an interpreter may run without a #! line.
-var scriptNamePattern = regexp.MustCompile(`(?i)(\.(sh|bash|py|pl|pm|r|rb|jl|js|lua|awk|mk|smk|nf)|(^|/)[^./]+)$`)
+// These match the assets that an interpreter may run without a #! line.
+var (
+	scriptNamePattern = regexp.MustCompile(`(?i)\.(sh|bash|py|pl|pm|r|rb|jl|js|lua|awk|mk|smk|nf)$`)
+	bareNamePattern   = regexp.MustCompile(`(^|/)[^./]+$`)
+)
 
 type programSearch struct {
 	jobPrograms
@@ -111,16 +122,16 @@ func (s *programSearch) visitText(text string) {
 		}
 	}
 	for _, program := range programs {
-		s.visitScript(program)
+		s.visitScript(program, false)
 	}
 }
 
 // visitScript ignores a file that is no script, or that cannot be read: no task can run that either.
-func (s *programSearch) visitScript(file sandbox.File) {
+func (s *programSearch) visitScript(file sandbox.File, hasScriptName bool) {
 	var text []byte
 	_ = readFile(file, func(content *io.SectionReader) (err error) {
 		magic := make([]byte, 2)
-		if _, err = content.ReadAt(magic, 0); bytes.Equal(magic, []byte("#!")) || scriptNamePattern.MatchString(file.Name) {
+		if _, err = content.ReadAt(magic, 0); bytes.Equal(magic, []byte("#!")) || hasScriptName {
 			text, err = io.ReadAll(io.LimitReader(content, blob.MaxSmallSize))
 		}
 		return err

@@ -116,9 +116,9 @@ type jobState struct {
 	// unreportedCPUMicroseconds is the CPU time of the commands that have ended since the last response.
 	unreportedCPUMicroseconds atomic.Int64
 
-	// programMutex guards programs, which is zero until the first map task.
-	programMutex sync.Mutex
-	programs     jobPrograms
+	// programMutex guards programsByStage, which has each stage from its first task on.
+	programMutex    sync.Mutex
+	programsByStage map[uint32]jobPrograms
 
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex

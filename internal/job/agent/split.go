@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/shell"
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -220,8 +222,11 @@ func (r *pieceRun) removeFiles() {
 func (s *splitRun) listPieces(ctx context.Context, emit func(*pieceRun) error) error {
 	chunks, cutter, err := split.Divide(s.file, max(s.plan.PieceSize, s.file.Size()/maxPieceCount))
 	checkHeader := sync.OnceValue(func() error {
-		if s.plan.RecordLineCount > 0 || s.isFASTQ {
+		switch commands := s.plan.Stages[0].Commands; {
+		case s.plan.RecordLineCount > 0 || s.isFASTQ || !slices.ContainsFunc(commands, func(command string) bool { return !shell.IgnoresHeader(command) }):
 			return nil
+		case shell.SkipsFirstLine(commands[0]):
+			return split.ErrHeader
 		}
 		return split.CheckHeader(s.file, getPieceName(s.attempt.task.Input.Key))
 	})
@@ -328,7 +333,7 @@ func (s *splitRun) serveRequest(ctx context.Context, run *pieceRun, request *job
 
 func (s *splitRun) callRemote(ctx context.Context, request *jobpb.PieceRequest) (response *jobpb.PieceResponse, output *spool, err error) {
 	objects := s.agent.config.Objects
-	programs, err := s.agent.getPrograms(s.attempt.job)
+	programs, err := s.agent.getPrograms(s.attempt.job, 0)
 	if err != nil {
 		return nil, nil, err
 	}

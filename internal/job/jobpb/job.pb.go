@@ -1423,9 +1423,9 @@ type Result struct {
 	StderrOffset int64 `protobuf:"varint,14,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
 	// Set only with files, for their provenance.
 	InputVersion string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
-	// Of a successful map: the checksum of the installed programs that it names. Zero before format version 3.
+	// Of a successful task: the checksum of the installed programs that it names. Zero before format version 3.
 	ProgramChecksum uint64 `protobuf:"fixed64,18,opt,name=program_checksum,json=programChecksum,proto3" json:"program_checksum,omitempty"`
-	// The same for only the programs in tool directories. All results of a job agree on it, unless it is zero.
+	// The same for only the programs in tool directories. All results of a stage agree on it, unless it is zero.
 	ToolChecksum  uint32 `protobuf:"fixed32,19,opt,name=tool_checksum,json=toolChecksum,proto3" json:"tool_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -27,8 +27,8 @@ func (m *Manager) IsInToolDirectory(path string) bool {
 }
 
 // FindLastChange returns the last change of the programs, and of what they or a command that names these paths can be expected to read: shared libraries,
-// directories named after a program, named paths below /usr, and the tool directories if any is used.
-func (m *Manager) FindLastChange(programs, paths []string) time.Time {
+// directories named after a program, named paths below /usr, and the tool directories if any is used or mayUseTools is set.
+func (m *Manager) FindLastChange(programs, paths []string, mayUseTools bool) time.Time {
 	search := changeSearch{isVisited: map[string]bool{}, libraryDirectories: expandPatterns(libraryDirectoryPatterns)}
 	dataDirectories := expandPatterns(dataDirectoryPatterns)
 	for _, program := range programs {
@@ -51,7 +51,7 @@ func (m *Manager) FindLastChange(programs, paths []string) time.Time {
 			search.visitTree(path)
 		}
 	}
-	if slices.ContainsFunc(programs, m.IsInToolDirectory) || slices.ContainsFunc(paths, m.IsInToolDirectory) {
+	if mayUseTools || slices.ContainsFunc(programs, m.IsInToolDirectory) || slices.ContainsFunc(paths, m.IsInToolDirectory) {
 		for _, directory := range m.config.ToolDirectories {
 			search.visitTree(directory)
 		}

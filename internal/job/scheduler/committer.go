@@ -44,7 +44,7 @@ func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	}
 }
 
-// matchesTools reports whether outcome was made with the same tools as the job's first result.
+// matchesTools reports whether outcome was made with the same tools as the stage's first result.
 func (r *runner) matchesTools(outcome *jobpb.Outcome) bool {
 	sum := outcome.GetToolChecksum()
 	return sum == 0 || r.toolChecksum.CompareAndSwap(0, sum) || r.toolChecksum.Load() == sum
@@ -54,7 +54,7 @@ func (r *runner) matchesTools(outcome *jobpb.Outcome) bool {
 func (r *runner) failToolMismatches(batch *commitBatch) error {
 	for index := range batch.commits {
 		if c := &batch.commits[index]; !r.matchesTools(c.outcome) {
-			failure := job.NewFailure(api.ToolMismatch, "the task's node has another build of a tool than the node of the job's first result; "+
+			failure := job.NewFailure(api.ToolMismatch, "the task's node has another build of a tool than the node of the phase's first result; "+
 				"retry the job once all nodes have the same tool directories, which `mobula admin status` compares")
 			if err := c.replaceResult(r.initial.Plan, failure); err != nil {
 				return err

@@ -45,7 +45,7 @@ type runner struct {
 	abortReason string
 	// upstreamCounts has the counts of the stages before the current one.
 	upstreamCounts atomic.Pointer[[]stageCounts]
-	// toolChecksum is that of the job's first successful result.
+	// toolChecksum is that of the stage's first successful result.
 	toolChecksum atomic.Uint32
 	ctx          context.Context
 	stop         context.CancelCauseFunc

@@ -153,6 +153,11 @@ func (r *runner) runStages() error {
 		if counts[stage], err = queryLoop(r, func() stageCounts { return r.machine.counts }); err != nil {
 			return err
 		}
+		if err := r.publisher.DeleteReplacedFiles(r.ctx, r.initial.RetryOfId, stage); errors.Is(err, metadata.ErrJobRevision) {
+			return errSuperseded
+		} else if err != nil {
+			return err
+		}
 		if int(stage) < len(plan.Stages)-1 { // endJob verifies the last stage.
 			if err := r.retryTransient(func() error { _, err := r.countResults(counts); return err }); err != nil {
 				return err
@@ -173,6 +178,7 @@ func (r *runner) runStages() error {
 func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 	finished := rowKeySet{}
 	var counts stageCounts
+	r.toolChecksum.Store(0)
 	scanResults := func() error {
 		return r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			var rowsWithFiles []*metadatapb.TaskResult

@@ -19,10 +19,13 @@ const (
 var (
 	// markedHeaderPattern matches the start of VCF, GFF and commented tables, of FASTA, and of SAM.
 	markedHeaderPattern = regexp.MustCompile(`^([#>]|@[A-Z]{2}\t)`)
-	tableNamePattern    = regexp.MustCompile(`(?i)\.[ct]sv$`)
+	// ErrHeader is the ErrMalformed of an input whose pieces may need its header.
+	ErrHeader = fmt.Errorf("%w: it may start with a header, which only the first piece would get; omit --split, or give --record-lines 1 "+
+		"if the map neither needs a header nor skips lines by their number", ErrMalformed)
+	tableNamePattern = regexp.MustCompile(`(?i)\.[ct]sv$`)
 )
 
-// CheckHeader fails with ErrMalformed if the file, whose name lacks the suffix of its compression, may start with a header.
+// CheckHeader fails with ErrHeader if the file, whose name lacks the suffix of its compression, may start with a header.
 func CheckHeader(file *io.SectionReader, name string) error {
 	stream, _, err := openContent(file)
 	if err != nil {
@@ -33,11 +36,12 @@ func CheckHeader(file *io.SectionReader, name string) error {
 		return err
 	}
 	sample = bytes.TrimLeft(sample, " \r\n\ufeff")
-	if !tableNamePattern.MatchString(name) && !markedHeaderPattern.Match(sample) && !startsWithColumnNames(string(sample)) {
+	firstLine, _, _ := strings.Cut(string(sample), "\n")
+	hasNames := tableNamePattern.MatchString(name) && !slices.ContainsFunc(strings.Split(strings.ReplaceAll(firstLine, "\t", ","), ","), isNumber)
+	if !hasNames && !markedHeaderPattern.Match(sample) && !startsWithColumnNames(string(sample)) {
 		return nil
 	}
-	return fmt.Errorf("%w: it may start with a header, which only the first piece would get; omit --split, or give --record-lines 1 "+
-		"if the map neither needs a header nor skips lines by their number", ErrMalformed)
+	return ErrHeader
 }
 
 func isNumber(field string) bool {
