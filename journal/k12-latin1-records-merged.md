@@ -10,7 +10,7 @@
 The NUL alone, which is grep's rule, would have altered 68% of random pieces of 100 bytes; this alters 0.2%.
 
 **Second fix.** That rule still guessed: 36% of random pieces of 16 bytes passed for text. Without `--join`, the task now fails if the unterminated pieces of one stream look partly like text and partly binary,
-or if one of under 256 bytes is invalid UTF-8 with over a quarter of unusual bytes. So each further binary piece makes a wrong join less likely.
+or if one of under 256 bytes is invalid UTF-8 with several unusual bytes that make up over a quarter of it. So each further binary piece makes a wrong join less likely.
 
 **Cost.** Such jobs need `--join text` or `--join bytes`, also for a short Cyrillic word in an 8-bit encoding. `--reuse` saves their maps.
 

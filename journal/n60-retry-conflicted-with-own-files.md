@@ -8,6 +8,6 @@
 
 **Fix.** A retry replaces an object whose provenance names the same phase and input in a failed or cancelled job over the same snapshot. It still keeps a client's object, and the files of a retry that succeeded.
 
-**Cost.** Two more reads for each file of a retry. A file that the task no longer writes stays.
+**Cost.** Two more reads for each file of a retry. A file that the task no longer writes [is deleted](n127-retry-kept-replaced-files.md).
 
 **Test.** `TestRetryReplacesOnlyTheFilesOfItsPredecessors`.

@@ -130,6 +130,9 @@ func TestJoinRefusesPiecesThatCouldBeBinary(t *testing.T) {
 	spec.SplitBytes = 3 << 10
 	_, results := f.runToEnd(spec, api.JobFailed)
 	require.Contains(t, results[0].Error.Message, "--join bytes")
+	spec.SplitBytes = 1 << 20
+	require.Equal(t, "\xdb\x0f\x49\x40", f.runJob(spec), "one piece has no join")
+	require.Equal(t, "4\n", f.runJob(f.newSpec(mapPhase(`printf 'Zo\xeb'`), reducePhase("wc -c", 1))))
 }
 
 func TestKnownBugBinaryThatLooksLikeTextGainsANewline(t *testing.T) {

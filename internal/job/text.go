@@ -94,6 +94,9 @@ func NewJoiner(plan *jobpb.Plan) *Joiner {
 	return &Joiner{isExplicit: plan.JoinsText}
 }
 
+// HasPieces reports whether NeedsNewline has been called.
+func (j *Joiner) HasPieces() bool { return j.hasText || j.hasBinary }
+
 // NeedsNewline reports whether the piece that was written to detector is text. It fails with ErrAmbiguousJoin if that would be a guess.
 func (j *Joiner) NeedsNewline(detector *TextDetector) (bool, error) {
 	isText := detector.IsText()
@@ -102,7 +105,7 @@ func (j *Joiner) NeedsNewline(detector *TextDetector) (bool, error) {
 	case j.isExplicit:
 	case j.hasText && j.hasBinary:
 		return false, fmt.Errorf("some pieces without a last newline look like text and others binary; %w", ErrAmbiguousJoin)
-	case isText && detector.size < minCertainTextSize && !detector.isUTF8() && 4*detector.unusualCount > detector.size:
+	case isText && detector.size < minCertainTextSize && !detector.isUTF8() && detector.unusualCount > max(1, detector.size/4):
 		return false, fmt.Errorf("a piece of %d bytes without a last newline could be 8-bit text or binary; %w", detector.size, ErrAmbiguousJoin)
 	}
 	return isText, nil

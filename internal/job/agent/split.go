@@ -64,8 +64,8 @@ type splitRun struct {
 	// recordLineCount is the plan's, or the one that suits the input. isFASTQ is set only in the second case.
 	recordLineCount int64
 	isFASTQ         bool
-	// lacksNewline is set while the output ends in a piece of text without its last newline.
-	lacksNewline bool
+	// unterminated is set while the output ends in a piece without its last newline.
+	unterminated *job.TextDetector
 	joiner       *job.Joiner
 }
 
@@ -376,8 +376,12 @@ func (s *splitRun) appendOutput(content *io.SectionReader, output io.Writer) err
 	if content.Size() == 0 {
 		return nil
 	}
-	if s.lacksNewline {
-		if _, err := io.WriteString(output, "\n"); err != nil {
+	if previous := s.unterminated; previous != nil {
+		needsNewline, err := s.joiner.NeedsNewline(previous)
+		if needsNewline {
+			_, err = io.WriteString(output, "\n")
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -385,14 +389,13 @@ func (s *splitRun) appendOutput(content *io.SectionReader, output io.Writer) err
 	if _, err := content.ReadAt(lastByte[:], content.Size()-1); err != nil {
 		return err
 	}
-	if s.lacksNewline = false; lastByte[0] == '\n' || s.joiner == nil {
-		_, err := io.Copy(output, content)
-		return err
+	if s.unterminated = nil; lastByte[0] != '\n' && s.joiner != nil {
+		s.unterminated = &job.TextDetector{}
+		output = io.MultiWriter(output, s.unterminated)
 	}
-	var detector job.TextDetector
-	_, err := io.Copy(io.MultiWriter(output, &detector), content)
-	if err == nil {
-		s.lacksNewline, err = s.joiner.NeedsNewline(&detector)
+	_, err := io.Copy(output, content)
+	if err == nil && s.unterminated != nil && s.joiner.HasPieces() {
+		_, err = s.joiner.NeedsNewline(s.unterminated) // The last piece can show that the earlier ones were binary.
 	}
 	return err
 }

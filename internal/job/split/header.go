@@ -49,30 +49,28 @@ func isNumber(field string) bool {
 	return err == nil
 }
 
-// startsWithColumnNames reports whether the first line has no number, and either the second has one, or both are rows of one table.
+// startsWithColumnNames reports whether the first line has no number, and either the second has one, or the first is a row of a table.
 // It also does if a column has a name above a number in every other row.
 func startsWithColumnNames(sample string) bool {
-	lines := strings.Split(sample, "\n")
-	// The last line may be incomplete.
-	lines = slices.DeleteFunc(lines[:len(lines)-1], func(line string) bool { return strings.TrimSpace(line) == "" })
-	if len(lines) < 2 || strings.HasPrefix(lines[0], "{") {
+	lines := slices.DeleteFunc(strings.Split(sample, "\n"), func(line string) bool { return strings.TrimSpace(line) == "" })
+	if len(lines) > 2 && !strings.HasSuffix(sample, "\n") {
+		lines = lines[:len(lines)-1] // It is incomplete.
+	}
+	if len(lines) == 0 || strings.ContainsAny(lines[0][:1], "{[") {
 		return false
 	}
-	splitFields := strings.Fields
+	splitFields, isRow := strings.Fields, false
 	for _, separator := range []string{"\t", ",", ";", "|"} {
-		if count := strings.Count(lines[0], separator); count > 0 && count == strings.Count(lines[1], separator) {
+		if isRow = strings.Contains(lines[0], separator); isRow {
 			splitFields = func(line string) []string { return strings.Split(line, separator) }
-			if !slices.ContainsFunc(splitFields(lines[0]), isNumber) {
-				return true
-			}
 			break
 		}
 	}
 	names := splitFields(lines[0])
 	if !slices.ContainsFunc(names, isNumber) {
-		return slices.ContainsFunc(splitFields(lines[1]), isNumber)
+		return isRow || len(lines) > 1 && slices.ContainsFunc(splitFields(lines[1]), isNumber)
 	}
-	isNumeric := slices.Repeat([]bool{true}, len(names))
+	isNumeric := slices.Repeat([]bool{len(lines) > 1}, len(names))
 	for _, line := range lines[1:min(len(lines), maxSampledRowCount)] {
 		fields := splitFields(line)
 		for index := range names {
