@@ -37,8 +37,8 @@ last stage needs bash or the interpreter.
 for the messages of htslib, Python and Java in the task's stderr. It cannot tell who printed one, so it ignores them if the command tests any program.
 A monitor around these programs was rejected (reasoned): Python and Java have too many names and paths. Cost: a BAM from an old writer, without the EOF marker, fails.
 
-Still open: library damage whose message is redirected, unknown or ignored as above, and status 141 of a script that is called through a variable, or from
-`PATH` without `.sh`. Verifying each compressed input beside the task would cover the first, at twice the decompression of every script's task; it was not built.
+Still open: library damage whose message is redirected, unknown or ignored as above, and the cases of status 141 in
+`n133-stopped-script-not-recognized.md`. Verifying each compressed input beside the task would cover the first, at twice the decompression of every script's task; it was not built.
 
 **Test.** `decompressors_test.go`, `TestStoppedScriptFailsBeforeAnyReader`, `TestScriptThatEndsInHeadPasses`, the scripts in `TestStagesAreEvaluatedSeparately`,
-`TestKnownBugLibraryDamageWithoutAMessagePasses` and `TestKnownBugStoppedScriptUnderAnotherNamePasses`.
+`TestKnownBugLibraryDamageWithoutAMessagePasses` and `TestKnownBugStoppedScriptPassesUnrecognized`.

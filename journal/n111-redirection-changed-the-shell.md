@@ -7,6 +7,6 @@
 **Cause.** To see that a grep has run, the checks call it through a function. Bash expands a function's redirections in the shell, and a program's in its child.
 
 **Fix.** With such a redirection the grep is called directly, and a last redirection writes to a marker file. A subshell was rejected: it would lose the side
-effects of the arguments. Cost: one more fork for these calls, and they cannot use descriptor 254.
+effects of the arguments. Cost: one more fork for these calls.
 
 **Test.** `TestRedirectionOfAProgramLeavesTheShellUnchanged`.

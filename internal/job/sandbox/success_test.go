@@ -197,6 +197,11 @@ func TestKnownBugJobThatEndsWithItsShellIsNotJudged(t *testing.T) {
 	testenv.ExpectBug(t, "N36", violation)
 }
 
+func TestRunMarkerIgnoresTheUmask(t *testing.T) {
+	t.Parallel()
+	newFixture(t, Config{}).newSandbox(Spec{}).requireOutput("umask 777; for p in a b a b; do grep -c $p <<<a$((0)); done", "1\n0\n1\n0\n")
+}
+
 func TestScriptThatEndsInHeadPasses(t *testing.T) {
 	t.Parallel()
 	const header = "#!/bin/bash\nset -euo pipefail\n"
@@ -218,12 +223,40 @@ func TestScriptThatEndsInHeadPasses(t *testing.T) {
 	}
 }
 
-func TestKnownBugStoppedScriptUnderAnotherNamePasses(t *testing.T) {
+// newStoppedScriptSandbox has a script that its own pipefail stops, as tools/stopped.
+func newStoppedScriptSandbox(t *testing.T) testSandbox {
+	script := []byte("#!/bin/bash\nset -eo pipefail\nyes | head -1\necho end\n")
+	return newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "tools/stopped", Data: script}}})
+}
+
+func TestStoppedScriptFailsHoweverItIsCalled(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "stopped", Data: []byte("#!/bin/bash\nset -eo pipefail\nyes | head -1\necho end\n")}}})
-	var violation error
-	if stdout, failure := s.runTask(newTask("script=./stopped; $script", nil)); failure == nil && stdout == "y\n" {
-		violation = errors.New("the task succeeded although set -e stopped its script")
+	s := newStoppedScriptSandbox(t)
+	for _, command := range []string{
+		"tools/stopped", "/work/tools/stopped", "~/tools/stopped", "S=tools/stopped; $S", "S=tools/stopped; f() { :; }; $S | awk 1", "$(echo tools/stopped) | awk 1",
+		"eval tools/stopped", "flock lock tools/stopped", "bash -e -c 'tools/stopped; true | cat'", "bash -e -c 'command bash tools/stopped; true | cat'",
+		"bash -e -c 'PATH=tools:$PATH; stopped; true | cat'", "tools/stopped >&1", "tools/stopped >&2", "tools/stopped 3>f >&3", "{ tools/stopped 2>&1 >&3 | cat; } 3>&1",
+		"out=/dev/stdout; tools/stopped >$out", "tools/stopped > >(tee log) 2> >(cat >&2)", "tools/stopped >f & kill -0 $$; wait $!",
+	} {
+		s.requireFailure(command, api.NonZeroExit, "status 141")
 	}
-	testenv.ExpectBug(t, "K11", violation)
+	for _, command := range []string{
+		"Y=yes; $Y | head -1", "$(echo yes) | head -1", "sh -c yes > >(head -1)", "exec 3> >(head -1); sh -c yes >&3", "exec 3> >(head -1); sh -c yes >/dev/fd/3",
+		"{ sh -c yes > >(cat); } | head -1", "{ sh -c yes & kill -0 $$; wait; } | head -1", "mkfifo p; sh -c yes >p & kill -0 $$; head -1 p; wait",
+		"set -o pipefail; f() { yes | head -1; }; F=f; $F", "set -o pipefail; eval 'yes | head -1'",
+	} {
+		s.requireOutput(command, "y\n")
+	}
+}
+
+func TestKnownBugStoppedScriptPassesUnrecognized(t *testing.T) {
+	t.Parallel()
+	s := newStoppedScriptSandbox(t)
+	for _, command := range []string{"PATH=tools:$PATH; stopped", "tools/stopped > >(awk 1)", "mkfifo p; cat p & tools/stopped >p"} {
+		var violation error
+		if stdout, failure := s.runTask(newTask(command, nil)); failure == nil && stdout == "y\n" {
+			violation = errors.New("the task succeeded although set -e stopped its script")
+		}
+		testenv.ExpectBug(t, "K11", violation)
+	}
 }

@@ -208,3 +208,18 @@ func TestFailureOutlivesTheNextTask(t *testing.T) {
 	s.requireOutput("printf %0200d 0", strings.Repeat("0", 200))
 	require.Equal(t, &api.TaskError{Code: api.NonZeroExit, ExitCode: 3, Message: "command exited with status 3", Stderr: "message\n"}, failure)
 }
+
+func TestShellIsTheFirstTaskOfItsSandbox(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	for command, expectedStatus := range map[string]int{"true": 0, "exit 141": 141} {
+		streams, err := NewShell(command, "")
+		require.NoError(t, err)
+		defer streams.Close()
+		failure, err := f.newSandbox(Spec{}).RunTask(t.Context(), Task{Shell: streams})
+		require.NoError(t, err, command)
+		if require.Equal(t, expectedStatus == 0, failure == nil, command); failure != nil {
+			require.Equal(t, expectedStatus, failure.ExitCode)
+		}
+	}
+}

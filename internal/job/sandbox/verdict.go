@@ -32,9 +32,9 @@ func (e *execution) classifyStages() *sandboxpb.Failure {
 		return newRecordFailure(isComplete)
 	}
 	for index, stage := range e.stages {
-		// The status of an interactive shell is no stage's.
-		if child := e.processes[index]; !shell.StagePassed(stage.name, child.status) || e.planner.current.command.HasScriptStopped(index, child.status) ||
-			e.request.Shell != nil && child.status != 0 {
+		// An interactive shell has no plan, and its status is no stage's.
+		if child := e.processes[index]; child.status != 0 &&
+			(e.request.Shell != nil || !shell.StagePassed(stage.name, child.status) || e.planner.current.command.HasScriptStopped(index, child.status)) {
 			return e.newStageFailure(shell.StageFailure{Program: stage.name, Index: index, StageCount: len(e.stages), Status: child.status}, child)
 		}
 	}

@@ -98,7 +98,10 @@ func (c *Command) FindLibraryDamage(inputName string, stderr []byte) *StageFailu
 	return nil
 }
 
+// currentTime is an arithmetic expression, in microseconds.
+const currentTime = "10#0${EPOCHREALTIME//[^0-9]}"
+
 // formatStartTime returns an assignment for the TIME of a record.
 func formatStartTime(siteIndex int) string {
-	return fmt.Sprintf("_mb_start[%d]=10#0${EPOCHREALTIME//[^0-9]}", siteIndex)
+	return fmt.Sprintf("_mb_start[%d]=%s", siteIndex, currentTime)
 }

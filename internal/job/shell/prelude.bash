@@ -13,9 +13,9 @@
 #   _mb_final     1 in this subshell's last pipeline
 #   _mb_suspended 1 while _mb_suspend has set -e turned off
 #   _mb_status, _mb_statuses  the saved $? and PIPESTATUS
-#   _mb_shell_pid  the BASHPID of this shell, for the redirections that a child expands
+#   _mb_marker    the BASHPID of this shell and the time of its last call with a run marker, which a child writes
 #   _mb_jobs      by PID: the kind and site of a background job that the command may kill
-declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_shell_pid _mb_jobs _mb_status _mb_statuses;
+declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_marker _mb_jobs _mb_status _mb_statuses;
 
 # _mb_report SITE INDEX STATUS NAME appends a record for Command.Judge.
 _mb_report() { builtin printf '%s %s %s %s\0' "$1" "$2" "$3" "${4-}" >>@REPORT_PATH@; };
@@ -39,8 +39,8 @@ _mb_fail() {
 # _mb_finish STATUS records that this shell has reached its end, so that STATUS has been judged.
 _mb_finish() { _mb_current=0; if ((BASHPID == $$)); then _mb_report 0 0 "$1"; fi; };
 
-# A pipe without a reader polls as readable.
-_mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
+# _mb_has_no_reader [DESCRIPTOR] tests stdout by default. A pipe without a reader polls as readable.
+_mb_has_no_reader() { [[ -p /dev/fd/${1-1} ]] && builtin read -t 0 <&"${1-1}"; };
 
 # _mb_wait_for_reader gives a later stage 1 s to stop reading. Then it needs nothing of what a script has left unwritten.
 _mb_wait_for_reader() {
@@ -64,8 +64,11 @@ _mb_judge() {
       (_mb_name=*) _mb_index=${4#*=}; _mb_name[_mb_index]=$5;
         case ${5##*/} in (@SEARCH_PROGRAMS@) _mb_kind[_mb_index]=g;; (@PREDICATES@) _mb_kind[_mb_index]=q;; (@DECOMPRESSORS@) _mb_kind[_mb_index]=d;; esac;
         case $5 in (@FUNCTIONS@) if builtin declare -F -- "$5" >/dev/null; then _mb_kind[_mb_index]=c; fi;; esac;;
-      (_mb_output=*) [[ ! -p $5 ]] || _mb_kind[${4#*=}]=p;;
-      (_mb_marked) [[ ! -s @RUN_MARKER_PATH@$BASHPID ]] || _mb_called[${#BASH_LINENO[@]}]=1;;
+      (_mb_output=*) _mb_index=${4#*=};
+        if [[ ${_mb_last[_mb_index]} == 141 ]] && case $5 in
+          (/dev/stdout) _mb_has_no_reader;; (/dev/stderr) _mb_has_no_reader 2;; (/dev/fd/*) _mb_has_no_reader "${5##*/}";; (*) [[ -p $5 ]];;
+        esac; then _mb_kind[_mb_index]=p; fi;;
+      (_mb_marked) if IFS= builtin read -r _mb_stage 2>/dev/null <@RUN_MARKER_PATH@"$BASHPID" && [[ $_mb_stage == "${_mb_marker[1]}" ]]; then _mb_called[${#BASH_LINENO[@]}]=1; fi;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;
     esac;
     shift;
@@ -169,6 +172,7 @@ _mb_reap() {
     builtin wait "$_mb_pid" 2>|@WAIT_ERROR_PATH@ && _mb_status=0 || _mb_status=$?;
     if _mb_is_off; then _mb_excuse "$_mb_pid" 0; _mb_status=0; elif [[ -s @WAIT_ERROR_PATH@ ]] && ((_mb_status == 127)); then _mb_status=0; fi;
     case ${_mb_job%% *}:$_mb_status in
+      (h:141) _mb_has_no_reader || _mb_fail "${_mb_job#* }" 0 "$_mb_status";;
       (?:0|g:1|?:129|?:1[3-9]?) ;;
       ([ls]:*) _mb_report @JOB_SITE@ "$_mb_pid" "${_mb_job#* }" "${_mb_job%% *}"; _mb_report @JOB_STATUS_SITE@ "$_mb_pid" "$_mb_status";;
       (*) _mb_fail "${_mb_job#* }" 0 "$_mb_status";;

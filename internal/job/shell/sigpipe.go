@@ -21,12 +21,21 @@ var (
 	exhaustiveReaders = strings.Fields("cat cut tr sort uniq tac tail tee wc paste gzip bgzip pigz bzip2 xz zstd md5sum sha1sum sha256sum")
 )
 
+// scriptWrappers run a program or a script among their arguments, as programLaunchers do.
+var scriptWrappers = slices.Concat(programLaunchers, strings.Fields("command eval exec flock setsid"))
+
+func hasScriptSuffix(word string) bool { return path.Ext(word) == ".sh" || path.Ext(word) == ".bash" }
+
+// isScript is also true for any other program among the task's files.
 func isScript(program string) bool {
-	return slices.Contains(shellPrograms, path.Base(program)) || strings.HasSuffix(program, ".sh") || strings.HasPrefix(program, "./")
+	isTaskFile := strings.Contains(program, "/") && !path.IsAbs(program) || strings.HasPrefix(program, "/work/") || strings.HasPrefix(program, "/tmp/")
+	return isTaskFile || slices.Contains(shellPrograms, path.Base(program))
 }
 
+// callsScript may be true for another call, which then only passes with SIGPIPE from its stdout.
 func callsScript(words []string) bool {
-	return isScript(words[0]) || slices.Contains(programLaunchers, path.Base(words[0])) && slices.ContainsFunc(words[1:], isScript)
+	return isScript(words[0]) || slices.ContainsFunc(words, hasScriptSuffix) ||
+		slices.Contains(scriptWrappers, path.Base(words[0])) && slices.ContainsFunc(words[1:], isScript)
 }
 
 // HasScriptStopped reports whether a stage of ExpandPipeline that passes with the status of SIGPIPE fails after all.
@@ -78,7 +87,7 @@ func (b *scriptBuilder) isCompleteAtSIGPIPE(words []string) bool {
 // hasSIGPIPEOnlyAtEnd reports whether nothing in a script may stop reading, other than the stages of a pipeline that is its last statement.
 func hasSIGPIPEOnlyAtEnd(text string) bool {
 	script := ParseScript(text)
-	if script == nil || len(script.file.Stmts) == 0 {
+	if script == nil || len(script.file.Stmts) == 0 || strings.Contains(text, "PATH=") {
 		return false
 	}
 	getProgram := func(statement *syntax.Stmt) string {
@@ -115,15 +124,22 @@ func hasSIGPIPEOnlyAtEnd(text string) bool {
 // planScript refines the plan of a program that is a script, by where its stdout leads.
 func (b *scriptBuilder) planScript(plan stagePlan, stage *syntax.Stmt) stagePlan {
 	for _, redirect := range stage.Redirs {
-		_, isSubstitution := redirect.Word.Parts[0].(*syntax.ProcSubst)
-		switch {
+		switch substitution, isSubstitution := redirect.Word.Parts[0].(*syntax.ProcSubst); {
 		case strings.HasPrefix(redirect.Op.String(), "<") || redirect.N != nil && redirect.N.Value != "1":
-		case isSubstitution || redirect.Op == syntax.DplOut && redirect.Word.Lit() != "2":
+		case isSubstitution && len(substitution.Stmts) == 1:
+			if stages, _ := flattenPipeline(substitution.Stmts[0]); !readsAllInput(stages) {
+				return plan
+			}
+		case isSubstitution || redirect.Op == syntax.DplOut && !b.isPure(redirect.Word):
 			return plan
+		case redirect.Op == syntax.DplOut:
+			plan.outputWord = "/dev/fd/" + getSource(b.source, redirect.Word)
 		case b.isPure(redirect.Word):
 			plan.outputWord = getSource(b.source, redirect.Word)
 		}
 	}
-	plan.kind = scriptStage
+	if plan.kind = scriptStage; strings.Contains(plan.outputWord, "=") && b.hasRedirectionSideEffect(stage) {
+		plan.outputWord = "" // The judge must not repeat an assignment.
+	}
 	return plan
 }

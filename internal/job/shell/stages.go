@@ -123,10 +123,13 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 		if b.isPure(words[0]) {
 			plan.nameWord = text
 		}
+		return b.planScript(plan, stage)
 	case mayBeFunction && slices.Contains(b.functions, name):
 		plan.nameWord, plan.functionBit, plan.runsShellCode, plan.mayDecompress = text, b.getFunctionBit(name), true, false
 	case slices.Contains(evaluators, name):
-		plan.runsShellCode, plan.mayDecompress = true, true
+		if plan.runsShellCode, plan.mayDecompress = true, true; name == "eval" && callsScript(b.listLiterals(words)) {
+			return b.planScript(plan, stage)
+		}
 	case name == "wait" && b.killsJobs:
 		plan.kind = contentsStage
 	case name == "wait":
@@ -223,6 +226,9 @@ func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 		plan.kind = launchedStage
 		b.insert(call.Args[0].Pos().Offset(), "_mb_launch ")
 	}
+	if plan.kind == scriptStage && (strings.Contains(b.source, "mkfifo") || strings.HasPrefix(plan.outputWord, "/dev/")) {
+		plan.kind = programStage // _mb_reap sees only the shell's stdout.
+	}
 	b.addSubstitutions(last, position{tested: untested})
 	b.registerJob(statement, plan.kind, siteStage{name: plan.name, start: getStartOffset(last), end: getEndOffset(last)})
 	return true
@@ -239,7 +245,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 	addContents := func() { b.addContents(stage, at) }
 	call, _ := stage.Cmd.(*syntax.CallExpr)
 	isCall := call != nil && len(call.Args) > 0
-	if _, isPiped := b.pipelinePositions[stage]; isPiped && plan.kind == scriptStage {
+	if _, isPiped := b.pipelinePositions[stage]; isPiped && plan.kind == scriptStage && plan.nameWord == "" {
 		plan.kind = pipedScriptStage
 	}
 	if isCall && plan.mayPassWithStatusOne(at.tested) && slices.ContainsFunc(stage.Redirs, mayRedirectionFail) {
@@ -289,12 +295,11 @@ func (b *scriptBuilder) hasRedirectionSideEffect(stage *syntax.Stmt) bool {
 	})) > 0
 }
 
-// addRunMarker replaces _mb_run by two redirections around the stage's own. The first empties a file, and the last writes to it.
+// addRunMarker replaces _mb_run by a last redirection that changes nothing, and whose expansion writes the time of this call to a file.
 func (b *scriptBuilder) addRunMarker(stage *syntax.Stmt, at position) {
-	const descriptor = "254"
-	prefix := " " + descriptor + ">|" + runMarkerPath + `"$_mb_shell_pid" `
-	suffix := " " + descriptor + `<"/dev/null$({ builtin echo >&` + descriptor + `; } 2>/dev/null)"`
-	b.wrap(getStartOffset(stage), getEndOffset(stage), prefix, suffix, func() { b.addContents(stage, at) })
+	const redirection = ` 2>&"2$({ builtin umask 077; builtin echo "${_mb_marker[1]}" >|` + runMarkerPath + `"$_mb_marker"; } 2>/dev/null)"`
+	b.addContents(stage, at)
+	b.insert(getEndOffset(stage), redirection)
 }
 
 // findSoleProgram returns PROGRAM if stage is NAME=$(PROGRAM ARGUMENT...) or NAME=$(<FILE), and otherwise nil.
@@ -423,7 +428,7 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 		assignments = append(assignments, "_mb_called["+callDepth+"+1]=0")
 	}
 	if first.hasRunMarker {
-		assignments = append(assignments, "_mb_shell_pid[0]=BASHPID")
+		assignments = append(assignments, "_mb_marker[0]=BASHPID", "_mb_marker[1]="+currentTime)
 	}
 	// The command tests the damage that a failed stage has found, and all damage after set +e.
 	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })

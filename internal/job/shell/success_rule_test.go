@@ -170,6 +170,7 @@ func TestRedirectionOfAProgramLeavesTheShellUnchanged(t *testing.T) {
 		{"i=0; grep -c 0 <<<$((i++)); grep -c 1 <<E\n$((i++))\nE\necho $i $(grep -c 1 <<E\n$((i++))\nE\necho $i)", ""},
 		{"true & job=$!; grep -c X < <(echo a); [[ $! == $job ]] && echo same", ""},
 		{"i=0; P=echo; $P a >out$((i++)); test -f x >out$((i++)) && echo a; f() { grep X /dev/null >out$((i++)); }; P=f; $P >out$((i++)); echo $i", ""},
+		{"umask 222; ulimit -n 100; for p in a b; do grep -c $p < <(echo a); grep -c $p < <(echo b) 2>&-; done", ""},
 		{"grep X /dev/null >absent/$((i++))", "grep exited with status 1"},
 		{"for d in . absent; do grep X /dev/null >$d/$((i++)); done", "grep exited with status 1"},
 	})
