@@ -14,14 +14,26 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
+	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // knownMapSaveInterval is the shortest time between two saves of a gateway's map.
 const knownMapSaveInterval = 200 * time.Millisecond
 
-// listAmendingRows returns the keys, groups, grants and buckets.
-func (m *Map) listAmendingRows() (rows []*clusterpb.Row) {
+// listRemovedNodeRows omits the metadata nodes, to which the groups of an older map may still be assigned.
+func (m *Map) listRemovedNodeRows() (rows []*clusterpb.Row) {
+	for _, node := range m.nodes {
+		if node.State == clusterpb.NodeState_NODE_STATE_REMOVED && !node.HasRole(clusterpb.Role_ROLE_METADATA) {
+			rows = append(rows, newNodeRow(node))
+		}
+	}
+	return rows
+}
+
+// listAmendingRows returns the keys, groups, grants, buckets and removed nodes.
+func (m *Map) listAmendingRows() []*clusterpb.Row {
+	rows := m.listRemovedNodeRows()
 	for _, key := range m.accessKeys {
 		rows = append(rows, newAccessKeyRow(key))
 	}
@@ -108,11 +120,18 @@ func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte) error {
 		return err
 	}
 	saved, known := s.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
-	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known))
+	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known))
 	if amendment.KeepsLaterBuckets {
 		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
 	}
 	return s.writeRows(batch, saved.version, rows)
+}
+
+// listNodeRemovals returns the removed nodes of known, unless saved has them as metadata nodes.
+func listNodeRemovals(saved, known *Map) []*clusterpb.Row {
+	return slices.DeleteFunc(known.listRemovedNodeRows(), func(row *clusterpb.Row) bool {
+		return saved.GetNode(rpc.NodeID(row.GetNode().Id)).HasRole(clusterpb.Role_ROLE_METADATA)
+	})
 }
 
 // isSuccessorOf reports whether m has every change of earlier. In another epoch, a row may be absent because it was lost.

@@ -19,9 +19,11 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
@@ -399,4 +401,16 @@ func TestKnownBugExpiredWriterKeepsItsRow(t *testing.T) {
 		violation = errors.New("the shard still has the row of a writer without copies")
 	}
 	testenv.ExpectBug(t, "K31", violation)
+}
+
+func TestRestoreRevivesNoRemovedStorageNode(t *testing.T) {
+	const removed = "west-storage-1"
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	f.StopNode(removed)
+	f.applyChange((*topology.Administrator).RemoveNode, removed, api.ChangeRequest{})
+	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	require.Equal(t, clusterpb.NodeState_NODE_STATE_REMOVED, f.objects.Member.GetMap().GetNode(rpc.ComputeNodeID(removed)).State)
 }

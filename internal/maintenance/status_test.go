@@ -166,3 +166,13 @@ func TestStatusFindsAnUnreadableObjectBehindManyReadableOnes(t *testing.T) {
 	runWithout("east-storage-2", "west-storage-2", putObjects("unreadable-", 1))
 	runWithout(first, second, func() { f.waitForVerdict(api.HealthUnavailable, "objects with no copy on a live node: at least 1") })
 }
+
+func TestSiteRemovalNamesADeadStorageNodeOfTheSurvivor(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.StopNode("east-storage-1")
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := f.client.RemoveSite(f.ctx, "west", api.ChangeRequest{})
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(plan.Warnings, "; "), `node "east-storage-1" is down or lacks copies`)
+	})
+}
