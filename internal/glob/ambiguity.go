@@ -38,19 +38,21 @@ func escapeStoredClasses(text string, classes [][]int, key string) iter.Seq[stri
 
 // checkLiteralBrackets fails if a stored key is omitted only because its own brackets were read as a class, as s[1].fq is by **/s[1].fq.
 func checkLiteralBrackets(selections []Selection, keys Keys, isSelected func(Selection, string) bool) error {
-	inspectedCount := 0
+	inspectedCount, subsetCount := 0, 0
 	for _, selection := range selections {
 		text := selection.Text
 		classes := slices.DeleteFunc(plainClassPattern.FindAllStringIndex(text, -1), func(match []int) bool { return text[match[0]] == '\\' })
-		if selection.Glob == "" || len(classes) == 0 {
+		if selection.Glob == "" || len(classes) == 0 || inspectedCount > maxInspectedKeyCount {
 			continue
 		}
-		for key, err := range keys.ListKeys(selection.Prefix) {
-			if inspectedCount++; err != nil || inspectedCount > maxInspectedKeyCount {
-				return err
-			}
+		listing, err := getBracketListing(keys, selection.Prefix)
+		if err != nil {
+			return err
+		}
+		inspectedCount += listing.inspectedCount
+		for _, key := range listing.keys {
 			for escaped := range escapeStoredClasses(text, classes, key) {
-				if inspectedCount++; inspectedCount > maxInspectedKeyCount {
+				if subsetCount++; subsetCount > maxInspectedKeyCount {
 					return nil
 				}
 				literal, err := parseAlternative(escaped)

@@ -1,6 +1,7 @@
 package glob
 
 import (
+	"iter"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,4 +29,26 @@ func TestStoredBracketsBesideAClassAreAmbiguous(t *testing.T) {
 		_, err := ResolveUnambiguous(pattern, keys)
 		assert.NoError(t, err, pattern)
 	}
+}
+
+type countedKeys struct {
+	storedKeys
+	listingCount int
+}
+
+func (k *countedKeys) ListKeys(prefix string) iter.Seq2[string, error] {
+	if prefix == "lane" {
+		k.listingCount++
+	}
+	return k.storedKeys.ListKeys(prefix)
+}
+
+func TestPatternsShareTheListingOfAPrefix(t *testing.T) {
+	counted := &countedKeys{storedKeys: storedKeys{"lane1/a_R1.fq", "lane1/b_R1.fq", "lane1/c_R[12].fq"}}
+	keys := &SharedKeys{Keys: counted}
+	for _, sample := range []string{"a", "b", "c"} {
+		_, err := ResolveUnambiguous("lane[12]/"+sample+"_R[12].fq", keys)
+		assert.Equal(t, sample == "c", err != nil, sample)
+	}
+	assert.Equal(t, 1, counted.listingCount)
 }

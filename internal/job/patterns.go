@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -76,6 +77,7 @@ func (k readableKeys) ListKeys(prefix string) iter.Seq2[string, error] {
 func (s *Service) expandPatterns(ctx context.Context, user *clusterpb.User, parsed *parsedSpec) error {
 	selections := make([][]glob.Selection, len(parsed.patterns))
 	var alternativeCount atomic.Int64
+	var keysByBucket sync.Map
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPatternCount)
 	for index, pattern := range parsed.patterns {
@@ -87,7 +89,8 @@ func (s *Service) expandPatterns(ctx context.Context, user *clusterpb.User, pars
 			if err != nil {
 				return err
 			}
-			selections[index], err = glob.ResolveUnambiguous(pattern.key, readableKeys{ctx, s.objects, user, bucket})
+			keys, _ := keysByBucket.LoadOrStore(pattern.bucket, &glob.SharedKeys{Keys: readableKeys{ctx, s.objects, user, bucket}})
+			selections[index], err = glob.ResolveUnambiguous(pattern.key, keys.(glob.Keys))
 			if errors.Is(err, glob.ErrInvalid) {
 				return rpc.Errorf(rpc.Invalid, "input %s: %w", pattern, err)
 			}
