@@ -9,7 +9,8 @@ The first rule for complete scripts let a wrapper around such a script pass too.
 
 **Fix.** Every program among the task's files, every name with an expansion and every call that names a `.sh` file counts. For a program that is no script this changes
 nothing, as long as its SIGPIPE comes from stdout. The judge follows a duplicated descriptor, and knows the substitutions that read everything.
-Cost: such a call before a pipe needs a subshell, and a script that ends in `| head` under `pipefail` fails if it is called through a variable.
+Cost: such a call before a pipe needs a subshell, and a script that ends in `| head` under `pipefail` fails if it is called through a variable,
+or has a `tee` before that `head`.
 
 Still open: a script from `PATH` without `.sh`, and output to a FIFO or to another substitution, whose reader has seen the end before the shell can look.
 

@@ -165,6 +165,10 @@ func TestEmptyGzipInputFailsZgrep(t *testing.T) {
 		s.requireTaskOutput(Task{Command: command, Input: &File{Name: "a.gz", Data: compressBytes(nil)}}, "0\n")
 		s.requireOutput(command, "0\n")
 	}
+	if findProgram(systemPathValue, "xzgrep") != "" {
+		_, failure := s.runTask(Task{Command: `xzgrep -c X "$MOBULA_INPUT_FILE"`, Input: &File{Name: "a.xz"}})
+		require.NotNil(t, failure)
+	}
 	s.requireTaskOutput(Task{Command: forceBash("zcat -f | wc -l"), Input: empty}, "0\n")
 }
 
@@ -176,6 +180,9 @@ func TestMissingFileExplainsNoDamageOfAnother(t *testing.T) {
 	s.requireOutput(setup+"sh -c 'pigz -dcq absent.gz a.gz | wc -l'", "1000\n")
 	s.requireFailure(setup+"sh -c 'pigz -dcq absent.gz b.gz | wc -l'", api.NonZeroExit, damageMessage)
 	s.requireFailure(setup+"sh -c 'pigz -dq a.gz b.gz; :'", api.NonZeroExit, damageMessage)
+	if findProgram(systemPathValue, "zstd") != "" {
+		s.requireOutput("echo a | zstd --long=28 >a.zst; sh -c 'zstd -dcqq --long=28 absent.zst a.zst | cat'", "a\n")
+	}
 }
 
 func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {

@@ -202,6 +202,12 @@ func TestRunMarkerIgnoresTheUmask(t *testing.T) {
 	newFixture(t, Config{}).newSandbox(Spec{}).requireOutput("umask 777; for p in a b a b; do grep -c $p <<<a$((0)); done", "1\n0\n1\n0\n")
 }
 
+func TestRunMarkersAreRemoved(t *testing.T) {
+	t.Parallel()
+	const command = "f() { grep -c $1 <<<a$((0)); :; }; export -f f; echo $(f a) $(f b) $(bash -c 'f a') $(grep -c a <<<a$((0))); ls -A /dev/shm"
+	newFixture(t, Config{}).newSandbox(Spec{}).requireOutput(command, "1 0 1 1\n")
+}
+
 func TestScriptThatEndsInHeadPasses(t *testing.T) {
 	t.Parallel()
 	const header = "#!/bin/bash\nset -euo pipefail\n"
@@ -217,7 +223,7 @@ func TestScriptThatEndsInHeadPasses(t *testing.T) {
 	for _, command := range []string{
 		"./stopped.sh", "bash stopped.sh complete.sh", "bash -e -c './stopped.sh; yes | head -1'", "bash -e -c '. stopped.sh; yes | head -1'",
 		"bash -eo pipefail -c 'for n in 1 2; do yes | head -1; done'", "bash -eo pipefail -c 'yes | head -1 && echo end'",
-		"bash -e -c 'yes > >(head -1); yes | head -1'", "mkdir d; cp stopped.sh d/complete.sh; cd d; ./complete.sh",
+		"bash -e -c 'yes > >(head -1); yes | head -1'", "bash -o pipefail -c 'seq 1000000 | tee f | head -1'", "mkdir d; cp stopped.sh d/complete.sh; cd d; ./complete.sh",
 	} {
 		s.requireFailure(command, api.NonZeroExit, "status 141")
 	}

@@ -64,7 +64,8 @@ if ((status > 0 && status < 126)) && ! { [[ -p /dev/stdout ]] && read -t 0 <&1; 
   # With -q, some programs print nothing. An input that is no file of the program's format then explains the failure, if the others are intact.
   if [[ ! $has_messages ]]; then
     for operand in "${operands[@]:-/dev/stdin}"; do [[ -p $operand ]] || has_magic "$operand" || is_explained=1; done
-    [[ ! $is_explained ]] || for operand in "${operands[@]}"; do
+    # With these options, an intact file may need them.
+    [[ ! $is_explained || " $*" == *' -'@(D|M|-long|-mem|-patch)* ]] || for operand in "${operands[@]}"; do
       ! has_magic "$operand" || (exec -a "$name" @PROGRAM@ -dc <"$operand" >/dev/null) || is_damaged=1
     done
   fi
@@ -74,7 +75,7 @@ fi
 [[ ! $is_damaged ]] || ! has_only_short_files || is_damaged=
 # zgrep passes -f without its user's request, and gzip then accepts an empty file.
 is_empty_input=
-[[ ${MOBULA_INPUT_FILE-} != *.gz || -s $MOBULA_INPUT_FILE ]] || for operand in "${operands[@]:-/dev/stdin}"; do
+[[ ${MOBULA_INPUT_FILE-} != *.@(gz|bz2|xz|zst) || -s $MOBULA_INPUT_FILE ]] || for operand in "${operands[@]:-/dev/stdin}"; do
   [[ ! $operand -ef $MOBULA_INPUT_FILE ]] || is_empty_input=1
 done
 

@@ -21,9 +21,14 @@ var (
 	fileProbes = []string{"ls", "stat"}
 	// programLaunchers run the program among their arguments, and have its status.
 	programLaunchers = strings.Fields("env nice ionice nohup stdbuf taskset time timeout")
+	// launcherOptions are their options whose value is the next word.
+	launcherOptions = map[string][]string{
+		"env": {"-u", "-C", "--unset", "--chdir"}, "nice": {"-n", "--adjustment"}, "ionice": {"-c", "-n", "--class", "--classdata"},
+		"stdbuf": {"-i", "-o", "-e"}, "time": {"-o", "-f", "--output", "--format"}, "timeout": {"-s", "-k", "--signal", "--kill-after"},
+	}
 )
 
-// classifyCall returns the kind of a call by its words, of which the first is literal and the others are "" unless they are.
+// classifyCall returns the kind of a call by its words, which are "" unless they are literal.
 func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 	name, arguments := path.Base(words[0]), words[1:]
 	if index := findLaunchedProgram(name, arguments); index >= 0 {
@@ -48,13 +53,17 @@ func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 }
 
 // findLaunchedProgram returns the index of the program among a launcher's arguments, or -1.
-// It skips options and their values, assignments, numbers, and the names of signals.
+// That argument is "" if it has an expansion.
 func findLaunchedProgram(launcher string, arguments []string) int {
+	needsOperand := launcher == "timeout" || launcher == "taskset"
 	for index := 0; index < len(arguments) && slices.Contains(programLaunchers, launcher); index++ {
 		switch argument := arguments[index]; {
-		case slices.Contains([]string{"-o", "-f", "-u", "-C"}, argument):
+		case slices.Contains(launcherOptions[launcher], argument):
 			index++
-		case argument == "[", argument != strings.ToUpper(argument) && !strings.ContainsAny(argument[:1], "-0123456789") && !strings.Contains(argument, "="):
+		case strings.HasPrefix(argument, "-"), launcher == "env" && strings.Contains(argument, "="):
+		case needsOperand:
+			needsOperand = false
+		default:
 			return index
 		}
 	}

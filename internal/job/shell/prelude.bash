@@ -13,7 +13,7 @@
 #   _mb_final     1 in this subshell's last pipeline
 #   _mb_suspended 1 while _mb_suspend has set -e turned off
 #   _mb_status, _mb_statuses  the saved $? and PIPESTATUS
-#   _mb_marker    the BASHPID of this shell and the time of its last call with a run marker, which a child writes
+#   _mb_marker    the BASHPID of this shell, the time of its last call with a run marker, and the last time that a marker held
 #   _mb_jobs      by PID: the kind and site of a background job that the command may kill
 declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_marker _mb_jobs _mb_status _mb_statuses;
 
@@ -68,7 +68,8 @@ _mb_judge() {
         if [[ ${_mb_last[_mb_index]} == 141 ]] && case $5 in
           (/dev/stdout) _mb_has_no_reader;; (/dev/stderr) _mb_has_no_reader 2;; (/dev/fd/*) _mb_has_no_reader "${5##*/}";; (*) [[ -p $5 ]];;
         esac; then _mb_kind[_mb_index]=p; fi;;
-      (_mb_marked) if IFS= builtin read -r _mb_stage 2>/dev/null <@RUN_MARKER_PATH@"$BASHPID" && [[ $_mb_stage == "${_mb_marker[1]}" ]]; then _mb_called[${#BASH_LINENO[@]}]=1; fi;;
+      (_mb_marked) if IFS= builtin read -r '_mb_marker[2]' 2>/dev/null <@RUN_MARKER_PATH@"$BASHPID"; then builtin command -p rm -f @RUN_MARKER_PATH@"$BASHPID"; fi;
+        [[ ${_mb_marker[2]-} != "${_mb_marker[1]}" ]] || _mb_called[${#BASH_LINENO[@]}]=1;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;
     esac;
     shift;

@@ -362,7 +362,7 @@ func (b *scriptBuilder) addShell(start, end uint, siteIndex int, tested string, 
 	if siteIndex == endSite {
 		leave, inner.isFinal = "_mb_leave_job", false
 	}
-	if b.readsStatuses && b.maxStageCount > 1 && (len(b.functions) > 0 || strings.Contains(b.source[start:end], "PIPESTATUS")) {
+	if b.readsStatuses && (len(b.functions) > 0 || strings.Contains(b.source[start:end], "PIPESTATUS")) {
 		entry += "; " + b.formatAnyStatusRestore()
 	}
 	prefix, suffix := b.formatGroup(start, end)

@@ -118,7 +118,8 @@ func hasSIGPIPEOnlyAtEnd(text string) bool {
 			}
 		}
 	}
-	return len(lastStages) > 1
+	// SIGPIPE would cut the file of a tee short.
+	return len(lastStages) > 1 && !slices.ContainsFunc(lastStages[:len(lastStages)-1], func(stage *syntax.Stmt) bool { return getProgram(stage) == "tee" })
 }
 
 // planScript refines the plan of a program that is a script, by where its stdout leads.

@@ -144,6 +144,7 @@ func TestInsertedTextIsValidInEveryContext(t *testing.T) {
 		{"echo ${F:$( { case a in a) echo a;; esac; } | wc -l):2}", ""},
 		{"{ true | grep X; } >f; echo $? ${PIPESTATUS[@]}; ! true; (echo $? ${PIPESTATUS[@]})", ""},
 		{"! yes | head -1; (echo $? ${PIPESTATUS[@]}); . /dev/null; true | true; seq ${#PIPESTATUS[@]}", ""},
+		{"! grep -q X /dev/null; (echo $? ${PIPESTATUS[@]}); ! true; echo $(echo $? ${PIPESTATUS[@]})", ""},
 		{"cat <<E\"O\"F\n`echo a`\nEOF", ""},
 		{"for ((i = 0; i < $(zcat | wc -l); i++)); do :; done", "zcat (stage 1 of 2)"},
 		{"f() { local -; set +e; }; f; zcat | wc -l", "zcat (stage 1 of 2)"},
@@ -171,6 +172,7 @@ func TestRedirectionOfAProgramLeavesTheShellUnchanged(t *testing.T) {
 		{"true & job=$!; grep -c X < <(echo a); [[ $! == $job ]] && echo same", ""},
 		{"i=0; P=echo; $P a >out$((i++)); test -f x >out$((i++)) && echo a; f() { grep X /dev/null >out$((i++)); }; P=f; $P >out$((i++)); echo $i", ""},
 		{"umask 222; ulimit -n 100; for p in a b; do grep -c $p < <(echo a); grep -c $p < <(echo b) 2>&-; done", ""},
+		{"f() { grep X /dev/null >out$((i++)); echo $?; grep X /dev/null; }; P=f; $P >out$((j++)); echo $?; set -e; grep a <<<a$((0)); echo $? $_ ${PIPESTATUS[@]}", ""},
 		{"grep X /dev/null >absent/$((i++))", "grep exited with status 1"},
 		{"for d in . absent; do grep X /dev/null >$d/$((i++)); done", "grep exited with status 1"},
 	})
@@ -179,6 +181,9 @@ func TestRedirectionOfAProgramLeavesTheShellUnchanged(t *testing.T) {
 func TestLauncherKeepsAPredicate(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{"timeout -s KILL 100 cmp -s $F /dev/null && echo a; T=100; env A=1 timeout $T grep -q X /dev/null && echo b; env -u name nice -n 5 sort -c <<<$'b\\na' && echo c", ""},
+		{"ionice -c idle grep -q X /dev/null && echo a; timeout --signal int -k 1 100 stdbuf -oL -e L test -f x && echo b; env -i -- A=1 cmp -s $F /dev/null && echo c", ""},
+		{"T=cat; timeout 100 $T diff && echo a", "timeout exited with status 1"},
+		{"ln -s /bin/false STAR; nice ./STAR --prefix test && echo a", "nice exited with status 1"},
 		{"timeout 100 cat grep && echo a", "timeout exited with status 1"},
 		{"env cat diff && echo a", "env exited with status 1"},
 	})
