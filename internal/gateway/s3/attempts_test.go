@@ -198,6 +198,22 @@ func testBatchDeletionOfOneKeyTwice(t *testing.T, f *fixture) {
 		require.Equal(t, result, deletion.requireAttempt(1, 200).body)
 		f.requireObject("key", []byte("data"))
 	}
+	const plain = "<Object><Key>key</Key></Object>"
+	require.Equal(t, 2, strings.Count(f.newCall("POST", "?delete", "<Delete>"+plain+plain+"</Delete>").requireAttempt(1, 200).body, "<Deleted>"))
+	f.requireAbsent("key")
+}
+
+func testDelayedRequestKeepsTheNullVersion(t *testing.T, f *fixture) {
+	for _, method := range []string{"PUT", "DELETE"} {
+		path := "/" + method
+		f.requireStatus(200, "PUT", "?versioning", strings.Replace(enableVersioning, "Enabled", "Suspended", 1))
+		f.requireStatus(200, "PUT", path, "null version")
+		f.requireStatus(200, "PUT", "?versioning", enableVersioning)
+		require.Equal(t, 2, f.sendRequest(f.newSignedRequest(method, path, "")).status/100)
+		f.requireStatus(200, "PUT", "?versioning", strings.Replace(enableVersioning, "Enabled", "Suspended", 1))
+		require.Equal(t, 503, f.sendRequest(f.newRequestSignedAt(time.Now().Add(-10*time.Minute), method, path, "")).status)
+		require.Equal(t, "null version", f.requireStatus(200, "GET", path+"?versionId=null", "").body)
+	}
 }
 
 func testRetriedCopyHasNoWrongChecksum(t *testing.T, f *fixture) {

@@ -250,6 +250,7 @@ func TestAPI(t *testing.T) {
 		"retried copy":           testRetriedCopyHasNoWrongChecksum,
 		"retry without a bucket": testAppliedWriteIsNotRefusedAfterItsBucket,
 		"overtaken batch":        testPartlyOvertakenBatchDeletion,
+		"delayed when suspended": testDelayedRequestKeepsTheNullVersion,
 		"skewed clocks":          testSkewedClocksWithoutAnID,
 		"recreated bucket":       testLateAttemptsInARecreatedBucket,
 		"resent map changes":     testResentMapChanges,

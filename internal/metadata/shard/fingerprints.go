@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -90,6 +91,9 @@ func (m *Machine) executeUnlessOvertaken(mutation *metadatapb.Mutation) *metadat
 
 // changesContent reports whether mutation, which has a fingerprint, would change what a read of its target returns.
 func (m *Machine) changesContent(mutation *metadatapb.Mutation) bool {
+	if m.destroysNoncurrentVersion(mutation) {
+		return true
+	}
 	bucketID := mutation.Bucket.GetId()
 	switch operation := mutation.Operation.(type) {
 	case *metadatapb.Mutation_PutObject:
@@ -115,6 +119,17 @@ func (m *Machine) changesContent(mutation *metadatapb.Mutation) bool {
 		current := m.findVersion(bucketID, request.Key, request.VersionId)
 		return current != nil && !hasTags(current, request.Tags)
 	}
+}
+
+// destroysNoncurrentVersion reports whether mutation would replace an older null version, as writes do while versioning is suspended.
+func (m *Machine) destroysNoncurrentVersion(mutation *metadatapb.Mutation) bool {
+	deletion := mutation.GetDeleteObject()
+	if mutation.Bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_SUSPENDED || mutation.GetPutObject() == nil && (deletion == nil || deletion.VersionId != "") {
+		return false
+	}
+	key, _ := getChangedKey(mutation)
+	version := m.findVersion(key.bucketID, key.key, metadatapb.NullVersionID)
+	return version != nil && !version.IsCurrent()
 }
 
 // admitRetry reports whether an overtaken request is the retry of the last refused one. Otherwise it records the refusal.
