@@ -59,6 +59,15 @@ func (p *peer) getLiveDeadline() time.Duration {
 	return p.liveDeadline
 }
 
+// resolveIncarnations probes each voter whose live incarnation is uncertain. Followers exchange nothing else, and would ignore its farewell.
+func (r *replica) resolveIncarnations() {
+	for id, p := range r.peers {
+		if len(p.possibleIncarnations) > 1 && r.isVoter(id) {
+			p.getEnvelope().Probe = true
+		}
+	}
+}
+
 func (p *peer) receiveFarewell(farewell *consensuspb.Farewell) {
 	// Otherwise a later incarnation may be known already.
 	if len(p.possibleIncarnations) == 1 {

@@ -12,6 +12,12 @@ import (
 func (c *testCluster) stopGracefully(name string, recipients ...string) {
 	node := c.nodes[name]
 	c.waitForVerification(name)
+	for _, recipient := range recipients {
+		c.waitUntil(recipient+" knows the live incarnation", func() (isKnown bool) {
+			c.nodes[recipient].inspect(func(r *replica) { isKnown = len(r.getPeer(node.id).possibleIncarnations) <= 1 })
+			return isKnown
+		})
+	}
 	require.NoError(c.t, node.host.Close())
 	for _, recipient := range recipients {
 		c.waitUntil(recipient+" has the farewell", func() (hasFarewell bool) {
@@ -33,6 +39,11 @@ func (c *testCluster) isIsolated(name string) (isIsolated bool) {
 func TestGracefulRestartsDuringASiteLossKeepTheQuorum(t *testing.T) {
 	c, survivors := startTestCluster(t, fiveVoters, false), []string{"east-1", "east-2", "witness-1"}
 	c.waitForLeader(fiveVoters...)
+	for _, name := range fiveVoters {
+		c.crash(name)
+		c.start(name)
+		c.waitForLeader(fiveVoters...)
+	}
 	count := c.write("east-1", "key", AllSites)
 	c.crash("west-1", "west-2")
 	for range 2 {

@@ -206,6 +206,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.tickRecovery()
+	r.resolveIncarnations()
 	r.tickRollbackEvidence()
 	r.updateBlocker()
 	if r.isLeader() {
