@@ -12,8 +12,8 @@ Each gateway saves that knowledge in `known-map`, so it survives a restart. The 
 
 | Row | After the restore |
 | --- | --- |
-| Keys, grants, group members | Removed if the known map is later and of the same epoch, and lacks them. The last administrator key always stays. |
-| Lifecycle rules | Disabled unless the known map has the same rule |
+| Keys, grants, group members | Removed if the known map is later and of the same epoch, and lacks them. An administrator [may keep one](n149-restore-revived-every-administrator.md). |
+| Lifecycle rules | Disabled unless the known map has the same rules for the bucket |
 | Versioning, copies per site | The setting that keeps more |
 | Later buckets | Kept, unless every group returns to the backup |
 

@@ -5,7 +5,10 @@ package cluster
 // A gateway saves that knowledge, without the secret keys, because it may restart between the loss and the restore.
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,9 +47,21 @@ func (m *Map) listAmendingRows() []*clusterpb.Row {
 		rows = append(rows, newGrantRow(grant))
 	}
 	for _, bucket := range m.buckets {
+		bucket = proto.CloneOf(bucket)
+		bucket.LifecycleRules, bucket.LifecycleDigest = nil, computeLifecycleDigest(bucket)
 		rows = append(rows, newBucketRow(bucket))
 	}
 	return rows
+}
+
+// computeLifecycleDigest returns nil for a bucket that has neither rules nor their digest.
+func computeLifecycleDigest(bucket *clusterpb.Bucket) []byte {
+	if len(bucket.LifecycleRules) == 0 {
+		return bucket.LifecycleDigest
+	}
+	encoded, _ := (&clusterpb.Bucket{LifecycleRules: bucket.LifecycleRules}).MarshalVT() // The message has no field that can fail.
+	digest := sha256.Sum256(encoded)
+	return digest[:]
 }
 
 // runKnownMapSaves never replaces the file with an older map, such as that of a rolled-back replica.
@@ -140,15 +155,16 @@ func (m *Map) isSuccessorOf(earlier *Map) bool {
 }
 
 // listBucketChanges returns the buckets of saved with no setting that would delete what known keeps.
-// A lifecycle rule is disabled unless known shows that it is still in force.
+// A bucket's lifecycle rules are disabled unless known shows that they have not changed.
 func listBucketChanges(saved, known *Map) (rows []*clusterpb.Row) {
 	for id, bucket := range saved.buckets {
 		bucket, current := proto.CloneOf(bucket), known.buckets[id]
 		if current == nil || known.version < saved.version {
 			current = &clusterpb.Bucket{}
 		}
+		isUnchanged := slices.Equal(computeLifecycleDigest(bucket), computeLifecycleDigest(current))
 		for _, rule := range bucket.LifecycleRules {
-			rule.Enabled = rule.Enabled && slices.ContainsFunc(current.LifecycleRules, func(other *clusterpb.LifecycleRule) bool { return proto.Equal(rule, other) })
+			rule.Enabled = rule.Enabled && isUnchanged
 		}
 		if bucket.Versioning != clusterpb.Versioning_VERSIONING_ENABLED && current.Versioning != clusterpb.Versioning_VERSIONING_NEVER_ENABLED {
 			bucket.Versioning = current.Versioning
@@ -172,6 +188,7 @@ func listLaterBuckets(saved, known *Map) (rows []*clusterpb.Row) {
 			rows = append(rows, newBucketRow(deleted))
 		}
 		bucket = proto.CloneOf(bucket)
+		bucket.LifecycleDigest = nil
 		for _, user := range users {
 			if saved.users[bucket.OwnerId] == nil && user.Administrator {
 				bucket.OwnerId = user.Id
@@ -203,20 +220,7 @@ func listRevocations(saved, known *Map) (rows []*clusterpb.Row) {
 	if !known.isSuccessorOf(saved) {
 		return nil
 	}
-	hasAdministratorKey := false
-	for _, key := range known.accessKeys {
-		if key.Secret == "" && key.SealedSecret == nil {
-			key = saved.accessKeys[key.Id] // A saved map has no secret of a later key.
-		}
-		if user := saved.users[key.GetUserId()]; user != nil {
-			rows, hasAdministratorKey = append(rows, newAccessKeyRow(key)), hasAdministratorKey || user.Administrator
-		}
-	}
-	for id, key := range saved.accessKeys {
-		if known.accessKeys[id] == nil && (hasAdministratorKey || !saved.users[key.UserId].GetAdministrator()) {
-			rows = append(rows, markDeleted(newAccessKeyRow(key)))
-		}
-	}
+	rows = listKeyChanges(saved, known)
 	for _, grant := range slices.DeleteFunc(saved.listAllGrants(), known.containsGrant) {
 		rows = append(rows, markDeleted(newGrantRow(grant)))
 	}
@@ -229,6 +233,41 @@ func listRevocations(saved, known *Map) (rows []*clusterpb.Row) {
 		group = proto.CloneOf(group)
 		group.MemberIds = slices.DeleteFunc(group.MemberIds, func(id uint64) bool { return !known.IsGrantee(id, group.Id) })
 		rows = append(rows, newUserGroupRow(group))
+	}
+	return rows
+}
+
+// listKeyChanges gives the users of saved their keys in known. A saved map has no secret of a later key, so an administrator can
+// be left without one. That user keeps the oldest revoked key if it is the initial one, which signs the restore, or if no administrator has a key.
+func listKeyChanges(saved, known *Map) (rows []*clusterpb.Row) {
+	// hasUsableKey has an element for each user that has not been deleted.
+	hasUsableKey, hasAdministratorKey := map[uint64]bool{}, false
+	for id, key := range known.accessKeys {
+		userID := key.UserId
+		if key.Secret == "" && key.SealedSecret == nil {
+			key = saved.accessKeys[id]
+		}
+		isUsable := key != nil && saved.users[userID] != nil
+		if hasUsableKey[userID] = hasUsableKey[userID] || isUsable; isUsable {
+			rows, hasAdministratorKey = append(rows, newAccessKeyRow(key)), hasAdministratorKey || saved.users[userID].Administrator
+		}
+	}
+	keys := slices.SortedFunc(maps.Values(saved.accessKeys), func(a, b *clusterpb.AccessKey) int {
+		return cmp.Or(cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs), cmp.Compare(a.Id, b.Id))
+	})
+	isAdministratorKey := func(key *clusterpb.AccessKey) bool { return saved.users[key.UserId].GetAdministrator() }
+	hasRemainingAdministrator := slices.ContainsFunc(keys, func(key *clusterpb.AccessKey) bool {
+		_, exists := hasUsableKey[key.UserId]
+		return exists && isAdministratorKey(key)
+	})
+	for _, key := range keys {
+		switch isUsable, exists := hasUsableKey[key.UserId]; {
+		case known.accessKeys[key.Id] != nil:
+		case isAdministratorKey(key) && !isUsable && (exists && key.CreatedUnixMs == 0 || !hasAdministratorKey && (exists || !hasRemainingAdministrator)):
+			hasUsableKey[key.UserId] = true
+		default:
+			rows = append(rows, markDeleted(newAccessKeyRow(key)))
+		}
 	}
 	return rows
 }

@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,13 +48,50 @@ func TestAmendedBackupDeletesNothingThatTheKnownMapKeeps(t *testing.T) {
 	amended := saved.applyRows(saved.version, append(listBucketChanges(saved, known), listLaterBuckets(saved, known)...))
 	old := amended.GetBucket("old")
 	require.False(t, old.LifecycleRules[0].Enabled)
-	require.True(t, old.LifecycleRules[1].Enabled)
 	require.EqualValues(t, 2, old.CopiesPerSite)
 	require.Equal(t, clusterpb.Versioning_VERSIONING_ENABLED, old.Versioning)
 	require.EqualValues(t, laterID, amended.GetBucket("reused").Id)
 	require.EqualValues(t, AdministratorID, amended.GetBucket("reused").OwnerId)
 	require.EqualValues(t, deletedID, amended.GetBucket("deleted-11").Id)
 
-	amended = saved.applyRows(saved.version, listBucketChanges(saved, known.applyRows(19, nil)))
+	unchangedMap := new(Map).applyRows(laterID, saved.listAmendingRows())
+	amended = saved.applyRows(saved.version, listBucketChanges(saved, unchangedMap))
+	require.True(t, amended.GetBucket("old").LifecycleRules[1].Enabled)
+	amended = saved.applyRows(saved.version, listBucketChanges(saved, unchangedMap.applyRows(19, nil)))
 	require.False(t, amended.GetBucket("old").LifecycleRules[1].Enabled, "the known map is older")
+}
+
+func TestAmendmentOmitsLifecycleRules(t *testing.T) {
+	rules := []*clusterpb.LifecycleRule{{Prefix: strings.Repeat("x", 1<<20)}}
+	known := new(Map).applyRows(20, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{}), newBucketRow(&clusterpb.Bucket{Id: 10, LifecycleRules: rules})})
+	amendment, err := known.EncodeBackupAmendment(known, true)
+	require.NoError(t, err)
+	require.Less(t, len(amendment), 1024)
+}
+
+// The known keys have no secrets, as after a restart of the gateway.
+func TestAmendedBackupKeepsOnlyTheRevokedKeysThatAdministratorsNeed(t *testing.T) {
+	const bobID = 10
+	saved := new(Map).applyRows(20, []*clusterpb.Row{
+		newUserRow(NewInitialAdministrator()), newUserRow(&clusterpb.User{Id: bobID, Administrator: true}),
+		newAccessKeyRow(&clusterpb.AccessKey{Id: "initial", UserId: AdministratorID, Secret: "secret"}),
+		newAccessKeyRow(&clusterpb.AccessKey{Id: "second", UserId: AdministratorID, Secret: "secret", CreatedUnixMs: 1}),
+		newAccessKeyRow(&clusterpb.AccessKey{Id: "bob", UserId: bobID, Secret: "secret", CreatedUnixMs: 2}),
+	})
+	for name, test := range map[string]struct {
+		knownKeys    map[string]uint64
+		expectedKeys []string
+	}{
+		"the other administrator is removed": {map[string]uint64{"later": AdministratorID}, []string{"initial"}},
+		"the other administrator remains":    {map[string]uint64{"later": AdministratorID, "bob": bobID}, []string{"initial", "bob"}},
+		"the first administrator is removed": {map[string]uint64{"later": bobID}, []string{"bob"}},
+		"an earlier key remains":             {map[string]uint64{"second": AdministratorID, "later": bobID}, []string{"second"}},
+	} {
+		known := new(Map).applyRows(30, nil)
+		for id, userID := range test.knownKeys {
+			known = known.applyRows(30, []*clusterpb.Row{newAccessKeyRow(&clusterpb.AccessKey{Id: id, UserId: userID})})
+		}
+		amended := saved.applyRows(saved.version, listRevocations(saved, known))
+		require.ElementsMatch(t, test.expectedKeys, slices.Collect(maps.Keys(amended.accessKeys)), name)
+	}
 }

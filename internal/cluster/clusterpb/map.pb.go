@@ -700,8 +700,10 @@ type Bucket struct {
 	// A change of either field increments the generation.
 	Versioning     Versioning       `protobuf:"varint,30,opt,name=versioning,proto3,enum=mobula.cluster.Versioning" json:"versioning,omitempty"`
 	LifecycleRules []*LifecycleRule `protobuf:"bytes,31,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Replaces lifecycle_rules in a BackupAmendment, which must fit in one message.
+	LifecycleDigest []byte `protobuf:"bytes,32,opt,name=lifecycle_digest,json=lifecycleDigest,proto3" json:"lifecycle_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -800,6 +802,13 @@ func (x *Bucket) GetVersioning() Versioning {
 func (x *Bucket) GetLifecycleRules() []*LifecycleRule {
 	if x != nil {
 		return x.LifecycleRules
+	}
+	return nil
+}
+
+func (x *Bucket) GetLifecycleDigest() []byte {
+	if x != nil {
+		return x.LifecycleDigest
 	}
 	return nil
 }
@@ -962,7 +971,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12#\n" +
 	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\x04R\x06userId\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\x92\x03\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\xbd\x03\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -977,7 +986,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1e \x01(\x0e2\x1a.mobula.cluster.VersioningR\n" +
 	"versioning\x12F\n" +
-	"\x0flifecycle_rules\x18\x1f \x03(\v2\x1d.mobula.cluster.LifecycleRuleR\x0elifecycleRules\"\xb5\x02\n" +
+	"\x0flifecycle_rules\x18\x1f \x03(\v2\x1d.mobula.cluster.LifecycleRuleR\x0elifecycleRules\x12)\n" +
+	"\x10lifecycle_digest\x18  \x01(\fR\x0flifecycleDigest\"\xb5\x02\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +

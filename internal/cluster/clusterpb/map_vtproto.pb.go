@@ -518,6 +518,15 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.LifecycleDigest) > 0 {
+		i -= len(m.LifecycleDigest)
+		copy(dAtA[i:], m.LifecycleDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LifecycleDigest)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.LifecycleRules) > 0 {
 		for iNdEx := len(m.LifecycleRules) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LifecycleRules[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -894,6 +903,10 @@ func (m *Bucket) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.LifecycleDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PredecessorSignedUnixS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PredecessorSignedUnixS))
@@ -2423,6 +2436,40 @@ func (m *Bucket) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.LifecycleRules = append(m.LifecycleRules, &LifecycleRule{})
 			if err := m.LifecycleRules[len(m.LifecycleRules)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifecycleDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LifecycleDigest = append(m.LifecycleDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.LifecycleDigest == nil {
+				m.LifecycleDigest = []byte{}
 			}
 			iNdEx = postIndex
 		case 70:
@@ -4229,6 +4276,37 @@ func (m *Bucket) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if err := m.LifecycleRules[len(m.LifecycleRules)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifecycleDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LifecycleDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {

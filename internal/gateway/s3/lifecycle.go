@@ -9,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
@@ -112,7 +113,11 @@ func (e *exchange) putBucketLifecycle() error {
 		}
 		rules, usedIDs[rule.Id] = append(rules, rule), true
 	}
-	return e.objects.SetLifecycle(e.ctx, e.bucket, rules)
+	err := e.objects.SetLifecycle(e.ctx, e.bucket, rules)
+	if rpc.GetCode(err) == rpc.Invalid {
+		return newBadRequest("InvalidArgument", "%v", err)
+	}
+	return err
 }
 
 func (e *exchange) deleteBucketLifecycle() error {

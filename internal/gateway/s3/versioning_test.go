@@ -302,3 +302,18 @@ func TestReportedVersioningIsInForce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"key=new", "key=old"}, f.describeVersions())
 }
+
+func TestLifecycleRulesOverTheOwnersLimitAreABadRequest(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{}))
+	member := f.GetGateway(clustertest.East).Objects.Member
+	rule := &clusterpb.LifecycleRule{Prefix: strings.Repeat("x", 1<<20-16)}
+	for index := range 4 {
+		bucket, err := member.CreateBucket(f.ctx, fmt.Sprint("rules-", index), member.GetMap().GetBucket(*f.bucket).OwnerId)
+		require.NoError(t, err)
+		_, err = member.SetLifecycle(f.ctx, bucket.Id, []*clusterpb.LifecycleRule{rule})
+		require.NoError(t, err)
+	}
+	body := formatLifecycle("<Filter><Prefix>" + strings.Repeat("x", 100) + "</Prefix></Filter>" + expireAfterOneDay)
+	require.Contains(t, f.requireStatus(400, "PUT", "?lifecycle", body).body, "the limit is")
+}
