@@ -3,6 +3,7 @@ package commands
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -65,6 +66,9 @@ func TestClientsOfABenchmarkGroupShareOneReport(t *testing.T) {
 		for index := range outputs {
 			clients.Go(func() (err error) {
 				outputs[index], err = newClient(workload, index).Output()
+				if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+					return fmt.Errorf("client %d: %w: %s", index, err, exit.Stderr)
+				}
 				return err
 			})
 		}
