@@ -4,7 +4,7 @@
 
 **Attempt.** It passed 136 of 136 runs with ten copies on four cores, and 16 of 16 with eight copies on one core, where a run took 45 s.
 
-With twelve copies and a compiler on one core, where a run took 185 s, it failed 23 of 24 runs: the tasks, which have the lowest priority, had not ended after a minute, and some runs had retries.
+With twelve copies and a compiler on one core, where a run took 185 s, it failed 24 of 24 runs: in 23 the tasks, which have the lowest priority, had not ended after a minute, and some runs had retries.
 It passed 180 of 180 runs with ten copies on one or two cores, and 8 of 8 with a SIGSTOP of 3 s.
 
 **Cause.** That of the first failure is unknown. The likeliest one, a job that ended before the outage, [was removed](intermittent-tests.md) after the failure. A stall of the whole process for over 2 s could still count as a retry. The test is unchanged.
