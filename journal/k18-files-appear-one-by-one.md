@@ -11,7 +11,7 @@
 **Cost.** Two more writes and a read for each file, with `--overwrite` and more than one file in a task.
 
 **The race with a client.** It fails a job only without `--overwrite`, where the task's files have replaced nothing but its own earlier ones. So the scheduler now deletes them again, each on the condition that its blob is still current.
-It first replaces the staged object of the conflicting file. Otherwise a successor could find that key free, publish the one file and let the job succeed. The task's row still lists the files; the job's error says that they were withdrawn.
+It first replaces the staged object of the conflicting file. Otherwise a successor could find that key free, publish the one file and let the job succeed. The task then [counts as failed](n147-withdrawn-task-counted-as-succeeded.md).
 
 **Still open.** Readers can see some of the files for a moment. Closing that needs a transaction across shards, which every PUT and GET would have to check, and two GETs could still straddle it.
 

@@ -75,6 +75,22 @@ func TestReuseFindsToolsThatAreNamedIndirectly(t *testing.T) {
 	}
 }
 
+func TestTaskThatIsNotReusedMayRepeatItsFiles(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	f.installTool("bin/aligner", "#!/bin/sh\necho 1\n")
+	spec := f.newSpec(mapPhase(`aligner >"$MOBULA_OUTPUT_DIR/a.bam"`))
+	spec.Publish = f.getURL("bam/")
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	spec.Reuse = status.ID
+	f.installTool("README", "")
+	f.runToEnd(spec, api.JobSucceeded)
+	f.installTool("bin/aligner", "#!/bin/sh\necho 2\n")
+	_, results := f.runToEnd(spec, api.JobFailed)
+	require.Contains(t, results[0].Error.Message, "the input was not reused")
+}
+
 func TestReuseNoticesChangedDataFiles(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -89,6 +90,28 @@ func TestRacingWriteWithdrawsTheOtherFiles(t *testing.T) {
 	f.putObjects(map[string]string{"bam": "job"})
 	require.Contains(t, f.publishAsSuccessor("job", body), "another client wrote the key")
 	require.Equal(t, []string{"bam"}, f.listKeys(f.bucket, ""))
+}
+
+func TestTaskWhoseFilesWereWithdrawnCountsAsFailed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(2)
+	status, _ := f.runToEnd(f.newSpec(mapPhase("cat")), api.JobSucceeded)
+	// The race is staged for the row of that job's first input.
+	_, body := f.reservePair("job", false, sendOnce)
+	publication, err := job.NewPublisher(f.objects, f.getRecord("job"), sendOnce).NewPublication(0, []byte(f.bucket.Name+"\x00in/000"), body)
+	require.NoError(t, err)
+	f.putObjects(map[string]string{"index": "client"})
+	require.NoError(t, publication.Publish(t.Context()))
+	_, err = job.UpdateRecord(t.Context(), f.objects.Metadata, f.getRecord(status.ID), func(record *jobpb.Record) error {
+		record.State = jobpb.State_STATE_FAILED
+		publication.MarkWithdrawnTasks(record)
+		return nil
+	})
+	require.NoError(t, err)
+	status, results := f.waitForEnd(status.ID, api.JobFailed)
+	require.EqualValues(t, 1, status.FailedCount)
+	require.Equal(t, api.OutputConflict, results[0].Error.Code)
 }
 
 func TestKnownBugFilesAppearOneByOne(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -22,8 +25,12 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// maxConcurrentFileCount bounds the requests in flight for a job's files.
-const maxConcurrentFileCount = 256
+const (
+	// maxConcurrentFileCount bounds the requests in flight for a job's files.
+	maxConcurrentFileCount = 256
+	// maxWithdrawnTaskCount bounds those that a job's record lists.
+	maxWithdrawnTaskCount = 10_000
+)
 
 var errRacingWrite = fmt.Errorf("%s: another client wrote the key while its task was being committed; that object was kept, and the task's other files were withdrawn", api.OutputConflict)
 
@@ -47,13 +54,15 @@ type Publisher struct {
 	holders map[string]*Publication
 	// failure describes the first file of a committed result that could not be published.
 	failure string
+	// withdrawnStages has the stage of each task whose files were withdrawn, by computeTaskHash.
+	withdrawnStages map[uint64]uint32
 }
 
 // NewPublisher returns the Publisher of the scheduler that has claimed record. It is safe for concurrent use.
 func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(request func() error) error) *Publisher {
 	return &Publisher{
 		objects: objects, plan: record.Plan, epoch: record.Epoch, pinOwnerID: record.PinOwnerId, retry: retry,
-		requests: semaphore.NewWeighted(maxConcurrentFileCount), holders: map[string]*Publication{},
+		requests: semaphore.NewWeighted(maxConcurrentFileCount), holders: map[string]*Publication{}, withdrawnStages: map[uint64]uint32{},
 	}
 }
 
@@ -68,6 +77,24 @@ func (p *Publisher) GetFailure() string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.failure
+}
+
+func computeTaskHash(stage uint32, rowKey []byte) uint64 {
+	return checksum.Update(uint64(stage), rowKey)
+}
+
+// MarkWithdrawnTasks makes the final record count the tasks whose files were withdrawn as failed.
+func (p *Publisher) MarkWithdrawnTasks(record *jobpb.Record) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	record.WithdrawnTaskHashes = slices.Sorted(maps.Keys(p.withdrawnStages))
+	for _, stage := range p.withdrawnStages {
+		if stage > 0 {
+			record.Progress.FailedReducerCount++
+		} else {
+			record.Progress.SucceededCount, record.Progress.FailedCount = record.Progress.SucceededCount-1, record.Progress.FailedCount+1
+		}
+	}
 }
 
 // GetPublishedCount returns the number of files that this scheduler and its predecessors have published.
@@ -173,13 +200,17 @@ func (p *Publication) isOwnFile(stored *metadatapb.Object, file *jobpb.OutputFil
 
 // findTarget returns the object at target, or nil, and whether the publication may replace it. Without --overwrite,
 // a retry may replace what the same task published in a failed or cancelled job over the same snapshot.
-func (p *Publication) findTarget(ctx context.Context, target fileLocation) (stored *metadatapb.Object, isReplaceable bool, err error) {
+// With --reuse, a task may repeat the bytes that it published in any job.
+func (p *Publication) findTarget(ctx context.Context, file *jobpb.OutputFile, target fileLocation) (stored *metadatapb.Object, isReplaceable bool, err error) {
 	if stored, err = findObject(ctx, p.objects, target); stored == nil || p.plan.Overwrites {
 		return stored, stored != nil, err
 	}
 	origin, own := stored.GetAttributes().GetProvenance(), p.attributes.Provenance
-	if p.pinOwnerID == "" || origin == nil || origin.Phase != own.Phase || origin.InputUrl != own.InputUrl {
+	if origin == nil || origin.Phase != own.Phase || origin.InputUrl != own.InputUrl {
 		return stored, false, nil
+	}
+	if isRepeated := p.plan.ReusedJobId != "" && origin.SubmitterId == own.SubmitterId && holdsFile(stored, file); isRepeated || p.pinOwnerID == "" {
+		return stored, isRepeated, nil
 	}
 	if _, isKnown := p.predecessors.Load(origin.JobId); isKnown {
 		return stored, true, nil
@@ -196,7 +227,7 @@ func (p *Publication) findTarget(ctx context.Context, target fileLocation) (stor
 }
 
 func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
-	stored, isReplaceable, err := p.findTarget(ctx, target)
+	stored, isReplaceable, err := p.findTarget(ctx, file, target)
 	switch {
 	case err != nil:
 		return err
@@ -206,6 +237,8 @@ func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, t
 		return newConflictError("%s is an output of another task of this job, or of a result that a restore has undone", target)
 	case file.StagedId == "" && !holdsFile(stored, file):
 		return newConflictError("%s was overwritten or deleted while it was being reused", target)
+	case file.StagedId != "" && stored != nil && !isReplaceable && p.plan.ReusedJobId != "" && p.stage == 0:
+		return newConflictError("%s exists, and the input was not reused: it is new or has changed, or the job or the installed software has; --overwrite allows replacing it", target)
 	case file.StagedId != "" && stored != nil && !isReplaceable:
 		return newConflictError("%s exists; --overwrite allows replacing it", target)
 	case p.plan.PublishBucket != nil || p.stage > 0:
@@ -306,7 +339,7 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 		var isReplaceable bool
 		var err error
 		if !isAbsent {
-			if current, isReplaceable, err = p.findTarget(ctx, target); err != nil {
+			if current, isReplaceable, err = p.findTarget(ctx, file, target); err != nil {
 				return err
 			}
 			if source, err := findObject(ctx, p.objects, staged.fileLocation); source == nil {
@@ -346,6 +379,11 @@ func (p *Publication) withdrawFiles(ctx context.Context, conflictingFile *jobpb.
 	if err != nil {
 		return err
 	}
+	p.mutex.Lock()
+	if len(p.withdrawnStages) < maxWithdrawnTaskCount {
+		p.withdrawnStages[computeTaskHash(p.stage, p.rowKey)] = p.stage
+	}
+	p.mutex.Unlock()
 	return p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
 		return p.deleteFile(ctx, target, func(stored *metadatapb.Object) bool { return p.isOwnFile(stored, file) })
 	})

@@ -119,9 +119,9 @@ func TestResultsAreNotResumedAfterAListingWithGaps(t *testing.T) {
 
 func TestKnownBugFullClusterFailsATaskAsInternal(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.StorageCapacityBytes = 8 << 20 }}))
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.StorageCapacityBytes = 64 << 10 }}))
 	f.putNumbers(1)
-	_, results := f.runToEnd(f.newSpec(mapPhase("head -c 32M /dev/zero"), reducePhase("wc -c", 1)), api.JobFailed)
+	_, results := f.runToEnd(f.newSpec(mapPhase("head -c 128K /dev/zero"), reducePhase("wc -c", 1)), api.JobFailed)
 	var violation error
 	if failure := results[0].Error; failure.Code == api.Internal {
 		violation = fmt.Errorf("the code does not name the lack of space: %s", failure.Message)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -27,10 +28,15 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 		err := scanRows(ctx, s.objects.Metadata, id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			rowCount += int64(len(rows))
 			for _, row := range rows {
-				if failedOnly && !row.Failed {
+				_, isWithdrawn := slices.BinarySearch(record.WithdrawnTaskHashes, computeTaskHash(stage, row.Task))
+				if failedOnly && !row.Failed && !isWithdrawn {
 					continue
 				}
 				result, err := formatResult(record.Plan, row)
+				if err == nil && isWithdrawn {
+					result.Status, result.Output, result.Files = string(api.JobFailed), "", nil
+					result.Error = &api.TaskError{Code: api.OutputConflict, Message: "another client wrote the key of one of the task's files during their publication, so the others were withdrawn"}
+				}
 				if err == nil {
 					err = visit(result)
 				}

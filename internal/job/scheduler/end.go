@@ -99,6 +99,7 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 		progress.InputCount = max(progress.InputCount, record.Progress.GetInputCount(), counts[0].Succeeded+counts[0].Failed)
 	}
 	markEnded(record, progress, counts)
+	r.publisher.MarkWithdrawnTasks(record)
 	if abortReason != "" {
 		record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
 	}
