@@ -6,7 +6,7 @@
 
 **Cause.** A task that ran again replaced only the files of the same names.
 
-**Fix.** After each stage, a retry deletes the other files of the tasks that have now succeeded, along the chain of its predecessors. It deletes only versions that those jobs wrote.
+**Fix.** After each stage, a retry deletes the other files of the tasks that have now succeeded, in every failed or cancelled job over its snapshot. It deletes only versions that those jobs wrote.
 
 **Cost.** A retry with `--publish` scans its own results and its predecessors'. Both sets of files exist until the stage ends. `job rm` of a predecessor removes the list of its files, which then stay.
 

@@ -47,17 +47,17 @@ func (s *Service) verifySuccess(ctx context.Context, record *jobpb.Record) (*job
 	})
 }
 
-// DescribeLostFiles returns why the job must fail if a restore has undone the publication of some of its files, or "".
+// DescribeLostFiles returns why the job must fail if a restore has undone some of its files, or kept those of undone results, or "".
 func DescribeLostFiles(ctx context.Context, records *metadata.Client, record *jobpb.Record) (string, error) {
-	if record.PublishedFileCount == 0 {
+	if record.PublicationSum == 0 {
 		return "", nil
 	}
-	count, err := records.CountPublications(ctx, record.Plan.Id)
-	if err != nil || count >= record.PublishedFileCount {
+	sum, err := records.SumPublications(ctx, record.Plan.Id)
+	if err != nil || sum == record.PublicationSum {
 		return "", err
 	}
-	return fmt.Sprintf("a restore of the metadata has undone %d of the job's files; submit it again with --reuse %s, and with --overwrite if it publishes",
-		record.PublishedFileCount-count, record.Plan.Id), nil
+	return fmt.Sprintf("a restore of the metadata has undone some of the job's files, or their results; delete any file of the job that its results do not list, "+
+		"and submit it again with --reuse %s, and with --overwrite if it publishes", record.Plan.Id), nil
 }
 
 // FailJobsWithLostResults follows a restore. It tries until ctx ends; the next request for a job's status checks that job too.

@@ -46,8 +46,8 @@ type Publisher struct {
 	// retry repeats a request while its error is transient.
 	retry    func(request func() error) error
 	requests *semaphore.Weighted
-	// publishedCount counts the files of the job's results whose copies the shards have recorded.
-	publishedCount atomic.Int64
+	// publicationSum covers the files of the job's results whose copies the shards have recorded.
+	publicationSum atomic.Uint64
 
 	mutex sync.Mutex
 	// holders has the publication that holds each key. It ends when the key's object says which job wrote it.
@@ -97,8 +97,8 @@ func (p *Publisher) MarkWithdrawnTasks(record *jobpb.Record) {
 	}
 }
 
-// GetPublishedCount returns the number of files that this scheduler and its predecessors have published.
-func (p *Publisher) GetPublishedCount() int64 { return p.publishedCount.Load() }
+// GetPublicationSum returns what metadata.Client.SumPublications must return for the results so far.
+func (p *Publisher) GetPublicationSum() uint64 { return p.publicationSum.Load() }
 
 // Publication is the files of one result. It is reserved, and then either published or released.
 type Publication struct {
@@ -232,7 +232,7 @@ func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, t
 	case err != nil:
 		return err
 	case p.isOwnFile(stored, file) && p.plan.Stages[p.stage].ReducerCount <= 1:
-		return nil // A restore has undone the task's earlier result, and kept this file.
+		return nil // A restore has undone the task's earlier result, and kept this file. The job's end reports the restore.
 	case p.isOwn(stored):
 		return newConflictError("%s is an output of another task of this job, or of a result that a restore has undone", target)
 	case file.StagedId == "" && !holdsFile(stored, file):
@@ -322,7 +322,7 @@ func (p *Publication) Publish(ctx context.Context) error {
 		if file.StagedId == "" {
 			p.holders[p.getTarget(file).key] = &Publication{}
 		} else if p.recordsCopies {
-			p.publishedCount.Add(1)
+			p.publicationSum.Add(checksum.Compute([]byte(file.StagedId)))
 		}
 	}
 	p.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -47,17 +48,17 @@ func TestJobFailsOnceItsPublishedFilesAreLost(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putNumbers(2)
 	status, _ := f.runToEnd(f.newSpec(mapPhase(`cd "$MOBULA_OUTPUT_DIR"; touch $(seq 10)`)), api.JobSucceeded)
-	// A restore would lower the shards' count instead.
-	record, err := job.UpdateRecord(t.Context(), f.objects.Metadata, f.getRecord(status.ID), func(record *jobpb.Record) error {
-		record.PublishedFileCount += 3
+	// A restore would change the shards' sum instead. Here one file stands in for another, so their numbers agree.
+	_, err := job.UpdateRecord(t.Context(), f.objects.Metadata, f.getRecord(status.ID), func(record *jobpb.Record) error {
+		require.NotZero(t, record.PublicationSum)
+		record.PublicationSum += checksum.Compute([]byte("lost")) - checksum.Compute([]byte("stale"))
 		return nil
 	})
 	require.NoError(t, err)
-	require.EqualValues(t, 23, record.PublishedFileCount)
 	status, err = f.jobs.GetStatus(t.Context(), f.user, status.ID, 0)
 	require.NoError(t, err)
 	require.Equal(t, api.JobFailed, status.State)
-	require.Contains(t, status.Error, "has undone 3 of the job's files")
+	require.Contains(t, status.Error, "has undone some of the job's files")
 }
 
 func TestListingsDoNotScanRemovedJobs(t *testing.T) {
@@ -119,9 +120,9 @@ func TestResultsAreNotResumedAfterAListingWithGaps(t *testing.T) {
 
 func TestKnownBugFullClusterFailsATaskAsInternal(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.StorageCapacityBytes = 64 << 10 }}))
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.StorageCapacityBytes = 2 << 20 }}))
 	f.putNumbers(1)
-	_, results := f.runToEnd(f.newSpec(mapPhase("head -c 128K /dev/zero"), reducePhase("wc -c", 1)), api.JobFailed)
+	_, results := f.runToEnd(f.newSpec(mapPhase("head -c 16M /dev/zero"), reducePhase("wc -c", 1)), api.JobFailed)
 	var violation error
 	if failure := results[0].Error; failure.Code == api.Internal {
 		violation = fmt.Errorf("the code does not name the lack of space: %s", failure.Message)

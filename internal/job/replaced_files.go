@@ -9,11 +9,15 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// DeleteReplacedFiles follows a stage of a retry of the job retryOfID. It deletes the files that a successful task published in
-// an earlier job of the chain of retries, and no longer has. Their names may differ between runs, so they would be duplicates.
-func (p *Publisher) DeleteReplacedFiles(ctx context.Context, retryOfID string, stage uint32) error {
-	if p.plan.PublishBucket == nil || retryOfID == "" {
+// DeleteReplacedFiles follows a stage of a retry. It deletes the files that a successful task published in
+// a failed or cancelled job over the same snapshot, and no longer has. Their names may differ between runs, so they would be duplicates.
+func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error {
+	if p.plan.PublishBucket == nil || p.pinOwnerID == "" {
 		return nil
+	}
+	var predecessorIDs []string
+	if err := p.retry(func() (err error) { predecessorIDs, err = p.listPredecessors(ctx); return err }); err != nil {
+		return err
 	}
 	visitResults := func(jobID string, visit func(rowKey []byte, result *jobpb.Result) error) error {
 		return p.retry(func() error {
@@ -39,7 +43,10 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, retryOfID string, s
 		}
 		return nil
 	})
-	for id := retryOfID; id != "" && err == nil; {
+	for _, id := range predecessorIDs {
+		if err != nil {
+			break
+		}
 		err = visitResults(id, func(rowKey []byte, result *jobpb.Result) error {
 			replaced := Publication{Publisher: p, stage: stage, rowKey: rowKey}
 			for _, file := range result.Files {
@@ -53,15 +60,20 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, retryOfID string, s
 				})
 			})
 		})
-		if err == nil {
-			err = p.retry(func() error {
-				record, err := GetRecord(ctx, p.objects.Metadata, id)
-				if err == nil || errors.Is(err, metadata.ErrNoSuchJob) {
-					id, err = record.GetRetryOfId(), nil
-				}
-				return err
-			})
-		}
 	}
 	return err
+}
+
+func (p *Publisher) listPredecessors(ctx context.Context) (predecessorIDs []string, _ error) {
+	for ids := []string{p.pinOwnerID}; len(ids) > 0; ids = ids[1:] {
+		record, err := GetRecord(ctx, p.objects.Metadata, ids[0])
+		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
+			return nil, err
+		}
+		if state := record.GetState(); state == jobpb.State_STATE_FAILED || state == jobpb.State_STATE_CANCELLED {
+			predecessorIDs = append(predecessorIDs, ids[0])
+		}
+		ids = append(ids, record.GetPinUserIds()...)
+	}
+	return predecessorIDs, nil
 }

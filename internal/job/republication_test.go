@@ -106,8 +106,10 @@ func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
 	// The cancellation deletes the stored output of in/000, which runs again. The inline one of in/001 is reused.
 	spec := f.newSpec(mapPhase(`mktemp "$MOBULA_OUTPUT_DIR/XXXXXXXX"; if grep -q 000; then seq 200; fi`), reducePhase("sleep 1000", 1))
 	spec.Publish = f.getURL("parts/")
-	id := f.submitJob(spec)
-	for range 3 {
+	ids := []string{f.submitJob(spec)}
+	// The second retry is one of the first retry, and the third one of the first job again.
+	for _, retriedIndex := range []int{0, 1, 0, 0} {
+		id := ids[len(ids)-1]
 		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.CurrentPhase == 1 })
 		require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
 		_, results := f.waitForEnd(id, api.JobCancelled)
@@ -117,8 +119,8 @@ func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
 		}
 		require.ElementsMatch(t, append(results[0].Files, results[1].Files...), urls)
 		f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
-		var err error
-		id, err = f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+		retryID, err := f.jobs.RetryJob(t.Context(), f.user, ids[retriedIndex], &api.RetryRequest{})
 		require.NoError(t, err)
+		ids = append(ids, retryID)
 	}
 }

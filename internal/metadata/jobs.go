@@ -113,13 +113,13 @@ func (c *Client) CountResults(ctx context.Context, id string) (map[uint32]PhaseC
 	return totals, nil
 }
 
-// CountPublications returns how many files the job has published. Only a restore and the job's removal lower it.
-func (c *Client) CountPublications(ctx context.Context, id string) (fileCount int64, err error) {
-	pages, err := collectAllShards(ctx, c, &metadatapb.Query{Operation: &metadatapb.Query_CountPublications{CountPublications: id}}, (*metadatapb.Answer).GetCounts)
+// SumPublications returns the sum of the checksums of the IDs of the job's applied publications. Only a restore and the job's removal undo one.
+func (c *Client) SumPublications(ctx context.Context, id string) (sum uint64, err error) {
+	pages, err := collectAllShards(ctx, c, &metadatapb.Query{Operation: &metadatapb.Query_SumPublications{SumPublications: id}}, (*metadatapb.Answer).GetCounts)
 	for _, page := range slices.Concat(pages...) {
-		fileCount += page.Succeeded
+		sum += uint64(page.Succeeded)
 	}
-	return fileCount, err
+	return sum, err
 }
 
 // ScanResults streams a phase's rows in task order, merged over all shards, in bounded memory.

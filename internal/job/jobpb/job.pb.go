@@ -1120,8 +1120,8 @@ type Record struct {
 	RejectedAttempts map[uint64]uint32 `protobuf:"bytes,70,rep,name=rejected_attempts,json=rejectedAttempts,proto3" json:"rejected_attempts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A client that does not detect shifts has listed the results while the job ran.
 	HasPartialListing bool `protobuf:"varint,71,opt,name=has_partial_listing,json=hasPartialListing,proto3" json:"has_partial_listing,omitempty"`
-	// Set in a final state: the publications that the shards must have recorded.
-	PublishedFileCount int64 `protobuf:"varint,72,opt,name=published_file_count,json=publishedFileCount,proto3" json:"published_file_count,omitempty"`
+	// Set in a final state: the sum of the checksums of the published files' staged IDs.
+	PublicationSum uint64 `protobuf:"fixed64,74,opt,name=publication_sum,json=publicationSum,proto3" json:"publication_sum,omitempty"`
 	// Set in a final state: the tasks that have failed after their commit, because their files were withdrawn. See computeTaskHash.
 	WithdrawnTaskHashes []uint64 `protobuf:"fixed64,73,rep,packed,name=withdrawn_task_hashes,json=withdrawnTaskHashes,proto3" json:"withdrawn_task_hashes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1319,9 +1319,9 @@ func (x *Record) GetHasPartialListing() bool {
 	return false
 }
 
-func (x *Record) GetPublishedFileCount() int64 {
+func (x *Record) GetPublicationSum() uint64 {
 	if x != nil {
-		return x.PublishedFileCount
+		return x.PublicationSum
 	}
 	return 0
 }
@@ -3289,7 +3289,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xb5\b\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xb2\b\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -3318,12 +3318,12 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"pinOwnerId\x12/\n" +
 	"\x13provenance_commands\x18( \x03(\tR\x12provenanceCommands\x12U\n" +
 	"\x11rejected_attempts\x18F \x03(\v2(.mobula.job.Record.RejectedAttemptsEntryR\x10rejectedAttempts\x12.\n" +
-	"\x13has_partial_listing\x18G \x01(\bR\x11hasPartialListing\x120\n" +
-	"\x14published_file_count\x18H \x01(\x03R\x12publishedFileCount\x122\n" +
+	"\x13has_partial_listing\x18G \x01(\bR\x11hasPartialListing\x12'\n" +
+	"\x0fpublication_sum\x18J \x01(\x06R\x0epublicationSum\x122\n" +
 	"\x15withdrawn_task_hashes\x18I \x03(\x06R\x13withdrawnTaskHashes\x1aC\n" +
 	"\x15RejectedAttemptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10\"l\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10J\x04\bH\x10I\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +

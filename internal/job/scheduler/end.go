@@ -89,7 +89,7 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 	if err != nil {
 		return err
 	}
-	if record.Error, record.PublishedFileCount = r.publisher.GetFailure(), r.publisher.GetPublishedCount(); record.Error == "" {
+	if record.Error, record.PublicationSum = r.publisher.GetFailure(), r.publisher.GetPublicationSum(); record.Error == "" {
 		if record.Error, err = job.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
 			return err
 		}

@@ -19,8 +19,9 @@ var (
 	lineWiseSedPattern   = regexp.MustCompile(`^sed(\s+-[nEr]+)*((\s+-[nEr]*e)?\s+['"]?(` + sedCommand + `\s*;?\s*)+['"]?)+(\s+"?\$MOBULA_INPUT_FILE"?)?$`)
 	// harmlessAwkPattern matches the ways to drop, pass or count marked lines, and to use the count of lines at the end.
 	harmlessAwkPattern = regexp.MustCompile(`(?s)!~?\s*/\^[^/]*/|/\^[^/]*/\s*(\|\||\{\s*(print(\s*\\?\$0)?\s*;|\w+\+\+\s*;?)?\s*(next\s*;?)?\s*\})|\bEND\s*\{[^{}]*\}`)
-	// headerAwkPattern matches what depends on a line's number, keeps a header's content, or hides the program.
-	headerAwkPattern = regexp.MustCompile(`\b(F?NR|RS|next|getline|system|CHROM)\b|["/]\^?[#>@]|@include|\s(-[fiE]|--[fie])|\s"?\$\{?[a-zA-LN-Z_(]`)
+	// headerAwkPattern matches what depends on a line's number, counts lines in a condition, keeps a header's content, selects a field by a variable, or hides the program.
+	headerAwkPattern = regexp.MustCompile(`\b(F?NR|RS|next|getline|system|CHROM)\b|["/]\^?[#>@]|@include|\s(-[fiE]|--[fie])|\s"\$\{?[a-zA-LN-Z_(]|` +
+		`\$([a-z_]|\([^N])|(['"}(]|&&|\|\|)\s*!?(\+\+\w|\w+\+\+)|split\(\\?\$0`)
 	// firstLineSkipPattern matches the common ways to skip or select the first line of stdin.
 	firstLineSkipPattern = regexp.MustCompile(`^\s*(cat\s*\|\s*)?(tail\s+(-n\s*|--lines[= ])?\+[2-9]|sed\s+['"]?1(,\d+)?d|\w?awk\s[^|]*\bF?NR\s*(>|>=|!=|==)\s*[12]\b)`)
 )

@@ -8,7 +8,7 @@ import (
 
 func TestIgnoresHeader(t *testing.T) {
 	for _, command := range []string{
-		"wc -l", "cat", "cut -f1,2 | sort | uniq -c", "grep -vc '^#'", "grep -c '^>' || true", "gzip", "bgzip -c", `printf %d "$(wc -l)"`, "sleep 1; md5sum",
+		"wc -l", "cat", "awk '{n++; print $NF, $(NF-1)}'", "cut -f1,2 | sort | uniq -c", "grep -vc '^#'", "grep -c '^>' || true", "gzip", "bgzip -c", `printf %d "$(wc -l)"`, "sleep 1; md5sum",
 		`awk '!/^#/ {n[$1]++} END {for (k in n) print k, n[k]}'`, "awk 'END{print NR}'", `awk '/^#/ {print; next} $6 > 30'`, `awk '/^#/ || $6 > 30'`,
 		`awk -F, -v limit=$LIMIT '$1 !~ /^@/ && $3 > limit' "$MOBULA_INPUT_FILE"`, `awk "{n+=\$1} END {print n}"`, `awk '/^>/ {n++} END {print n}'`,
 		`sed 's/^chr//; /^#/d'`, "sed -n -e '/PASS/p' -e 's|a|b|g'", `cat > "$(mktemp "$MOBULA_OUTPUT_DIR/partXXXXXX")"`,
@@ -20,6 +20,7 @@ func TestIgnoresHeader(t *testing.T) {
 		"tail -n +2 | wc -l": true, "sed 1d": true, "awk -F, 'NR > 1 {print $2}'": true, "cat | tail +2": true,
 		"head -1": false, "read header; cat": false, "./script": false, "bcftools view -H": false, "stats | tail -n +2": false, "echo $(python3 count.py)": false,
 		"awk 'NR % 2'": false, `awk '/^#CHROM/ {split($0, names)} {print names[10]}'`: false, `awk '/^>/ {name = $1} {print name}'`: false,
+		"awk 'seen++ {n += $3}'": false, `awk '$1 == "id" {for (i = 1; i <= NF; i++) column[$i] = i} {n += $(column["depth"])}'`: false,
 		"awk '!seen {seen = 1; next} 1'": false, "awk -f program": false, `awk "$PROGRAM"`: false, "sed -n '2,$p'": false, "sed '0,/a/d'": false, "grep -A1 '>'": false,
 	} {
 		assert.False(t, IgnoresHeader(command), command)

@@ -210,7 +210,7 @@ type Query struct {
 	//	*Query_MatchSelectors
 	//	*Query_GetJob
 	//	*Query_CountResults
-	//	*Query_CountPublications
+	//	*Query_SumPublications
 	//	*Query_ListJobs
 	//	*Query_ScanResults
 	//	*Query_ScanCopies
@@ -372,10 +372,10 @@ func (x *Query) GetCountResults() string {
 	return ""
 }
 
-func (x *Query) GetCountPublications() string {
+func (x *Query) GetSumPublications() string {
 	if x != nil {
-		if x, ok := x.Operation.(*Query_CountPublications); ok {
-			return x.CountPublications
+		if x, ok := x.Operation.(*Query_SumPublications); ok {
+			return x.SumPublications
 		}
 	}
 	return ""
@@ -512,9 +512,9 @@ type Query_CountResults struct {
 	CountResults string `protobuf:"bytes,13,opt,name=count_results,json=countResults,proto3,oneof"`
 }
 
-type Query_CountPublications struct {
-	// Each page has one element of Answer.counts, whose succeeded counts the job's published files.
-	CountPublications string `protobuf:"bytes,90,opt,name=count_publications,json=countPublications,proto3,oneof"`
+type Query_SumPublications struct {
+	// Each page has one element of Answer.counts, whose succeeded is the wrapping sum of the checksums of the job's publication IDs.
+	SumPublications string `protobuf:"bytes,90,opt,name=sum_publications,json=sumPublications,proto3,oneof"`
 }
 
 type Query_ListJobs struct {
@@ -577,7 +577,7 @@ func (*Query_GetJob) isQuery_Operation() {}
 
 func (*Query_CountResults) isQuery_Operation() {}
 
-func (*Query_CountPublications) isQuery_Operation() {}
+func (*Query_SumPublications) isQuery_Operation() {}
 
 func (*Query_ListJobs) isQuery_Operation() {}
 
@@ -1615,7 +1615,7 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\x8c\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\x88\n" +
 	"\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -1634,8 +1634,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	" \x01(\v2\x19.mobula.metadata.PinQueryH\x00R\tgetPinned\x12D\n" +
 	"\x0fmatch_selectors\x18\v \x01(\v2\x19.mobula.metadata.PinQueryH\x00R\x0ematchSelectors\x12\x19\n" +
 	"\aget_job\x18\f \x01(\tH\x00R\x06getJob\x12%\n" +
-	"\rcount_results\x18\r \x01(\tH\x00R\fcountResults\x12/\n" +
-	"\x12count_publications\x18Z \x01(\tH\x00R\x11countPublications\x128\n" +
+	"\rcount_results\x18\r \x01(\tH\x00R\fcountResults\x12+\n" +
+	"\x10sum_publications\x18Z \x01(\tH\x00R\x0fsumPublications\x128\n" +
 	"\tlist_jobs\x18\x0e \x01(\v2\x19.mobula.metadata.ListJobsH\x00R\blistJobs\x12A\n" +
 	"\fscan_results\x18\x0f \x01(\v2\x1c.mobula.metadata.ScanResultsH\x00R\vscanResults\x12!\n" +
 	"\vscan_copies\x18\x10 \x01(\aH\x00R\n" +
@@ -1880,7 +1880,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_MatchSelectors)(nil),
 		(*Query_GetJob)(nil),
 		(*Query_CountResults)(nil),
-		(*Query_CountPublications)(nil),
+		(*Query_SumPublications)(nil),
 		(*Query_ListJobs)(nil),
 		(*Query_ScanResults)(nil),
 		(*Query_ScanCopies)(nil),

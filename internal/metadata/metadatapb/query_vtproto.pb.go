@@ -513,16 +513,16 @@ func (m *Query_FindForeignFence) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Query_CountPublications) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Query_SumPublications) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Query_CountPublications) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Query_SumPublications) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i -= len(m.CountPublications)
-	copy(dAtA[i:], m.CountPublications)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CountPublications)))
+	i -= len(m.SumPublications)
+	copy(dAtA[i:], m.SumPublications)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SumPublications)))
 	i--
 	dAtA[i] = 0x5
 	i--
@@ -1876,13 +1876,13 @@ func (m *Query_FindForeignFence) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Query_CountPublications) SizeVT() (n int) {
+func (m *Query_SumPublications) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	l = len(m.CountPublications)
+	l = len(m.SumPublications)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -3150,7 +3150,7 @@ func (m *Query) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CountPublications", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SumPublications", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3178,7 +3178,7 @@ func (m *Query) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Operation = &Query_CountPublications{CountPublications: string(dAtA[iNdEx:postIndex])}
+			m.Operation = &Query_SumPublications{SumPublications: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6771,7 +6771,7 @@ func (m *Query) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CountPublications", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SumPublications", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -6803,7 +6803,7 @@ func (m *Query) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Operation = &Query_CountPublications{CountPublications: stringValue}
+			m.Operation = &Query_SumPublications{SumPublications: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -61,9 +62,10 @@ func (q *queryRun) dispatchQuery() {
 		q.getJob(operation.GetJob)
 	case *metadatapb.Query_CountResults:
 		q.answer.Counts = getRow[metadatapb.JobState](&q.rowReader, makeNameKey(tableJobState, operation.CountResults)).GetCounts()
-	case *metadatapb.Query_CountPublications:
-		q.scanPrefixPage(makeResultKey(operation.CountPublications, publicationPhase, nil), func(_, _ []byte) {})
-		q.answer.Counts = []*metadatapb.PhaseCount{{Succeeded: int64(q.rowCount)}}
+	case *metadatapb.Query_SumPublications:
+		prefix := makeResultKey(operation.SumPublications, publicationPhase, nil)
+		q.answer.Counts = []*metadatapb.PhaseCount{{}}
+		q.scanPrefixPage(prefix, func(key, _ []byte) { q.answer.Counts[0].Succeeded += int64(checksum.Compute(key[len(prefix):])) })
 	case *metadatapb.Query_ListJobs:
 		q.listJobs(operation.ListJobs)
 	case *metadatapb.Query_ScanResults:

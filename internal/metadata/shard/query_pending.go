@@ -107,9 +107,9 @@ func (s *blockerSearch) dispatchSearch() []*Pending {
 			}
 		}
 		return s.selectWrites(func(write *Pending) bool { return outputKeys[objectKey{write.BucketID, write.Key}] })
-	case *metadatapb.Query_CountPublications:
+	case *metadatapb.Query_SumPublications:
 		return s.selectWrites(func(write *Pending) bool {
-			return write.Object.GetAttributes().GetProvenance().GetJobId() == operation.CountPublications
+			return write.Object.GetAttributes().GetProvenance().GetJobId() == operation.SumPublications
 		})
 	case *metadatapb.Query_ScanCopies:
 		return s.selectWrites(func(write *Pending) bool {
