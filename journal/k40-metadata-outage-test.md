@@ -8,3 +8,5 @@ With twelve copies and a compiler on one core, where a run took 185 s, it failed
 It passed 180 of 180 runs with ten copies on one or two cores, and 8 of 8 with a SIGSTOP of 3 s.
 
 **Cause.** That of the first failure is unknown. The likeliest one, a job that ended before the outage, [was removed](intermittent-tests.md) after the failure. A stall of the whole process for over 2 s could still count as a retry. The test is unchanged.
+
+The simulation's four default seeds passed `timing` in 72 of 72 further runs, with three copies on two cores.
