@@ -71,3 +71,8 @@ and a scroll timer that runs between the two stores the previous view's position
 
 `test/topology` mostly waits: its tests take 720 s in all, at 0.8 cores each. A machine with fewer than 16 cores ran one at a time, which exceeds the 10 minutes of `go test`.
 A cluster without tasks now counts as half, and the documented command has `-timeout 30m`. No test was shortened. The package takes 369 s on two cores.
+
+## A command that was never interpreted
+
+`TestInterpreterLeavesNoMemoryToTheNextTask` failed in a CI run on an overloaded machine. The interpreter is tried only after bash has run the command in under 100 ms of
+CPU time, and there its six monitored `zcat` calls took 146 to 169 ms. `startsBash` now first runs the command on an empty input, at which it ends at once.

@@ -18,10 +18,10 @@ var (
 	interpretedCommandCount = flag.Uint64("sandbox.commands", 60, "number of commands in the interpreter's differential test")
 )
 
-// compareInterpreterWithBash reports whether the interpreter ran the command. An empty input ends the command at once, which makes the interpreter due.
+// compareInterpreterWithBash reports whether the interpreter ran the command.
 func (s testSandbox) compareInterpreterWithBash(command string, input []byte) (isInterpreted bool) {
 	s.Helper()
-	command = `[ -s "$MOBULA_INPUT_FILE" ] || exit 0` + "\n" + command + parentProbe
+	command = emptyInputGuard + command + parentProbe
 	getOutcome := func(input File) taskOutcome {
 		outcome := s.getOutcome(Task{Command: command, Input: &input, InputURL: "s3://runs/sample.fq.gz"})
 		isInterpreted = strings.HasSuffix(outcome.stdout, runnerAsParent)

@@ -13,11 +13,16 @@ import (
 // A command that ends in parentProbe prints runnerAsParent if it ran without bash.
 const parentProbe, runnerAsParent = "\ngrep PPid /proc/self/status | cat", "PPid:\t1\n"
 
+// emptyInputGuard ends a command at once on an empty input. That run makes the interpreter due, however much CPU time the command takes in bash.
+const emptyInputGuard = `[ -s "$MOBULA_INPUT_FILE" ] || exit 0` + "\n"
+
 // startsBash reports whether bash runs command once the sandbox knows it. On a busy machine a try can exceed
 // maxSequentialDuration, so there are enough runs for the back-off after three of those.
 func (s testSandbox) startsBash(command string, input []byte) bool {
+	command = emptyInputGuard + command + parentProbe
 	for range 700 {
-		if stdout, _ := s.runTask(newTask(command+parentProbe, input)); strings.HasSuffix(stdout, runnerAsParent) {
+		s.requireOutput(command, "")
+		if stdout, _ := s.runTask(newTask(command, input)); strings.HasSuffix(stdout, runnerAsParent) {
 			return false
 		}
 	}
