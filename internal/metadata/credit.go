@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -20,6 +21,16 @@ const (
 
 func withRowCost(ctx context.Context, class credit.Class, rowCount int) context.Context {
 	return credit.WithWork(ctx, credit.Work{Class: class, Cost: uint32(rowCount / rowsPerCredit)})
+}
+
+// classifyProposal lets only a commit of results be refused. A scheduler repeats it without a limit, and other callers have timeouts.
+func classifyProposal(request *metadatapb.ProposeRequest) credit.Work {
+	work := credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
+	work.IsRefusable = work.MayWait() && slices.ContainsFunc(request.Command.GetMutations(), func(encoded []byte) bool {
+		var mutation metadatapb.Mutation
+		return mutation.UnmarshalVTUnsafe(encoded) == nil && mutation.GetCommitBatch() != nil
+	})
+	return work
 }
 
 // classifyQuery lets the first page of a scan pass, because it is usually the only one.

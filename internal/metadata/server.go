@@ -191,12 +191,11 @@ func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest,
 			reply(nil, err)
 		}
 	}
-	gate, work := local.gate, credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
+	gate, work := local.gate, classifyProposal(request)
 	if work.Class == credit.User {
 		start(reply)
 		return
 	}
-	work.IsRefusable = work.Class == credit.Job // A scheduler repeats a commit until it succeeds.
 	go func() {
 		if err := gate.Acquire(context.Background(), work); err != nil { // It waits at most credit.MaxWait.
 			reply(nil, err)

@@ -1,0 +1,22 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+func TestOnlyACommitOfResultsIsRefusable(t *testing.T) {
+	for expected, mutation := range map[bool]*metadatapb.Mutation{
+		true:  {Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: &metadatapb.ResultBatch{}}},
+		false: {Operation: &metadatapb.Mutation_AddPinKeys{AddPinKeys: &metadatapb.AddPinKeys{}}},
+	} {
+		encoded, err := mutation.MarshalVT()
+		require.NoError(t, err)
+		request := &metadatapb.ProposeRequest{WorkClass: uint32(credit.Job), WorkCost: 100, Command: &metadatapb.Command{Mutations: [][]byte{encoded}}}
+		require.Equal(t, credit.Work{Class: credit.Job, Cost: 100, IsRefusable: expected}, classifyProposal(request))
+	}
+}
