@@ -1,6 +1,6 @@
 # K30: the floors of jobs added up, and a cgroup v1 quota was ignored
 
-Found by a model reviewer of the admission design, by reading. Two tests then showed it.
+Noted by the model developer of [admission](admission.md). Two tests then showed it.
 
 | Fault | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -1,0 +1,63 @@
+# K24 and K25: an overload outlasted its cause
+
+Seen on [six servers](sustained-writes.md#two-collapses-on-six-servers-unsolved), and reproduced on one machine by a model tester of overload. **Narrowed, not closed.**
+
+## The rig
+
+Six servers with all roles on two cores each, a witness, 16 shards, 20 ms between sites, data on tmpfs, on otherwise idle 32-vCPU guests. Four `mobula bench write` clients
+send 4 KB PUTs at 85% of a peak that is measured in the cluster's first 12 s, and delete 90% after 10 s. That keeps the servers 75 to 90% busy. The peak varied from 15,700 to 23,200 a second.
+"Taken" is the CPU time that the host withheld during a run. Above about 25 s it decided the outcome.
+
+## Causes and fixes
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| The limiter refused at once, and retries returned at once: 13,000 to 31,000 refusals a second | The excess waits for up to 1 s, newest first behind a backlog | `TestRetriesDoNotSustainAnOverload`, `TestOrderOfWaitingRequests` |
+| The Go client ignored `Retry-After` | After `SlowDown` it waits 1 to 2, 2 to 4, and then 4 to 8 s. Other 503s still fail over at once | `TestRetryAfterDelaysOnlyTheRetryOfSlowDown` |
+| Each attempt's lookups of absent fences took 11 to 13% of the servers' CPU, and fences accumulate for 45 minutes | The key filter covers fences: 0 to 3% | `TestKeyFilterCoversFences` |
+| With 50,000 goroutines the collector took 14% | Its goal counts their stacks: 6 to 10% | None |
+| Each scrape of `/metrics` scanned the deletion queues | A count is reused for 30 times its duration | `TestScrapesShareAScanOfTheDeletionQueues` |
+
+**Cost.** A refusal takes 1 s, and the Go client makes about six attempts in its 20 s. The filter needs 3 bytes for each fence, and the heap grows further while many connections are open.
+
+## One server paused for 5 s
+
+Instrumented builds, which did not read the keys back. "SDK" imitates the AWS SDKs: three attempts, with random waits of up to 1 and 2 s. "Old" ignores `Retry-After`. No real SDK was run.
+Recovery is the time from the resume to the first 5 s that had the whole rate at a p50 below 200 ms. Runs ended 30 or 35 s after the resume.
+
+| Build | Offered | Client | Taken, s | Recovery, s |
+| --- | --- | --- | --- | --- |
+| No fix | 13,315 | Old | 1 | None: 8,000 to 13,000 a second |
+| The queue, and a constant wait in the client | 13,315 | Go | 1 | 5 |
+| All fixes, with a bound on the queue | 14,205 | Go; SDK; old | 69; 206; 145 | 15; 25; none, at 13,000 a second |
+| All fixes | 15,185 | Go, twice | 32; 0 | None, at 15,100 a second and a p50 of 240 to 400 ms; 0 |
+| | | SDK, twice; old | 0, 0; 2 | 0, 0; 0. No request failed |
+
+## The tester's scripts, unchanged
+
+Every key read back in every run. The first two runs had the bound on the queue; the others are of 8b7ced4.
+
+| Script | Offered | Taken, s | Result |
+| --- | --- | --- | --- |
+| Pause | 14,153 | 337 | No verdict: the p50 was 295 ms before the pause |
+| Burst, at 70% | 11,178 | 169 | Pass: a p50 of 57 ms in the next 5 s, and no error |
+| Pause | 14,301 | 26 | Pass, but the whole rate returned for good only after 25 s, and 2,375 PUTs failed |
+| Its control | 19,696 | 0 | Pass |
+| 140 s | 16,597 | 9 | Pass: no error, and a p50 of up to 302 ms |
+| Its control, at 60% | 11,969 | 1 | Pass |
+| The same for 300 s | 14,899 | 32 | **Fail:** from 160 s on, 9,900 to 14,900 a second at a p50 of 240 to 900 ms, and about 18,000 PUTs failed |
+
+An instrumented run of 300 s (14,205 offered, 623 s taken) held for about 240 s, and then served 8,800 to 14,000 a second. Compactions took 9% of the CPU by then. So the sustained
+capacity is probably near or below 85% of the first seconds' peak, and refusals still cost about a tenth of it (`TestKnownBugRetriesSustainAnOverloadNearCapacity`).
+
+## Not kept
+
+| Attempt | Result |
+| --- | --- |
+| A latency target of 150 ms and a floor of 256 | Five runs recovered at once, as did the default on a quiet host, but with more refusals |
+| 120 ms and 192 | Alone, no recovery (94 s taken). With the collector's fix and the next row, 0 s in two runs, and 10 s with the SDK client |
+| No hedge of a copy while its node answers other batches | No recovery (45 s taken), and no fewer calls |
+| Pacing flushes like compactions | The same p99 |
+| A bound of 16,384 on the queue | Past it refusals were immediate again, and the model collapsed as before |
+| First attempts before retries | Not built: a few concurrent `cp -r` could starve each other's retries |
+| Staggered memtables; a later return of leaderships | Not built. Flushes raised the p99 but started no overload in these runs |
