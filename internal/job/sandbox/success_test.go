@@ -202,6 +202,13 @@ func TestRunMarkerIgnoresTheUmask(t *testing.T) {
 	newFixture(t, Config{}).newSandbox(Spec{}).requireOutput("umask 777; for p in a b a b; do grep -c $p <<<a$((0)); done", "1\n0\n1\n0\n")
 }
 
+func TestBuiltinNeedsNoRunMarker(t *testing.T) {
+	t.Parallel()
+	// Without forks in between, the two subshells have adjacent process IDs, unless a thread of the runner takes one.
+	const command = `rows=(a); first=$(echo $BASHPID); for n in {1..100}; do read -r row <<<"${rows[0]}" && :; done; echo $(($(echo $BASHPID) - first < 100))`
+	newFixture(t, Config{}).newSandbox(Spec{}).requireOutput(command, "1\n")
+}
+
 func TestRunMarkersAreRemoved(t *testing.T) {
 	t.Parallel()
 	const command = "f() { grep -c $1 <<<a$((0)); :; }; export -f f; echo $(f a) $(f b) $(bash -c 'f a') $(grep -c a <<<a$((0))); ls -A /dev/shm"
@@ -212,7 +219,7 @@ func TestScriptThatEndsInHeadPasses(t *testing.T) {
 	t.Parallel()
 	const header = "#!/bin/bash\nset -euo pipefail\n"
 	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{
-		{Name: "complete.sh", Data: []byte(header + "count=$(seq 2 | wc -l)\nyes | head -$count\n")},
+		{Name: "complete.sh", Data: []byte(header + "REF_PATH=:\necho complete.sh >&2\ncount=$(seq 2 | wc -l)\nyes | head -$count\n")},
 		{Name: "stopped.sh", Data: []byte(header + "yes | head -1\nyes | head -1\n")},
 	}})
 	for _, suffix := range []string{"", " | awk 1", " >f; cat f"} {

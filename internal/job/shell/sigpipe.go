@@ -16,7 +16,8 @@ import (
 var (
 	shellPrograms = strings.Fields("bash sh dash ksh zsh")
 	// shellOptionPattern matches the options of a shell that change neither what it reads nor where.
-	shellOptionPattern = regexp.MustCompile(`^-[ceuxoE]+$`)
+	shellOptionPattern    = regexp.MustCompile(`^-[ceuxoE]+$`)
+	pathAssignmentPattern = regexp.MustCompile(`\bPATH\+?=`)
 	// exhaustiveReaders have read stdin to its end if they exit 0.
 	exhaustiveReaders = strings.Fields("cat cut tr sort uniq tac tail tee wc paste gzip bgzip pigz bzip2 xz zstd md5sum sha1sum sha256sum")
 )
@@ -34,7 +35,7 @@ func isScript(program string) bool {
 
 // callsScript may be true for another call, which then only passes with SIGPIPE from its stdout.
 func callsScript(words []string) bool {
-	return isScript(words[0]) || slices.ContainsFunc(words, hasScriptSuffix) ||
+	return isScript(words[0]) || words[0] != "echo" && words[0] != "printf" && slices.ContainsFunc(words, hasScriptSuffix) ||
 		slices.Contains(scriptWrappers, path.Base(words[0])) && slices.ContainsFunc(words[1:], isScript)
 }
 
@@ -87,7 +88,7 @@ func (b *scriptBuilder) isCompleteAtSIGPIPE(words []string) bool {
 // hasSIGPIPEOnlyAtEnd reports whether nothing in a script may stop reading, other than the stages of a pipeline that is its last statement.
 func hasSIGPIPEOnlyAtEnd(text string) bool {
 	script := ParseScript(text)
-	if script == nil || len(script.file.Stmts) == 0 || strings.Contains(text, "PATH=") {
+	if script == nil || len(script.file.Stmts) == 0 || pathAssignmentPattern.MatchString(text) {
 		return false
 	}
 	getProgram := func(statement *syntax.Stmt) string {

@@ -266,7 +266,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
 		}
-	case plan.requiredBit == runBit && !at.isFinal && b.hasRedirectionSideEffect(stage):
+	case plan.requiredBit == runBit && !at.isFinal && !isBuiltin(plan.name) && b.hasRedirectionSideEffect(stage):
 		plan.hasRunMarker = true
 		addContents = func() { b.addRunMarker(stage, at) }
 	case plan.requiredBit == runBit:
