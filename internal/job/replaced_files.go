@@ -64,6 +64,7 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 	return err
 }
 
+// listPredecessors returns none if another job over the snapshot is running or has succeeded, because it may have reused their files in place.
 func (p *Publisher) listPredecessors(ctx context.Context) (predecessorIDs []string, _ error) {
 	for ids := []string{p.pinOwnerID}; len(ids) > 0; ids = ids[1:] {
 		record, err := GetRecord(ctx, p.objects.Metadata, ids[0])
@@ -72,6 +73,8 @@ func (p *Publisher) listPredecessors(ctx context.Context) (predecessorIDs []stri
 		}
 		if state := record.GetState(); state == jobpb.State_STATE_FAILED || state == jobpb.State_STATE_CANCELLED {
 			predecessorIDs = append(predecessorIDs, ids[0])
+		} else if ids[0] != p.plan.Id && (state == jobpb.State_STATE_RUNNING || state == jobpb.State_STATE_SUCCEEDED) {
+			return nil, nil
 		}
 		ids = append(ids, record.GetPinUserIds()...)
 	}

@@ -124,3 +124,30 @@ func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
 		ids = append(ids, retryID)
 	}
 }
+
+func TestRetryKeepsTheFilesThatAnotherRetryHasReused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	// The cancellation deletes a stored output, so every retry runs the map again.
+	spec := f.newSpec(mapPhase(`mktemp "$MOBULA_OUTPUT_DIR/XXXXXXXX"; seq 200`), reducePhase("sleep 1000", 1))
+	spec.Publish = f.getURL("parts/")
+	isReducing := func(status *api.JobStatus) bool { return status.CurrentPhase == 1 }
+	id := f.submitJob(spec)
+	f.waitForStatus(id, isReducing)
+	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+	_, results := f.waitForEnd(id, api.JobCancelled)
+	f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
+	// This record stands for a retry that has reused the file in place. No scheduler lists it.
+	sibling := &jobpb.Record{Plan: &jobpb.Plan{Id: "sibling"}, State: jobpb.State_STATE_SUCCEEDED, CleanedUp: true}
+	require.NoError(t, job.PutRecord(t.Context(), f.objects.Metadata, sibling))
+	_, err := job.UpdateRecord(t.Context(), f.objects.Metadata, f.getRecord(id), func(record *jobpb.Record) error {
+		record.PinUserIds = append(record.PinUserIds, sibling.Plan.Id)
+		return nil
+	})
+	require.NoError(t, err)
+	retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+	require.NoError(t, err)
+	f.waitForStatus(retryID, isReducing)
+	require.Contains(t, f.listKeys(f.bucket, "parts/"), strings.TrimPrefix(results[0].Files[0], f.getURL("")))
+}

@@ -22,6 +22,8 @@ var (
 	// headerAwkPattern matches what depends on a line's number, counts lines in a condition, keeps a header's content, selects a field by a variable, or hides the program.
 	headerAwkPattern = regexp.MustCompile(`\b(F?NR|RS|next|getline|system|CHROM)\b|["/]\^?[#>@]|@include|\s(-[fiE]|--[fie])|\s"\$\{?[a-zA-LN-Z_(]|` +
 		`\$([a-z_]|\([^N])|(['"}(]|&&|\|\|)\s*!?(\+\+\w|\w+\+\+)|split\(\\?\$0`)
+	// subtractionPattern matches the ways to subtract a header from a count.
+	subtractionPattern = regexp.MustCompile(`(\bF?NR|\)|\$1)\s*-\s*[1-9]`)
 	// firstLineSkipPattern matches the common ways to skip or select the first line of stdin.
 	firstLineSkipPattern = regexp.MustCompile(`^\s*(cat\s*\|\s*)?(tail\s+(-n\s*|--lines[= ])?\+[2-9]|sed\s+['"]?1(,\d+)?d|\w?awk\s[^|]*\bF?NR\s*(>|>=|!=|==)\s*[12]\b)`)
 )
@@ -32,7 +34,7 @@ func SkipsFirstLine(command string) bool { return firstLineSkipPattern.MatchStri
 // IgnoresHeader reports whether the command is known to need neither the header of its input nor the numbers of its lines.
 func IgnoresHeader(command string) bool {
 	file, err := parseFile(command)
-	if err != nil {
+	if err != nil || subtractionPattern.MatchString(command) {
 		return false
 	}
 	isKnown := true

@@ -18,6 +18,7 @@ func TestIgnoresHeader(t *testing.T) {
 	}
 	for command, skipsFirstLine := range map[string]bool{
 		"tail -n +2 | wc -l": true, "sed 1d": true, "awk -F, 'NR > 1 {print $2}'": true, "cat | tail +2": true,
+		"awk 'END {print NR-1}'": false, "echo $(( $(wc -l) - 1 ))": false, "wc -l | awk '{print $1 - 1}'": false,
 		"head -1": false, "read header; cat": false, "./script": false, "bcftools view -H": false, "stats | tail -n +2": false, "echo $(python3 count.py)": false,
 		"awk 'NR % 2'": false, `awk '/^#CHROM/ {split($0, names)} {print names[10]}'`: false, `awk '/^>/ {name = $1} {print name}'`: false,
 		"awk 'seen++ {n += $3}'": false, `awk '$1 == "id" {for (i = 1; i <= NF; i++) column[$i] = i} {n += $(column["depth"])}'`: false,
