@@ -33,7 +33,7 @@ var stateNames = map[jobpb.State]api.JobState{
 func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string, waitMilliseconds int) (*api.JobStatus, error) {
 	deadline := time.Now().Add(time.Duration(waitMilliseconds) * time.Millisecond)
 	var backoff retry.Backoff
-	for {
+	for hasSchedulerEnded := false; ; {
 		record, err := s.getVisibleRecord(ctx, user, id)
 		if err != nil {
 			return nil, err
@@ -48,8 +48,13 @@ func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string
 			return s.formatStatus(record), nil
 		}
 		current, err := s.queryScheduler(ctx, record, max(0, time.Until(deadline)))
-		if err == nil {
+		if err == nil && !HasEnded(current) {
 			return s.formatStatus(current), nil
+		}
+		// Only the shards prove an end: a restore may have undone the scheduler's final record.
+		if err == nil && !hasSchedulerEnded {
+			hasSchedulerEnded = true
+			continue
 		}
 		go s.notifyScheduler(context.WithoutCancel(ctx), record) //nolint:errcheck // The schedulers' periodic scan finds the job otherwise.
 		if !time.Now().Before(deadline) {
