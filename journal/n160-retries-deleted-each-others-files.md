@@ -8,6 +8,9 @@
 
 **Fix.** A retry deletes nothing while another job over its snapshot is running or has succeeded.
 
-**Cost.** Such retries can leave two runs' files if their names differ. A retry that starts during another's deletion can still lose a file that it reuses; that race has no test.
+That left a race: a retry that started during another's deletion could lose a file that it reused. So a retry of a job with `--publish` is now refused until the others have ended.
+The pin owner's record orders the retries, which makes the check exact.
 
-**Test.** `TestRetryKeepsTheFilesThatAnotherRetryHasReused`.
+**Cost.** One read for each earlier retry. A retry after a successful one can leave two runs' files if their names differ.
+
+**Tests.** `TestRetryKeepsTheFilesThatAnotherRetryHasReused` and `TestRetriesThatPublishNeverOverlap`; `TestKnownBugRetryAfterASuccessfulRetryDuplicatesFiles` for the rest.

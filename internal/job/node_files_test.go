@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/testenv"
@@ -84,8 +85,13 @@ func TestTaskThatIsNotReusedMayRepeatItsFiles(t *testing.T) {
 	spec.Publish = f.getURL("bam/")
 	status, _ := f.runToEnd(spec, api.JobSucceeded)
 	spec.Reuse = status.ID
+	_, err := f.objects.SetVersionTags(t.Context(), f.bucket, &metadatapb.SetTags{Key: "bam/a.bam", Tags: []*metadatapb.Pair{{Name: "qc", Value: "passed"}}})
+	require.NoError(t, err)
 	f.installTool("README", "")
 	f.runToEnd(spec, api.JobSucceeded)
+	stored, err := f.objects.GetObject(t.Context(), f.bucket, "bam/a.bam")
+	require.NoError(t, err)
+	require.Len(t, stored.Attributes.Tags, 1)
 	f.installTool("bin/aligner", "#!/bin/sh\necho 2\n")
 	_, results := f.runToEnd(spec, api.JobFailed)
 	require.Contains(t, results[0].Error.Message, "the input was not reused")

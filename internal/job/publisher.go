@@ -348,7 +348,7 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 				return errRacingWrite
 			}
 		}
-		condition := p.newCondition("")
+		condition, attributes := p.newCondition(""), p.attributes
 		switch {
 		case p.isOwn(current) && holdsFile(current, file):
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
@@ -356,9 +356,13 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 			return errors.New("the upgrade interrupted its publication, so a client may have replaced or deleted it since; retry the job to publish it")
 		case isReplaceable:
 			condition = p.newCondition(current.FormatETag())
+			if !p.plan.Overwrites && holdsFile(current, file) {
+				attributes = proto.CloneOf(attributes)
+				attributes.Tags = current.Attributes.GetTags()
+			}
 		}
 		condition.PublicationId = file.StagedId
-		switch err = staged.linkTo(ctx, p.objects, target, p.attributes, condition); {
+		switch err = staged.linkTo(ctx, p.objects, target, attributes, condition); {
 		case err == nil || errors.Is(err, metadata.ErrResultExists):
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
 		case errors.Is(err, metadata.ErrPreconditionFailed) && current != nil && condition.MustNotExist:

@@ -1,6 +1,7 @@
 package job_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (f *fixture) copyIntermediate(sourceKey, key string) {
@@ -125,8 +127,8 @@ func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
 	}
 }
 
-func TestRetryKeepsTheFilesThatAnotherRetryHasReused(t *testing.T) {
-	t.Parallel()
+// retryBesideSuccessfulRetry returns the key of a cancelled job's file, and the keys that are published after its second retry's map.
+func retryBesideSuccessfulRetry(t *testing.T) (reusedKey string, keys []string) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putNumbers(1)
 	// The cancellation deletes a stored output, so every retry runs the map again.
@@ -149,5 +151,44 @@ func TestRetryKeepsTheFilesThatAnotherRetryHasReused(t *testing.T) {
 	retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
 	require.NoError(t, err)
 	f.waitForStatus(retryID, isReducing)
-	require.Contains(t, f.listKeys(f.bucket, "parts/"), strings.TrimPrefix(results[0].Files[0], f.getURL("")))
+	return strings.TrimPrefix(results[0].Files[0], f.getURL("")), f.listKeys(f.bucket, "parts/")
+}
+
+func TestRetryKeepsTheFilesThatAnotherRetryHasReused(t *testing.T) {
+	t.Parallel()
+	reusedKey, keys := retryBesideSuccessfulRetry(t)
+	require.Contains(t, keys, reusedKey)
+}
+
+func TestKnownBugRetryAfterASuccessfulRetryDuplicatesFiles(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if _, keys := retryBesideSuccessfulRetry(t); len(keys) > 1 {
+		violation = fmt.Errorf("one task has the files %q", keys)
+	}
+	testenv.ExpectBug(t, "N160", violation)
+}
+
+func TestRetriesThatPublishNeverOverlap(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	spec := f.newSpec(mapPhase("sleep 1000"))
+	spec.Publish = f.getURL("parts/")
+	cancelJob := func(id string) {
+		require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State == api.JobCancelled })
+	}
+	id := f.submitJob(spec)
+	cancelJob(id)
+	retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{Token: "first"})
+	require.NoError(t, err)
+	resentID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{Token: "first"})
+	require.NoError(t, err)
+	require.Equal(t, retryID, resentID)
+	_, err = f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+	require.ErrorContains(t, err, retryID)
+	cancelJob(retryID)
+	_, err = f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+	require.NoError(t, err)
 }

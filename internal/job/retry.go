@@ -90,6 +90,9 @@ func (s *Service) registerPinUser(ctx context.Context, retry *jobpb.Record) erro
 			case len(owner.PinUserIds) >= maxRetryCount:
 				return rpc.Errorf(rpc.Conflict, "job %s has reached the limit of %d retries", owner.Plan.Id, maxRetryCount)
 			default:
+				if err := s.checkNoActiveRetry(ctx, owner); err != nil {
+					return err
+				}
 				owner.PinUserIds = append(owner.PinUserIds, retry.Plan.Id)
 			}
 			return nil
@@ -99,4 +102,21 @@ func (s *Service) registerPinUser(ctx context.Context, retry *jobpb.Record) erro
 		return errExpired
 	}
 	return err
+}
+
+// checkNoActiveRetry keeps the retries of a job that publishes from overlapping, because one deletes replaced files that the other may reuse.
+func (s *Service) checkNoActiveRetry(ctx context.Context, owner *jobpb.Record) error {
+	if owner.Plan.PublishBucket == nil {
+		return nil
+	}
+	for _, id := range owner.PinUserIds {
+		other, err := GetRecord(ctx, s.objects.Metadata, id)
+		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
+			return err
+		}
+		if err == nil && (other.State == jobpb.State_STATE_SUBMITTING || other.State == jobpb.State_STATE_RUNNING) {
+			return rpc.Errorf(rpc.Conflict, "retry %s of job %s has not ended, and publishes the same files; wait for it or cancel it", id, owner.Plan.Id)
+		}
+	}
+	return nil
 }
