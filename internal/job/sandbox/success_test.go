@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -272,4 +273,15 @@ func TestKnownBugStoppedScriptPassesUnrecognized(t *testing.T) {
 		}
 		testenv.ExpectBug(t, "K11", violation)
 	}
+}
+
+func TestKnownBugReaderMissesTheClosedStdoutOfAScript(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Limits: Limits{Timeout: 5 * time.Second}})
+	var violation error
+	_, failure := s.runTask(newTask(`mkfifo f; bash -c 'echo a; exec >&-; read <f' | { cat; echo >f; }`, nil))
+	if failure != nil && failure.Code == api.Timeout {
+		violation = errors.New("the reader saw no end of its input while the script ran")
+	}
+	testenv.ExpectBug(t, "N163", violation)
 }

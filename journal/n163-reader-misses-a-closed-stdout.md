@@ -1,0 +1,11 @@
+# N163: a piped script that closes its stdout can hang (open)
+
+**Found by** a model tester of the fix of K11, which caused it.
+
+**Symptom.** A script that closes its stdout and then waits for its reader runs until the task's timeout. In bash it ends.
+
+**Cause.** A subshell around the script keeps the pipe open, to see whether the reader stopped by itself when the script ends with status 141.
+
+**Not fixed.** Undoing that would let a script that `pipefail` has stopped succeed with half its output, which is worse than an explicit failure.
+
+**Test.** `TestKnownBugReaderMissesTheClosedStdoutOfAScript`.
