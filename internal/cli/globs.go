@@ -6,6 +6,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/glob"
 )
@@ -43,6 +44,29 @@ func (k bucketKeys) HasKey(key string) (bool, error) {
 	return false, nil
 }
 
+// readableKeys is the part of a bucket that the user may list. Other keys count as absent, as they do for a job's inputs.
+type readableKeys struct{ bucketKeys }
+
+func (k readableKeys) ListKeys(prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for key, err := range k.bucketKeys.ListKeys(prefix) {
+			if isAccessDenied(err) || !yield(key, err) {
+				return
+			}
+		}
+	}
+}
+
+func (k readableKeys) HasKey(key string) (bool, error) {
+	isStored, err := k.bucketKeys.HasKey(key)
+	if isAccessDenied(err) {
+		return false, nil
+	}
+	return isStored, err
+}
+
+func isAccessDenied(err error) bool { return client.GetErrorCode(err) == api.CodeAccessDenied }
+
 // findMatch returns key if selection includes it, or else the first of its directories that selection names, with its slash, or else "".
 func findMatch(selection glob.Selection, key string) string {
 	if selection.Matches(key) {
@@ -62,7 +86,7 @@ func newNoMatchError(bucket string, selection glob.Selection) error {
 
 // listMatches lists what pattern selects. A matching directory is one entry, unless recursive is set.
 func listMatches(in *invocation, pattern objectName, recursive bool, list listFunc, visit func(listEntry) error) error {
-	keys := bucketKeys{in, pattern.bucket, list}
+	keys := readableKeys{bucketKeys{in, pattern.bucket, list}}
 	if !strings.ContainsAny(pattern.key, "*?") {
 		// The argument of ls may end inside a name.
 		if isStored, err := glob.HasPrefix(keys, pattern.key); err != nil {

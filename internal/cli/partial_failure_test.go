@@ -71,3 +71,43 @@ func TestOneDeniedKeyDoesNotStandForTheOthers(t *testing.T) {
 	require.Equal(t, api.CodeAccessDenied, client.GetErrorCode(err))
 	require.False(t, client.IsRejected(err), "the call deleted granted/a")
 }
+
+func TestGrantsOnPrefixesSufficeForGlobsAndDirectories(t *testing.T) {
+	cluster := startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "a", "a/1", "b/1", "c[1]/1", "hidden/1", "read/d", "read/d/1")
+	requireSuccess(t, "versioning", "enable", "s3://runs")
+	requireSuccess(t, "rm", "-r", "s3://runs/absent")
+	assert.Empty(t, listURLs(t, "--versions", "s3://runs/absent"), "a directory's name has a delete marker")
+	key := cluster.CreateUser("alice")
+	requireSuccess(t, "admin", "grant", "add", "--user", "alice", "s3://runs/read/")
+	for _, prefix := range []string{"a/", "b/", "c[1]/", "read/d/"} {
+		requireSuccess(t, "admin", "grant", "add", "--user", "alice", "s3://runs/"+prefix, "--write")
+	}
+	t.Setenv("AWS_ACCESS_KEY_ID", key.Id)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", key.Secret)
+
+	t.Run("denials", func(t *testing.T) {
+		for _, command := range []string{
+			"ls s3://runs/{a,hidden}/*", "ls s3://runs/*/1", "rm --glob s3://runs/{a,hidden}/*", "rm -r s3://runs/hidden", "rm -r s3://runs/hidden*",
+			"rm s3://runs/hidden*", "rm s3://runs/a", "rm -r s3://runs/read/d", "restore -r s3://runs/hidden", "restore s3://runs/a",
+		} {
+			assert.Contains(t, requireFailure(t, exitFailure, strings.Fields(command)...), api.CodeAccessDenied, command)
+		}
+		requireSuccess(t, "cat", "s3://runs/a/1", "s3://runs/read/d/1")
+	})
+	t.Run("globs", func(t *testing.T) {
+		for _, pattern := range []string{"{a,b}/*", "{a,b}/", "{a,b}/1"} {
+			assert.Equal(t, []string{"s3://runs/a/1", "s3://runs/b/1"}, listURLs(t, "s3://runs/"+pattern))
+		}
+		requireSuccess(t, "rm", "--glob", "s3://runs/{read/d,b}/*")
+		assert.Empty(t, listURLs(t, "s3://runs/b/"))
+	})
+	t.Run("directories", func(t *testing.T) {
+		for _, directory := range []string{"s3://runs/a", "s3://runs/c[1]"} {
+			requireSuccess(t, "rm", "-r", directory)
+			assert.Contains(t, requireFailure(t, exitFailure, "cat", directory+"/1"), "NoSuchKey")
+			requireSuccess(t, "restore", "-r", directory)
+			requireSuccess(t, "cat", directory+"/1")
+		}
+	})
+}

@@ -85,7 +85,8 @@ func listNamedVersions(in *invocation, name objectName, recursive bool) iter.Seq
 	return func(yield func(client.VersionInfo, error) bool) {
 		if !name.isPrefix() {
 			for version, err := range in.client.ListVersions(in.ctx, name.bucket, client.ListOptions{Prefix: name.key}) {
-				if err == nil && version.Key != name.key {
+				// A grant on "d/" does not cover "d".
+				if err == nil && version.Key != name.key || recursive && isAccessDenied(err) {
 					break
 				}
 				if !yield(version, err) {

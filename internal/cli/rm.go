@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -63,7 +64,7 @@ func (r *remover) deleteNames(names []objectName) error {
 	for _, name := range names {
 		var err error
 		if !name.isPrefix() {
-			err = r.client.DeleteObject(r.ctx, name.bucket, name.key)
+			err = r.deleteKey(name)
 		}
 		if err == nil && r.recursive {
 			err = r.deletePrefix(name.asPrefix(), func(string) bool { return true })
@@ -75,6 +76,19 @@ func (r *remover) deleteNames(names []objectName) error {
 	return nil
 }
 
+// deleteKey deletes name. With -r, name is only a directory unless the user can read an object there: a grant on "d/" does not cover "d".
+func (r *remover) deleteKey(name objectName) error {
+	if r.recursive {
+		_, err := r.client.HeadObject(r.ctx, name.bucket, name.key)
+		if reply, isReply := errors.AsType[*client.Error](err); isReply && (reply.Status == http.StatusNotFound || reply.Status == http.StatusForbidden) {
+			return nil // The listing of the directory reports a missing bucket or a wrong access key.
+		} else if err != nil {
+			return err
+		}
+	}
+	return r.client.DeleteObject(r.ctx, name.bucket, name.key)
+}
+
 // rejectGlob fails if name has special characters and its literal deletion would do nothing.
 func (r *remover) rejectGlob(name objectName) error {
 	if !glob.IsPattern(name.key) {
@@ -82,7 +96,7 @@ func (r *remover) rejectGlob(name objectName) error {
 	}
 	keys := bucketKeys{r.invocation, name.bucket, listObjects}
 	isStored, err := keys.HasKey(name.key)
-	if err == nil && !isStored && r.recursive {
+	if (err == nil || isAccessDenied(err)) && !isStored && r.recursive {
 		isStored, err = glob.HasPrefix(keys, name.asPrefix().key)
 	}
 	if err != nil || isStored {
@@ -100,7 +114,7 @@ func (r *remover) deleteMatches(patterns []objectName) error {
 		if !glob.IsPattern(text) {
 			text = glob.Escape(text)
 		}
-		selections, err := glob.ResolveUnambiguousFunc(text, keys, r.isSelected)
+		selections, err := glob.ResolveUnambiguousFunc(text, readableKeys{keys}, r.isSelected)
 		if err != nil {
 			return prefixError(pattern.String(), err)
 		}
