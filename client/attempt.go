@@ -46,6 +46,8 @@ type attempt struct {
 	timer    *time.Timer
 	// waitingSince is from readClock, or zero while the caller is not waiting.
 	waitingSince atomic.Int64
+	// sentUnixMs is the wall time of the attempt's start, or of the last read of its body.
+	sentUnixMs atomic.Int64
 	// bufferedBytes is the part of the body whose transmission cannot be observed, until the reply starts.
 	bufferedBytes atomic.Int64
 	// linkDelay is the longest time that the client's other bodies could have delayed this one. Only checkProgress uses it.
@@ -61,6 +63,7 @@ func (r *retrier) sendAttempt(ctx context.Context, call *request) (*http.Respons
 	a := &attempt{client: c, endpoint: target, timeout: progressTimeout + call.holdTime}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.waitingSince.Store(readClock())
+	a.sentUnixMs.Store(time.Now().UnixMilli())
 	a.timer = time.AfterFunc(time.Hour, a.checkProgress)
 	a.timer.Reset(silenceInterval) // checkProgress must not run before a.timer is set.
 
@@ -79,6 +82,9 @@ func (r *retrier) sendAttempt(ctx context.Context, call *request) (*http.Respons
 	response, err := c.attempts.RoundTrip(outgoing)
 	c.bufferedBytes.Add(-a.bufferedBytes.Swap(0))
 	target.unansweredSince.Store(0)
+	if !r.resent {
+		r.sentAt = time.UnixMilli(a.sentUnixMs.Load())
+	}
 	if err != nil {
 		defer a.Close()
 		return nil, a.explainError(err)
@@ -198,6 +204,10 @@ type bodyReader struct {
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
+	// net/http reads once more after it has sent the last byte.
+	if count > 0 {
+		r.attempt.sentUnixMs.Store(time.Now().UnixMilli())
+	}
 	if r.readCount += int64(count); r.readCount > socketBufferBytes {
 		r.attempt.endpoint.lastReply.Store(readClock())
 	}

@@ -42,3 +42,18 @@ func TestRetryAfterDelaysOnlyTheRetryOfSlowDown(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowDownDoesNotExtendTheRetryTimeout(t *testing.T) {
+	for _, retryAfter := range []string{"1", "9", "86400"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newSimulatedClient(t, 0, func(response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set("Retry-After", retryAfter)
+				response.WriteHeader(http.StatusServiceUnavailable)
+				_, _ = io.WriteString(response, "<Error><Code>SlowDown</Code></Error>")
+			})
+			startTime := time.Now()
+			require.Equal(t, "SlowDown", client.GetErrorCode(c.DeleteObject(t.Context(), "bucket", "key")))
+			require.WithinRange(t, time.Now(), startTime.Add(20*time.Second), startTime.Add(21*time.Second), "Retry-After: %s", retryAfter)
+		})
+	}
+}

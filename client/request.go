@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -30,6 +31,8 @@ const (
 	maxPreallocatedBytes = 1 << 20
 	// longHoldTime is for operations whose duration grows with an object's size or a job's input count.
 	longHoldTime = 15 * time.Minute
+	// maxResendAge is the 45 minutes for which the cluster recognizes an applied write, less the 15 minutes for which a signature is valid.
+	maxResendAge = 30 * time.Minute
 )
 
 // request is an HTTP request that can be sent repeatedly.
@@ -58,10 +61,21 @@ type retrier struct {
 	// invocationID and attemptCount let the cluster apply a write once, however often it is sent.
 	invocationID string
 	attemptCount int
+	// sentAt is when the first attempt of unknown outcome was sent. It has no monotonic reading, which would omit suspended time.
+	sentAt time.Time
+}
+
+// needsFence reports whether a second application of r could undo another write, and only an expiring fence prevents that.
+func (r *request) needsFence() bool {
+	return r.method != http.MethodGet && r.method != http.MethodHead && !strings.HasPrefix(r.path, api.PathPrefix) && !r.query.Has("partNumber")
 }
 
 // send sends r to the next endpoint, once.
 func (r *retrier) send(ctx context.Context, outgoing *request) (*http.Response, error) {
+	if r.resent && outgoing.needsFence() && time.Since(r.sentAt) > maxResendAge {
+		return nil, fmt.Errorf("the outcome is unknown: the write was sent %v ago, and a retry after more than %v could apply it twice",
+			time.Since(r.sentAt).Round(time.Second), maxResendAge)
+	}
 	if r.resent && outgoing.onResend != nil {
 		outgoing.onResend()
 	}
@@ -115,7 +129,8 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 	}
 	// Another gateway has the same servers behind it, so an early retry would add to their overload.
 	if overloadDelay > 0 {
-		return sleep(ctx, overloadDelay+rand.N(overloadDelay))
+		remainingTime := r.client.config.RetryTimeout - time.Since(r.firstFailure)
+		return sleep(ctx, min(overloadDelay+rand.N(overloadDelay), max(remainingTime, maxBackoff)))
 	}
 	if round == 0 {
 		return nil

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -87,4 +88,59 @@ func TestSmallUploadsThatShareASlowLinkSucceed(t *testing.T) {
 		}
 		uploads.Wait()
 	})
+}
+
+// lossyTransport loses the reply to the first attempt. It waits for bodyDelay before it reads that attempt's body, and for replyDelay after.
+type lossyTransport struct {
+	bodyDelay, replyDelay time.Duration
+	attemptCount          int
+}
+
+func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if l.attemptCount++; l.attemptCount > 1 {
+		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Etag": {`"0"`}, "Content-Length": {"0"}}, Body: http.NoBody}, nil
+	}
+	time.Sleep(l.bodyDelay)
+	if request.Body != nil {
+		_, _ = io.Copy(io.Discard, request.Body)
+	}
+	time.Sleep(l.replyDelay)
+	return nil, io.ErrUnexpectedEOF
+}
+
+func TestWriteIsNotResentAfterItsFenceMayHaveExpired(t *testing.T) {
+	data := make([]byte, 1<<20)
+	deleteObject := func(ctx context.Context, c *client.Client) error { return c.DeleteObject(ctx, "runs", "key") }
+	uploadObject := func(ctx context.Context, c *client.Client) error {
+		_, err := c.Upload(ctx, "runs", "key", bytes.NewReader(data), int64(len(data)), client.UploadOptions{})
+		return err
+	}
+	uploadPart := func(ctx context.Context, c *client.Client) error {
+		_, err := c.UploadPart(ctx, client.MultipartUpload{Bucket: "runs", Key: "key", ID: "id"}, 1, data)
+		return err
+	}
+	headObject := func(ctx context.Context, c *client.Client) error {
+		_, err := c.HeadObject(ctx, "runs", "key")
+		return err
+	}
+	for name, test := range map[string]struct {
+		call      func(context.Context, *client.Client) error
+		transport lossyTransport
+		isResent  bool
+	}{
+		"old deletion":    {deleteObject, lossyTransport{replyDelay: time.Hour}, false},
+		"recent deletion": {deleteObject, lossyTransport{replyDelay: 29 * time.Minute}, true},
+		"old upload":      {uploadObject, lossyTransport{replyDelay: time.Hour}, false},
+		"slow upload":     {uploadObject, lossyTransport{bodyDelay: time.Hour}, true},
+		"old part":        {uploadPart, lossyTransport{replyDelay: time.Hour}, true},
+		"old read":        {headObject, lossyTransport{replyDelay: time.Hour}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newClient(t, client.Config{WrapTransport: func(http.RoundTripper) http.RoundTripper { return &test.transport }}, "http://127.0.0.1:1")
+			err := test.call(t.Context(), c)
+			assert.Equal(t, test.isResent, err == nil, "%s: %v", name, err)
+			assert.Equal(t, test.isResent, test.transport.attemptCount > 1, name)
+			assert.False(t, client.IsRejected(err), name)
+		})
+	}
 }
