@@ -206,7 +206,7 @@ func TestRunMarkerIgnoresTheUmask(t *testing.T) {
 func TestBuiltinNeedsNoRunMarker(t *testing.T) {
 	t.Parallel()
 	// Without forks in between, the two subshells have adjacent process IDs, unless a thread of the runner takes one.
-	const command = `rows=(a); first=$(echo $BASHPID); for n in {1..100}; do read -r row <<<"${rows[0]}" && :; done; echo $(($(echo $BASHPID) - first < 100))`
+	const command = `rows=(a) c=echo; first=$(echo $BASHPID); for n in {1..100}; do read -r row <<<"${rows[0]}" && $c >>log; done; echo $(($(echo $BASHPID) - first < 100))`
 	newFixture(t, Config{}).newSandbox(Spec{}).requireOutput(command, "1\n")
 }
 

@@ -14,8 +14,9 @@
 #   _mb_suspended 1 while _mb_suspend has set -e turned off
 #   _mb_status, _mb_statuses  the saved $? and PIPESTATUS
 #   _mb_marker    the BASHPID of this shell, the time of its last call with a run marker, and the last time that a marker held
+#   _mb_stderr    the descriptor that a run marker copies, at index 0 alone
 #   _mb_jobs      by PID: the kind and site of a background job that the command may kill
-declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_marker _mb_jobs _mb_status _mb_statuses;
+declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_start _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_marker _mb_stderr=(2) _mb_jobs _mb_status _mb_statuses;
 
 # _mb_report SITE INDEX STATUS NAME appends a record for Command.Judge.
 _mb_report() { builtin printf '%s %s %s %s\0' "$1" "$2" "$3" "${4-}" >>@REPORT_PATH@; };
@@ -105,7 +106,7 @@ _mb_mark() { local _mb_result=$? _mb_last=("${PIPESTATUS[@]}"); _mb_statuses=("$
 _mb_return() { return "${1-$?}"; };
 _mb_exit() { return "${1-$?}"; };
 
-# _mb_run WORD... runs a stage, and shows that its expansions and redirections have succeeded. It must not trace into the stage's stderr.
+# _mb_run WORD... runs a program, and shows that its expansions and redirections have succeeded. It must not trace into the stage's stderr.
 _mb_run() {
   {
     case $- in (*x*) local -; builtin set +x;; esac;

@@ -266,7 +266,8 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
 		}
-	case plan.requiredBit == runBit && !at.isFinal && !isBuiltin(plan.name) && b.hasRedirectionSideEffect(stage):
+	case plan.requiredBit == runBit && (isBuiltin(plan.name) || plan.nameWord != "" || !at.isFinal && b.hasRedirectionSideEffect(stage)):
+		// In _mb_run, a builtin would act on that function's arguments, variables, loops and descriptors.
 		plan.hasRunMarker = true
 		addContents = func() { b.addRunMarker(stage, at) }
 	case plan.requiredBit == runBit:
@@ -295,10 +296,12 @@ func (b *scriptBuilder) hasRedirectionSideEffect(stage *syntax.Stmt) bool {
 	})) > 0
 }
 
-// addRunMarker replaces _mb_run by a last redirection that changes nothing, and whose expansion writes the time of this call to a file.
+// addRunMarker replaces _mb_run by a last redirection that changes nothing, and whose expansion sets runBit.
+// For a program, bash expands it in a child process, which writes the time of this call to a file instead.
 func (b *scriptBuilder) addRunMarker(stage *syntax.Stmt, at position) {
 	// A bash without the prelude would not remove the file.
-	const redirection = ` 2>&"2$({ builtin umask 077; [[ ! ${_mb_off[1]-} ]] || builtin echo "${_mb_marker[1]}" >|` + runMarkerPath + `"$_mb_marker"; } 2>/dev/null)"`
+	const fileWrite = `$({ builtin umask 077; [[ ! ${_mb_off[1]-} ]] || builtin echo "${_mb_marker[1]}" >|` + runMarkerPath + `"$_mb_marker"; } 2>/dev/null)`
+	const redirection = ` 2>&"${_mb_stderr[$((_mb_called[` + callDepth + `+1]=1,BASHPID!=_mb_marker))]-2` + fileWrite + `}"`
 	b.addContents(stage, at)
 	b.insert(getEndOffset(stage), redirection)
 }
@@ -430,7 +433,7 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	}
 	if first.hasRunMarker {
 		assignments = append(assignments, "_mb_marker[0]=BASHPID", "_mb_marker[1]="+currentTime)
-		check.statuses += "1" // The judge removes the file.
+		check.statuses += "$((!_mb_called[" + callDepth + "+1]))" // The judge removes the file.
 	}
 	// The command tests the damage that a failed stage has found, and all damage after set +e.
 	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })

@@ -188,3 +188,18 @@ func TestLauncherKeepsAPredicate(t *testing.T) {
 		{"env cat diff && echo a", "env exited with status 1"},
 	})
 }
+
+func TestRedirectedBuiltinRunsInItsOwnShell(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"set -- a b c; shift 2>>log && echo $1; command shift <<<$((1)) && echo $1; f() { shift 2>>log && echo $1; }; f d e", ""},
+		{"set -- -a; getopts a option 2>>log && echo $option; getopts a option 2>>log && echo again; test -v 1 2>>log && echo set", ""},
+		{"c=declare; $c x=1 2>>log; c='set -- a'; $c 2>>log; echo $x $1; c=exec; $c >f; echo hidden", ""},
+		{"c=break; for i in 1 2; do echo $i; $c 2>>log; done; f() { c=return; $c 2>>log; echo skipped; }; f; set -- a; c=eval; $c 'echo $1' 2>>log", ""},
+		{"set -x; f() { set -f; echo ${FUNCNAME[@]}; }; c=f; $c 2>>log; echo $-", ""},
+		{"G=grep; $G -c X /dev/null 2>>log; echo a | $G -c X 2>>log; echo \"`$G -c X <$F`\" $(($($G -c X <$F) + 1)); ls -A", ""},
+		{"set -- a; shift 2>absent/log && echo a", "shift exited with status 1"},
+		{"c=test; for d in . absent; do $c -f x 2>$d/log && echo a; done", "test exited with status 1"},
+		{"G=grep; for d in . absent; do $G X /dev/null >$d/out; done", "grep exited with status 1"},
+		{"f() { :; }; c=f; $c >out; $c >absent/out", "f exited with status 1"},
+	})
+}
