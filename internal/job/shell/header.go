@@ -22,7 +22,12 @@ var (
 	// headerAwkPattern matches what depends on a line's number, counts lines in a condition, keeps a header's content, selects a field by a variable, or hides the program.
 	headerAwkPattern = regexp.MustCompile(`\b(F?NR|RS|next|getline|system|CHROM)\b|["/]\^?[#>@]|@include|\s(-[fiE]|--[fie])|\s"\$\{?[a-zA-LN-Z_(]|` +
 		`\$([a-z_]|\([^N])|(['"}(]|&&|\|\|)\s*!?(\+\+\w|\w+\+\+)|split\(\\?\$0`)
-	// subtractionPattern matches the ways to subtract a header from a count.
+	// counterPattern matches a call that may print a count of lines.
+	counterPattern = regexp.MustCompile(`(?s)^(wc\b|\w?grep\b.*\s(-[a-zA-Z]*c|--count)|\w?awk\b.*\bEND\s*\{)`)
+	awkEndPattern  = regexp.MustCompile(`(?s)\bEND\s*\{.*`)
+	// subtrahendPattern matches the subtraction of a constant at the start of a text.
+	subtrahendPattern = regexp.MustCompile(`^["')\s]*-\s*[1-9]`)
+	// subtractionPattern matches the ways in which awk subtracts a header from a count.
 	subtractionPattern = regexp.MustCompile(`(\bF?NR|\)|\$1)\s*-\s*[1-9]`)
 	// firstLineSkipPattern matches the common ways to skip or select the first line of stdin.
 	firstLineSkipPattern = regexp.MustCompile(`^\s*(cat\s*\|\s*)?(tail\s+(-n\s*|--lines[= ])?\+[2-9]|sed\s+['"]?1(,\d+)?d|\w?awk\s[^|]*\bF?NR\s*(>|>=|!=|==)\s*[12]\b)`)
@@ -34,17 +39,68 @@ func SkipsFirstLine(command string) bool { return firstLineSkipPattern.MatchStri
 // IgnoresHeader reports whether the command is known to need neither the header of its input nor the numbers of its lines.
 func IgnoresHeader(command string) bool {
 	file, err := parseFile(command)
-	if err != nil || subtractionPattern.MatchString(command) {
+	if err != nil || subtractsFromCount(command, file) {
 		return false
 	}
 	isKnown := true
 	syntax.Walk(file, func(node syntax.Node) bool {
 		if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 0 {
-			isKnown = isKnown && isLineFilter(call.Args, command[call.Args[0].Pos().Offset():call.End().Offset()])
+			isKnown = isKnown && isLineFilter(call.Args, getCallText(command, call))
 		}
 		return isKnown
 	})
 	return isKnown
+}
+
+// subtractsFromCount reports whether the command may subtract a header from a count of lines. That can only follow the call, or awk's END, that counts.
+func subtractsFromCount(command string, file *syntax.File) bool {
+	var counterOffsets []uint
+	for node := range syntax.Preorder(file) {
+		if counterPattern.MatchString(getCallText(command, node)) {
+			counterOffsets = append(counterOffsets, node.Pos().Offset())
+		}
+	}
+	slices.Sort(counterOffsets)
+	hasCounter := func(root syntax.Node) bool {
+		index, _ := slices.BinarySearch(counterOffsets, root.Pos().Offset())
+		return index < len(counterOffsets) && counterOffsets[index] < root.End().Offset()
+	}
+	followsCounter, countNames := false, map[string]bool{}
+	for node := range syntax.Preorder(file) {
+		isCount := false
+		switch node := node.(type) {
+		case *syntax.CallExpr:
+			text := getCallText(command, node)
+			afterCount := awkEndPattern.FindString(text)
+			if followsCounter {
+				afterCount = text
+			}
+			if text != "" && strings.HasSuffix(node.Args[0].Lit(), "awk") && subtractionPattern.MatchString(afterCount) {
+				return true
+			}
+			followsCounter = followsCounter || counterPattern.MatchString(text)
+		case *syntax.Assign:
+			if node.Name != nil && hasCounter(node) {
+				countNames[node.Name.Value] = true
+			}
+		case *syntax.CmdSubst:
+			isCount = subtrahendPattern.MatchString(command[node.End().Offset():]) && (followsCounter || hasCounter(node))
+		case *syntax.BinaryArithm:
+			isCount = subtrahendPattern.MatchString(command[node.X.End().Offset():]) && (hasCounter(node.X) || countNames[strings.Trim(getSource(command, node.X), `"${}() `)])
+		}
+		if isCount {
+			return true
+		}
+	}
+	return false
+}
+
+// getCallText returns a call without its assignments, and "" for any other node.
+func getCallText(command string, node syntax.Node) string {
+	if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 0 {
+		return command[call.Args[0].Pos().Offset():call.End().Offset()]
+	}
+	return ""
 }
 
 func isLineFilter(words []*syntax.Word, text string) bool {

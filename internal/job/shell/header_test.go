@@ -12,6 +12,8 @@ func TestIgnoresHeader(t *testing.T) {
 		`awk '!/^#/ {n[$1]++} END {for (k in n) print k, n[k]}'`, "awk 'END{print NR}'", `awk '/^#/ {print; next} $6 > 30'`, `awk '/^#/ || $6 > 30'`,
 		`awk -F, -v limit=$LIMIT '$1 !~ /^@/ && $3 > limit' "$MOBULA_INPUT_FILE"`, `awk "{n+=\$1} END {print n}"`, `awk '/^>/ {n++} END {print n}'`,
 		`sed 's/^chr//; /^#/d'`, "sed -n -e '/PASS/p' -e 's|a|b|g'", `cat > "$(mktemp "$MOBULA_OUTPUT_DIR/partXXXXXX")"`,
+		"awk '{print $2+length($4)-1}'", "grep -E '(IL|PD)-1'", "grep -cE '(IL|PD)-1'", "grep NR-1 | wc -l", "sed -E 's/(PD)-1/x/'", "cut -f2 | awk '{print $1-1}'",
+		"awk '{n += length($4)-1} END {print n}'", "k=5; cut -c1-$((k - 1)) | wc -l", `echo "$(basename "$MOBULA_INPUT")-1 $(wc -l)"`,
 	} {
 		assert.True(t, IgnoresHeader(command), command)
 		assert.False(t, SkipsFirstLine(command), command)
@@ -19,6 +21,8 @@ func TestIgnoresHeader(t *testing.T) {
 	for command, skipsFirstLine := range map[string]bool{
 		"tail -n +2 | wc -l": true, "sed 1d": true, "awk -F, 'NR > 1 {print $2}'": true, "cat | tail +2": true,
 		"awk 'END {print NR-1}'": false, "echo $(( $(wc -l) - 1 ))": false, "wc -l | awk '{print $1 - 1}'": false,
+		"n=$(wc -l); echo $((n - 1))": false, "n=`grep -vc X`; echo $(((${n}-1) / 2))": false, `awk "BEGIN {print $(wc -l)-1}"`: false, "grep -c . | awk '{print ($1)-1}'": false,
+		"awk '{seen[$1]} END {print length(seen)-1}'": false, "echo $(($(awk 'END {print NR}') - 1))": false, "echo $(( $(wc -l | cut -f1) - 1 ))": false,
 		"head -1": false, "read header; cat": false, "./script": false, "bcftools view -H": false, "stats | tail -n +2": false, "echo $(python3 count.py)": false,
 		"awk 'NR % 2'": false, `awk '/^#CHROM/ {split($0, names)} {print names[10]}'`: false, `awk '/^>/ {name = $1} {print name}'`: false,
 		"awk 'seen++ {n += $3}'": false, `awk '$1 == "id" {for (i = 1; i <= NF; i++) column[$i] = i} {n += $(column["depth"])}'`: false,
