@@ -11,6 +11,8 @@
 That left a race: a retry that started during another's deletion could lose a file that it reused. So a retry of a job with `--publish` is now refused until the others have ended.
 The pin owner's record orders the retries, which makes the check exact.
 
-**Cost.** One read for each earlier retry. A retry after a successful one can leave two runs' files if their names differ.
+A retry after a successful one could still leave two runs' files if their names differed. It is [now refused](n168-retry-deleted-a-reused-file.md) too, so the first rule matters only for retries that version 2 started.
 
-**Tests.** `TestRetryKeepsTheFilesThatAnotherRetryHasReused` and `TestRetriesThatPublishNeverOverlap`; `TestKnownBugRetryAfterASuccessfulRetryDuplicatesFiles` for the rest.
+**Cost.** Two reads for each earlier retry.
+
+**Tests.** `TestRetryKeepsTheFilesThatAnotherRetryHasReused`, `TestRetriesThatPublishNeverOverlap` and `TestRetryIsRefusedAfterASuccessfulRetry`.

@@ -6,6 +6,6 @@
 
 **Cause.** The new version had only the provenance.
 
-**Fix.** Without `--overwrite`, a version that repeats the bytes takes its predecessor's tags. No cost. A tagging between that read and the copy applies to the replaced version.
+**Fix.** Without `--overwrite`, a version that repeats the bytes takes its predecessor's tags. No cost. A tagging between that read and the copy [was lost](n169-repeated-file-undid-a-tagging.md).
 
 **Test.** `TestTaskThatIsNotReusedMayRepeatItsFiles`.

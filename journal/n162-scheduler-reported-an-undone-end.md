@@ -8,4 +8,6 @@
 
 **Fix.** An end from the scheduler only makes the gateway read the record again. A wait for a job thus ends one read and one count of its results later.
 
-**Test.** `TestStatusTakesNoEndFromTheScheduler`.
+A model tester of that fix found two more paths: the list of jobs took an end from the scheduler, and a status without a scheduler's answer took a success without counting the results. Both now read the record and count.
+
+**Tests.** `TestStatusTakesNoEndFromTheScheduler` and `TestStatusWithoutASchedulerVerifiesASuccess`.

@@ -28,10 +28,7 @@ func getAttempt(ctx context.Context) *invocation.Attempt {
 
 // voidEarlierAttempts keeps the earlier attempts of ctx's submission, and a proxy's duplicates of this one, from starting job id, unless one has. It returns the job's record.
 func (s *Service) voidEarlierAttempts(ctx context.Context, id string, requestDigest []byte) (*jobpb.Record, error) {
-	record, err := GetRecord(ctx, s.objects.Metadata, id)
-	if errors.Is(err, metadata.ErrNoSuchJob) {
-		record, err = &jobpb.Record{Plan: &jobpb.Plan{Id: id}, CleanedUp: true}, nil
-	}
+	record, err := s.findRecord(ctx, id)
 	attempt := getAttempt(ctx)
 	if err != nil || attempt.ID == 0 {
 		return record, err
@@ -44,6 +41,29 @@ func (s *Service) voidEarlierAttempts(ctx context.Context, id string, requestDig
 			record.RejectedAttempts[attempt.ID] = max(record.RejectedAttempts[attempt.ID], attempt.Number)
 		case record.State == jobpb.State_STATE_SUBMITTING && bytes.Equal(record.RequestDigest, requestDigest):
 			record.State = jobpb.State_STATE_REJECTED
+		}
+		return nil
+	})
+}
+
+// findRecord returns job id's record, or a submitting one of revision 0 if there is none.
+func (s *Service) findRecord(ctx context.Context, id string) (*jobpb.Record, error) {
+	record, err := GetRecord(ctx, s.objects.Metadata, id)
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		return &jobpb.Record{Plan: &jobpb.Plan{Id: id}, CleanedUp: true}, nil
+	}
+	return record, err
+}
+
+// voidSubmission keeps every request from starting job id, unless one has. It returns the job's record.
+func (s *Service) voidSubmission(ctx context.Context, id string) (*jobpb.Record, error) {
+	record, err := s.findRecord(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return UpdateRecord(ctx, s.objects.Metadata, record, func(record *jobpb.Record) error {
+		if record.State < jobpb.State_STATE_RUNNING {
+			record.State, record.RejectedAttempts = jobpb.State_STATE_REJECTED, nil
 		}
 		return nil
 	})

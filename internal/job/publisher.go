@@ -195,7 +195,8 @@ func (p *Publication) isOwn(stored *metadatapb.Object) bool {
 
 // isOwnFile reports whether stored has the file's bytes, and comes from the same input or reduce phase.
 func (p *Publication) isOwnFile(stored *metadatapb.Object, file *jobpb.OutputFile) bool {
-	return holdsFile(stored, file) && proto.Equal(stored.Attributes.GetProvenance(), p.attributes.Provenance)
+	origin, own := stored.GetAttributes().GetProvenance(), p.attributes.Provenance
+	return holdsFile(stored, file) && p.isOwn(stored) && origin.Phase == own.Phase && origin.InputUrl == own.InputUrl && origin.InputVersion == own.InputVersion
 }
 
 // findTarget returns the object at target, or nil, and whether the publication may replace it. Without --overwrite,
@@ -209,21 +210,30 @@ func (p *Publication) findTarget(ctx context.Context, file *jobpb.OutputFile, ta
 	if origin == nil || origin.Phase != own.Phase || origin.InputUrl != own.InputUrl {
 		return stored, false, nil
 	}
-	if isRepeated := p.plan.ReusedJobId != "" && origin.SubmitterId == own.SubmitterId && holdsFile(stored, file); isRepeated || p.pinOwnerID == "" {
-		return stored, isRepeated, nil
+	if p.plan.ReusedJobId != "" && origin.SubmitterId == own.SubmitterId && holdsFile(stored, file) {
+		return stored, true, nil
+	}
+	isReplaceable, err = p.isPredecessorFile(ctx, origin)
+	return stored, isReplaceable, err
+}
+
+// isPredecessorFile reports whether the file with origin belongs only to a failed or cancelled job over this retry's snapshot.
+func (p *Publisher) isPredecessorFile(ctx context.Context, origin *metadatapb.Provenance) (bool, error) {
+	if p.pinOwnerID == "" || origin.IsShared {
+		return false, nil
 	}
 	if _, isKnown := p.predecessors.Load(origin.JobId); isKnown {
-		return stored, true, nil
+		return true, nil
 	}
 	writer, err := GetRecord(ctx, p.objects.Metadata, origin.JobId)
 	if errors.Is(err, metadata.ErrNoSuchJob) {
-		return stored, false, nil
+		return false, nil
 	}
 	if err != nil || cmp.Or(writer.PinOwnerId, origin.JobId) != p.pinOwnerID || writer.State != jobpb.State_STATE_FAILED && writer.State != jobpb.State_STATE_CANCELLED {
-		return stored, false, err
+		return false, err
 	}
 	p.predecessors.Store(origin.JobId, true)
-	return stored, true, nil
+	return true, nil
 }
 
 func (p *Publication) checkTarget(ctx context.Context, file *jobpb.OutputFile, target fileLocation) error {
@@ -356,10 +366,16 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 			return errors.New("the upgrade interrupted its publication, so a client may have replaced or deleted it since; retry the job to publish it")
 		case isReplaceable:
 			condition = p.newCondition(current.FormatETag())
-			if !p.plan.Overwrites && holdsFile(current, file) {
-				attributes = proto.CloneOf(attributes)
-				attributes.Tags = current.Attributes.GetTags()
+			if p.plan.Overwrites {
+				break
 			}
+			isPredecessorFile, err := p.isPredecessorFile(ctx, current.Attributes.Provenance)
+			if err != nil {
+				return err
+			}
+			condition.SourceBlobId, condition.KeepsTags = current.Blob.Id, holdsFile(current, file)
+			attributes = proto.CloneOf(attributes)
+			attributes.Provenance.IsShared = !isPredecessorFile
 		}
 		condition.PublicationId = file.StagedId
 		switch err = staged.linkTo(ctx, p.objects, target, attributes, condition); {
@@ -367,7 +383,7 @@ func (p *Publication) publishFile(ctx context.Context, file *jobpb.OutputFile, t
 			return DeleteStagedFile(ctx, p.objects, p.plan, p.stage, file)
 		case errors.Is(err, metadata.ErrPreconditionFailed) && current != nil && condition.MustNotExist:
 			return errRacingWrite
-		case !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey):
+		case !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchKey) && !errors.Is(err, metadata.ErrPartChanged):
 			return err
 		}
 	}
@@ -389,7 +405,9 @@ func (p *Publication) withdrawFiles(ctx context.Context, conflictingFile *jobpb.
 	}
 	p.mutex.Unlock()
 	return p.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
-		return p.deleteFile(ctx, target, func(stored *metadatapb.Object) bool { return p.isOwnFile(stored, file) })
+		return p.deleteFile(ctx, target, func(stored *metadatapb.Object) bool {
+			return p.isOwnFile(stored, file) && !stored.Attributes.Provenance.IsShared
+		})
 	})
 }
 

@@ -56,7 +56,8 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 			}
 			return replaced.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target fileLocation) error {
 				return p.deleteFile(ctx, target, func(stored *metadatapb.Object) bool {
-					return holdsFile(stored, file) && stored.Attributes.GetProvenance().GetJobId() == id
+					origin := stored.Attributes.GetProvenance()
+					return holdsFile(stored, file) && origin.GetJobId() == id && !origin.IsShared
 				})
 			})
 		})
@@ -65,6 +66,7 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 }
 
 // listPredecessors returns none if another job over the snapshot is running or has succeeded, because it may have reused their files in place.
+// Only a retry that format version 2 started can have such a sibling; see checkFileUsers.
 func (p *Publisher) listPredecessors(ctx context.Context) (predecessorIDs []string, _ error) {
 	for ids := []string{p.pinOwnerID}; len(ids) > 0; ids = ids[1:] {
 		record, err := GetRecord(ctx, p.objects.Metadata, ids[0])

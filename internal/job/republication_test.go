@@ -1,7 +1,7 @@
 package job_test
 
 import (
-	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -15,7 +15,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (f *fixture) copyIntermediate(sourceKey, key string) {
@@ -127,12 +126,14 @@ func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
 	}
 }
 
-// retryBesideSuccessfulRetry returns the key of a cancelled job's file, and the keys that are published after its second retry's map.
-func retryBesideSuccessfulRetry(t *testing.T) (reusedKey string, keys []string) {
-	f := newFixture(t, startCluster(t, 1))
+// Format version 2 let retries overlap.
+func TestRetryKeepsTheFilesThatAnotherRetryHasReused(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
 	f.putNumbers(1)
+	f.openGate()
 	// The cancellation deletes a stored output, so every retry runs the map again.
-	spec := f.newSpec(mapPhase(`mktemp "$MOBULA_OUTPUT_DIR/XXXXXXXX"; seq 200`), reducePhase("sleep 1000", 1))
+	spec := f.newSpec(mapPhase(f.gateCommand+`; mktemp "$MOBULA_OUTPUT_DIR/XXXXXXXX"; seq 200`), reducePhase("sleep 1000", 1))
 	spec.Publish = f.getURL("parts/")
 	isReducing := func(status *api.JobStatus) bool { return status.CurrentPhase == 1 }
 	id := f.submitJob(spec)
@@ -140,33 +141,15 @@ func retryBesideSuccessfulRetry(t *testing.T) (reusedKey string, keys []string) 
 	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
 	_, results := f.waitForEnd(id, api.JobCancelled)
 	f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
+	require.NoError(t, os.Remove(f.gatePath))
+	retryID := f.retryJob(id, api.Limits{})
 	// This record stands for a retry that has reused the file in place. No scheduler lists it.
-	sibling := &jobpb.Record{Plan: &jobpb.Plan{Id: "sibling"}, State: jobpb.State_STATE_SUCCEEDED, CleanedUp: true}
-	require.NoError(t, job.PutRecord(t.Context(), f.objects.Metadata, sibling))
-	_, err := job.UpdateRecord(t.Context(), f.objects.Metadata, f.getRecord(id), func(record *jobpb.Record) error {
-		record.PinUserIds = append(record.PinUserIds, sibling.Plan.Id)
-		return nil
-	})
-	require.NoError(t, err)
-	retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
-	require.NoError(t, err)
+	f.addPinUser(id, &jobpb.Record{Plan: &jobpb.Plan{Id: "sibling"}, State: jobpb.State_STATE_SUCCEEDED, CleanedUp: true})
+	f.openGate()
 	f.waitForStatus(retryID, isReducing)
-	return strings.TrimPrefix(results[0].Files[0], f.getURL("")), f.listKeys(f.bucket, "parts/")
-}
-
-func TestRetryKeepsTheFilesThatAnotherRetryHasReused(t *testing.T) {
-	t.Parallel()
-	reusedKey, keys := retryBesideSuccessfulRetry(t)
-	require.Contains(t, keys, reusedKey)
-}
-
-func TestKnownBugRetryAfterASuccessfulRetryDuplicatesFiles(t *testing.T) {
-	t.Parallel()
-	var violation error
-	if _, keys := retryBesideSuccessfulRetry(t); len(keys) > 1 {
-		violation = fmt.Errorf("one task has the files %q", keys)
-	}
-	testenv.ExpectBug(t, "N160", violation)
+	keys := f.listKeys(f.bucket, "parts/")
+	require.Len(t, keys, 2)
+	require.Contains(t, keys, strings.TrimPrefix(results[0].Files[0], f.getURL("")))
 }
 
 func TestRetriesThatPublishNeverOverlap(t *testing.T) {

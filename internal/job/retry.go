@@ -31,6 +31,9 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	if err == nil {
 		plan, err = s.planRetry(ctx, user, previous, request)
 	}
+	if err == nil {
+		err = s.precheckFileUsers(ctx, previous)
+	}
 	if err != nil {
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
@@ -43,11 +46,14 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	if newID, err = getSubmissionResult(record, digest); err != nil || record.State != jobpb.State_STATE_SUBMITTING {
 		return newID, err
 	}
-	if err := s.registerPinUser(ctx, record); err != nil {
-		return "", err
+	if err = s.registerPinUser(ctx, record); err == nil {
+		err = s.objects.Metadata.OpenJob(ctx, plan.Id)
 	}
-	if err := s.objects.Metadata.OpenJob(ctx, plan.Id); err != nil {
-		return "", err
+	if errors.Is(err, metadata.ErrJobClosed) {
+		err = errSubmissionVoided
+	}
+	if err != nil {
+		return s.rejectUnlessStarted(ctx, plan.Id, digest, err)
 	}
 	if record, err = s.startJob(ctx, record); err != nil {
 		return "", err
@@ -90,7 +96,7 @@ func (s *Service) registerPinUser(ctx context.Context, retry *jobpb.Record) erro
 			case len(owner.PinUserIds) >= maxRetryCount:
 				return rpc.Errorf(rpc.Conflict, "job %s has reached the limit of %d retries", owner.Plan.Id, maxRetryCount)
 			default:
-				if err := s.checkNoActiveRetry(ctx, owner); err != nil {
+				if err := checkFileUsers(ctx, owner, s.voidSubmission); err != nil {
 					return err
 				}
 				owner.PinUserIds = append(owner.PinUserIds, retry.Plan.Id)
@@ -102,21 +108,4 @@ func (s *Service) registerPinUser(ctx context.Context, retry *jobpb.Record) erro
 		return errExpired
 	}
 	return err
-}
-
-// checkNoActiveRetry keeps the retries of a job that publishes from overlapping, because one deletes replaced files that the other may reuse.
-func (s *Service) checkNoActiveRetry(ctx context.Context, owner *jobpb.Record) error {
-	if owner.Plan.PublishBucket == nil {
-		return nil
-	}
-	for _, id := range owner.PinUserIds {
-		other, err := GetRecord(ctx, s.objects.Metadata, id)
-		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
-			return err
-		}
-		if err == nil && (other.State == jobpb.State_STATE_SUBMITTING || other.State == jobpb.State_STATE_RUNNING) {
-			return rpc.Errorf(rpc.Conflict, "retry %s of job %s has not ended, and publishes the same files; wait for it or cancel it", id, owner.Plan.Id)
-		}
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package job_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -39,9 +40,15 @@ func TestRetryReplacesOnlyTheFilesOfItsPredecessors(t *testing.T) {
 	f.openGate()
 	f.waitForEnd(f.retryJob(first.ID, api.Limits{}), api.JobSucceeded)
 	require.Equal(t, "000\n001\n", f.readObject(f.getURL("published/cohort")))
-	f.putObjects(map[string]string{"published/cohort": "edited"})
-	f.waitForEnd(f.retryJob(first.ID, api.Limits{}), api.JobFailed)
-	require.Equal(t, "edited", f.readObject(f.getURL("published/cohort")))
+
+	require.NoError(t, os.Remove(f.gatePath))
+	spec.Publish = f.getURL("edited/")
+	first, _ = f.runToEnd(spec, api.JobFailed)
+	f.openGate()
+	f.putObjects(map[string]string{"edited/cohort": "edited"})
+	_, results = f.waitForEnd(f.retryJob(first.ID, api.Limits{}), api.JobFailed)
+	require.Equal(t, api.OutputConflict, results[2].Error.Code)
+	require.Equal(t, "edited", f.readObject(f.getURL("edited/cohort")))
 }
 
 func TestReusedOutputIsReadWhereItsCopiesHaveMoved(t *testing.T) {

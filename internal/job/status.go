@@ -84,6 +84,12 @@ func (s *Service) countProgress(ctx context.Context, user *clusterpb.User, id st
 	if err != nil {
 		return nil, err
 	}
+	if record, err = s.verifySuccess(ctx, record); err != nil {
+		return nil, err
+	}
+	if record.Removed {
+		return nil, rpc.Errorf(rpc.Absent, "job %s has been removed", id)
+	}
 	if HasEnded(record) {
 		return s.formatStatus(record), nil
 	}
@@ -167,7 +173,7 @@ func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User) ([]*api.Jo
 		statuses[index] = s.formatStatus(record)
 		if !HasEnded(record) {
 			group.Go(func() error {
-				if current, err := s.queryScheduler(ctx, record, 0); err == nil {
+				if current, err := s.queryScheduler(ctx, record, 0); err == nil && !HasEnded(current) {
 					statuses[index] = s.formatStatus(current)
 				} else if counted, err := s.countProgress(ctx, user, record.Plan.Id); err == nil {
 					statuses[index] = counted

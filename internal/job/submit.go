@@ -33,6 +33,8 @@ const (
 	dryRunTimeout = 5 * time.Minute
 )
 
+var errSubmissionVoided = rpc.Errorf(rpc.Conflict, "the submission with this token has expired, or another one that publishes the same files has superseded it; use a new token")
+
 var idEncoding = base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz").WithPadding(base32.NoPadding)
 
 // computeJobID derives 100 bits from the user and the token. An empty token never matches another request.
@@ -95,7 +97,14 @@ func (s *Service) prepareJob(ctx context.Context, user *clusterpb.User, id strin
 		}
 	}
 	resolved.snapshot.OpenJobID = id
-	return resolved, s.pinInputs(ctx, resolved)
+	if err := s.pinInputs(ctx, resolved); err != nil {
+		return nil, err
+	}
+	if err := s.registerReusingJob(ctx, resolved.plan); err != nil {
+		go s.releaseSnapshot(ctx, resolved.plan.SnapshotId)
+		return nil, err
+	}
+	return resolved, nil
 }
 
 // rejectUnlessResent returns rejection unless token has started a job, whose inputs, buckets or grants may have gone since.
@@ -113,6 +122,18 @@ func (s *Service) rejectUnlessResent(ctx context.Context, user *clusterpb.User, 
 	return getSubmissionResult(existing, requestDigest)
 }
 
+// rejectUnlessStarted is rejectUnlessResent for a submission that may have written job id's record. It voids the token too.
+func (s *Service) rejectUnlessStarted(ctx context.Context, id string, requestDigest []byte, rejection error) (string, error) {
+	if rpc.IsTransient(rejection) {
+		return "", rejection
+	}
+	existing, err := s.voidSubmission(ctx, id)
+	if err != nil || existing.State < jobpb.State_STATE_RUNNING {
+		return "", cmp.Or(err, rejection)
+	}
+	return getSubmissionResult(existing, requestDigest)
+}
+
 func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName string) *jobpb.Record {
 	return &jobpb.Record{Plan: plan, RequestDigest: requestDigest, OwnerName: ownerName, SubmittedUnixMs: time.Now().UnixMilli()}
 }
@@ -121,7 +142,7 @@ func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName string) *jobpb.
 func getSubmissionResult(record *jobpb.Record, requestDigest []byte) (id string, err error) {
 	switch {
 	case record.State == jobpb.State_STATE_REJECTED:
-		return "", rpc.Errorf(rpc.Conflict, "an earlier submission with this token was interrupted and has expired; use a new token")
+		return "", errSubmissionVoided
 	case !bytes.Equal(record.RequestDigest, requestDigest):
 		return "", rpc.Errorf(rpc.Conflict, "the token was already used for job %s with another request", record.Plan.Id)
 	case record.Removed:

@@ -1106,6 +1106,8 @@ type Record struct {
 	Removed         bool   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The retries that read this record's snapshot.
 	PinUserIds []string `protobuf:"bytes,16,rep,name=pin_user_ids,json=pinUserIds,proto3" json:"pin_user_ids,omitempty"`
+	// The submissions with --reuse that may keep the published files of this job, or of its retries, at their keys.
+	ReusingJobIds []string `protobuf:"bytes,75,rep,name=reusing_job_ids,json=reusingJobIds,proto3" json:"reusing_job_ids,omitempty"`
 	// No further retry may use the pins.
 	PinsExpired          bool `protobuf:"varint,17,opt,name=pins_expired,json=pinsExpired,proto3" json:"pins_expired,omitempty"`
 	IntermediatesDeleted bool `protobuf:"varint,18,opt,name=intermediates_deleted,json=intermediatesDeleted,proto3" json:"intermediates_deleted,omitempty"`
@@ -1259,6 +1261,13 @@ func (x *Record) GetRemoved() bool {
 func (x *Record) GetPinUserIds() []string {
 	if x != nil {
 		return x.PinUserIds
+	}
+	return nil
+}
+
+func (x *Record) GetReusingJobIds() []string {
+	if x != nil {
+		return x.ReusingJobIds
 	}
 	return nil
 }
@@ -3289,7 +3298,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xb2\b\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xda\b\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -3308,7 +3317,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x10cancel_requested\x18\r \x01(\bR\x0fcancelRequested\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12 \n" +
 	"\fpin_user_ids\x18\x10 \x03(\tR\n" +
-	"pinUserIds\x12!\n" +
+	"pinUserIds\x12&\n" +
+	"\x0freusing_job_ids\x18K \x03(\tR\rreusingJobIds\x12!\n" +
 	"\fpins_expired\x18\x11 \x01(\bR\vpinsExpired\x123\n" +
 	"\x15intermediates_deleted\x18\x12 \x01(\bR\x14intermediatesDeleted\x12\x1d\n" +
 	"\n" +

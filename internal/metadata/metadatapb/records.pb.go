@@ -222,6 +222,8 @@ type Provenance struct {
 	InputId       *blobpb.WriteID `protobuf:"bytes,7,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
 	KeyPrefixSize uint32          `protobuf:"varint,8,opt,name=key_prefix_size,json=keyPrefixSize,proto3" json:"key_prefix_size,omitempty"`
 	KeySuffixSize uint32          `protobuf:"varint,9,opt,name=key_suffix_size,json=keySuffixSize,proto3" json:"key_suffix_size,omitempty"`
+	// The named file repeats one that another job's results list, so the job's retries neither change nor delete it.
+	IsShared bool `protobuf:"varint,10,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// Format version 1 only. The commands are now in the job's record.
 	InputUrl      string   `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
 	InputVersion  string   `protobuf:"bytes,4,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
@@ -300,6 +302,13 @@ func (x *Provenance) GetKeySuffixSize() uint32 {
 		return x.KeySuffixSize
 	}
 	return 0
+}
+
+func (x *Provenance) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
 }
 
 func (x *Provenance) GetInputUrl() string {
@@ -612,8 +621,10 @@ type Condition struct {
 	SourceBlobId *blobpb.WriteID `protobuf:"bytes,70,opt,name=source_blob_id,json=sourceBlobId,proto3" json:"source_blob_id,omitempty"`
 	// If set, it fails likewise unless the version still has the tags of these attributes.
 	SourceAttributes *Attributes `protobuf:"bytes,71,opt,name=source_attributes,json=sourceAttributes,proto3" json:"source_attributes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The new version takes the tags that the replaced one has at the commit.
+	KeepsTags     bool `protobuf:"varint,91,opt,name=keeps_tags,json=keepsTags,proto3" json:"keeps_tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -700,6 +711,13 @@ func (x *Condition) GetSourceAttributes() *Attributes {
 		return x.SourceAttributes
 	}
 	return nil
+}
+
+func (x *Condition) GetKeepsTags() bool {
+	if x != nil {
+		return x.KeepsTags
+	}
+	return false
 }
 
 // Upload is an open multipart upload. It lives in the shard of its key.
@@ -1436,7 +1454,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tcomposite\x18\x03 \x01(\bR\tcomposite\x12!\n" +
-	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xbb\x02\n" +
+	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xd8\x02\n" +
 	"\n" +
 	"Provenance\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
@@ -1445,6 +1463,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\binput_id\x18\a \x01(\v2\x14.mobula.blob.WriteIDR\ainputId\x12&\n" +
 	"\x0fkey_prefix_size\x18\b \x01(\rR\rkeyPrefixSize\x12&\n" +
 	"\x0fkey_suffix_size\x18\t \x01(\rR\rkeySuffixSize\x12\x1b\n" +
+	"\tis_shared\x18\n" +
+	" \x01(\bR\bisShared\x12\x1b\n" +
 	"\tinput_url\x18\x03 \x01(\tR\binputUrl\x12#\n" +
 	"\rinput_version\x18\x04 \x01(\tR\finputVersion\x12\x1a\n" +
 	"\bcommands\x18\x06 \x03(\tR\bcommands\"\xe2\x01\n" +
@@ -1476,7 +1496,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xcb\x02\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xea\x02\n" +
 	"\tCondition\x12$\n" +
 	"\x0emust_not_exist\x18\x01 \x01(\bR\fmustNotExist\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12#\n" +
@@ -1485,7 +1505,9 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\tjob_epoch\x18\x05 \x01(\x04R\bjobEpoch\x12%\n" +
 	"\x0epublication_id\x18Z \x01(\tR\rpublicationId\x12:\n" +
 	"\x0esource_blob_id\x18F \x01(\v2\x14.mobula.blob.WriteIDR\fsourceBlobId\x12H\n" +
-	"\x11source_attributes\x18G \x01(\v2\x1b.mobula.metadata.AttributesR\x10sourceAttributes\"\xa5\x01\n" +
+	"\x11source_attributes\x18G \x01(\v2\x1b.mobula.metadata.AttributesR\x10sourceAttributes\x12\x1d\n" +
+	"\n" +
+	"keeps_tags\x18[ \x01(\bR\tkeepsTags\"\xa5\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12&\n" +

@@ -68,6 +68,9 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 	if rejection := m.checkCondition(condition, current); rejection != nil {
 		return rejection
 	}
+	if condition.GetKeepsTags() && object.Attributes != nil {
+		object.Attributes.Tags = current.GetAttributes().GetTags()
+	}
 	m.replaceObject(reference, key, current, object)
 	if condition.GetPublicationId() != "" {
 		m.putValue(makePublicationKey(condition), nil)
