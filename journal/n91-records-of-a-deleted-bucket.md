@@ -6,7 +6,6 @@
 
 **Cause.** The cleanup of deleted buckets required the shard's fence, which the backup predated.
 
-**Fix.** A fresh map suffices. IDs are never reused, so a map of the bucket's epoch that has passed its ID and lacks it has deleted it. A bucket from before a
-recovery of the control group is still kept; see K7. No cost.
+**Fix.** The cleanup needs no fence. At first it took a bucket's absence from a fresh map as proof, which [lost data](n178-rolled-back-map-deleted-a-bucket.md); it now needs the bucket's tombstone.
 
 **Test.** `TestShardWithoutTheFenceEmptiesADeletedBucket`.

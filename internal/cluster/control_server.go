@@ -69,6 +69,7 @@ func NewControlServer(host *consensus.Host, member *Member) (*ControlServer, err
 	transport := member.transport
 	proposeMethod.Handle(transport, s.handlePropose)
 	readMapMethod.Handle(transport, s.handleReadMap)
+	readTombstoneMethod.Handle(transport, s.handleReadTombstone)
 	watchMethod.Handle(transport, s.handleWatch)
 	reportMethod.Handle(transport, s.handleReport)
 	heartbeatMethod.HandleInline(transport, s.handleHeartbeat)

@@ -46,12 +46,6 @@ func (s *stateMachine) installInitialRows(batch *pebble.Batch, rows []*clusterpb
 	return version, s.BeginEpoch(batch, version)
 }
 
-// IsBucketDeleted reports whether the map proves that a bucket which once existed has been deleted.
-// One from before the last recovery may be absent because its row was lost.
-func (m *Map) IsBucketDeleted(id uint64) bool {
-	return m.GetBucketByID(id) == nil && id > m.settings.GetRecoveryVersion() && id <= computeID(m.version)
-}
-
 // computeID returns the ID of what the command at version creates.
 func computeID(version uint64) uint64 { return version + max(IntermediateBucketID, AdministratorID) }
 

@@ -148,7 +148,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 		return nil, err
 	}
 	if amendment := command.GetAmendMap(); amendment != nil {
-		// The version stays, so that IsBucketDeleted does not take a lost bucket for a deleted one before the epoch begins.
+		// The version stays until the epoch begins.
 		return nil, s.amendMap(batch, amendment)
 	}
 	if outcome, exists, err := findEarlierOutcome(batch, command); err != nil || exists {
@@ -179,7 +179,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	if rejection == nil && command.GetChangeTopology().GetForced() {
 		version, s.skippedVersions = version+forcedVersionGap, true
 	}
-	if err := carrySigningTime(batch, command, rows); err != nil {
+	if err := errors.Join(carrySigningTime(batch, command, rows), writeTombstone(batch, command, rows)); err != nil {
 		return nil, err
 	}
 	rows = advancePlacementEpoch(s.working, version, command, rows)

@@ -138,18 +138,20 @@ func abortAbandonedUploads(ctx context.Context, objects *object.Service, shardID
 }
 
 // emptyDeletedBuckets finishes the deletions whose gateway failed before it removed the bucket's uploads.
-// It also empties a deleted bucket that a restored shard has again, without its fence. A fresh map must prove the deletion.
+// It also empties a deleted bucket that a restored shard has again, without its fence. Only the bucket's tombstone proves the deletion.
 func emptyDeletedBuckets(ctx context.Context, objects *object.Service, shardID uint32) error {
 	buckets, err := objects.Metadata.ListBucketStates(ctx, shardID)
 	if err != nil {
 		return err
 	}
 	for _, bucket := range buckets {
-		if bucket.ObjectCount+bucket.PartCount == 0 || !objects.Member.GetMap().IsBucketDeleted(bucket.Id) {
+		if bucket.ObjectCount+bucket.PartCount == 0 || objects.Member.GetMap().GetBucketByID(bucket.Id) != nil {
 			continue
 		}
-		clusterMap, err := objects.RefreshMap(ctx)
-		if err == nil && clusterMap.IsBucketDeleted(bucket.Id) {
+		readContext, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+		isDeleted, err := objects.Member.HasBucketTombstone(readContext, bucket.Id)
+		cancel()
+		if isDeleted {
 			err = objects.Metadata.DeletePrefix(ctx, bucket.Id, "")
 		}
 		if err != nil {

@@ -201,6 +201,38 @@ func TestShardsKeepTheBucketsOfAnEmptiedControlGroup(t *testing.T) {
 	require.EqualValues(t, 2, f.countStoredCopies())
 }
 
+// No node has a mark that shows the rollback, so the control group continues and its version passes the lost bucket's ID.
+func TestShardsKeepTheBucketsOfARolledBackControlGroup(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	backup := t.TempDir()
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(filepath.Join(directory, "consensus", "group-0"))))
+	})
+	f.WaitReady()
+	require.NoError(t, f.client.CreateBucket(f.ctx, "lost"))
+	lostBucket := f.objects.Member.GetMap().GetBucket("lost")
+	_, err := f.client.PutObject(f.ctx, "lost", "key", []byte("data"), client.PutOptions{})
+	require.NoError(t, err)
+	f.waitForMarks()
+	f.restartNodes(clusterpb.Role_ROLE_UNSPECIFIED, func(name, directory string) {
+		// The shard's database is flushed, so it needs no log.
+		for _, path := range []string{"marks-0", "marks-1", "consensus/group-0", "consensus/log"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, path)))
+		}
+		if slices.Contains(f.GetConfig(name).Roles, clusterpb.Role_ROLE_METADATA) {
+			require.NoError(t, os.Rename(filepath.Join(backup, name), filepath.Join(directory, "consensus", "group-0")))
+		}
+	})
+	f.WaitReady()
+	require.Nil(t, f.objects.Member.GetMap().GetBucket("lost"))
+	for f.objects.Member.GetMap().GetVersion() <= lostBucket.Id {
+		require.NoError(t, f.objects.Member.SetCopiesPerSite(f.ctx, f.bucket.Id, 1))
+	}
+	f.collectGarbage()
+	_, err = f.objects.GetObject(f.ctx, lostBucket, "key")
+	require.NoError(t, err)
+}
+
 // The gateway is told that it has confirmed an entry in a term that the shard lacks, as after a rollback across an election.
 func TestGatewayReportsAnEntryOfATermWithoutAMark(t *testing.T) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
