@@ -18,6 +18,10 @@ type features struct {
 	inheritsErrexit bool
 	// inheritsErrorTrap is set after set -E.
 	inheritsErrorTrap bool
+	// trapsErrors is set if the command sets an ERR trap.
+	trapsErrors bool
+	// setsKeyword is set after set -k, which breaks each local of the prelude.
+	setsKeyword bool
 	// These are set if the command may use set -x, set +e, kill, jobs, alias, PIPESTATUS, lastpipe, trap or cd.
 	traces, disablesErrexit, killsJobs, listsJobs, definesAliases, readsStatuses, setsLastpipe, setsTraps, changesDirectory bool
 }
@@ -58,6 +62,7 @@ func (f *features) addCall(words []string) {
 		f.importsFunctions = true
 	case name == "trap":
 		f.setsTraps = true
+		f.trapsErrors = f.trapsErrors || slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(word, "ERR") })
 	case name == "cd" || name == "pushd":
 		f.changesDirectory = true
 	case name == "jobs":
@@ -68,6 +73,7 @@ func (f *features) addCall(words []string) {
 		f.traces = f.traces || findOptionSign(words, "x", "xtrace") == '-'
 		f.disablesErrexit = f.disablesErrexit || findOptionSign(words, "e", "errexit") == '+'
 		f.inheritsErrorTrap = f.inheritsErrorTrap || findOptionSign(words, "E", "errtrace") == '-'
+		f.setsKeyword = f.setsKeyword || findOptionSign(words, "k", "keyword") == '-'
 		f.setsLastpipe = f.setsLastpipe || slices.Contains(words, "lastpipe")
 		f.inheritsErrexit = f.inheritsErrexit || slices.Contains(words, "inherit_errexit") || slices.Contains(words, "posix")
 	}

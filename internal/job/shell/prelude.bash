@@ -114,7 +114,6 @@ _mb_run() {
   } 2>/dev/null;
   "$@";
 };
-_mb_fork() ( "$@"; );
 
 # _mb_suspend NAME... "$_" precedes a shell's last pipeline. Unless it calls a function, set -e would skip only its _mb_judge.
 _mb_suspend() {
@@ -183,10 +182,10 @@ _mb_reap() {
   done;
 };
 
-# _mb_wait TESTED ARGUMENT... is wait. A command that tests it tests the jobs that it names, other than greps.
+# _mb_wait TESTED wait ARGUMENT... is wait. A command that tests it tests the jobs that it names, other than greps.
 _mb_wait() {
   local _mb_pid _mb_result=0 _mb_is_tested=$1;
-  shift;
+  shift 2;
   (($#)) || _mb_reap;
   builtin wait "$@" || _mb_result=$?;
   ((!(_mb_is_tested & 1))) || for _mb_pid; do

@@ -14,8 +14,8 @@ var preludeSource string
 // foreignPrelude starts a function body. Another bash, which got the function from export -f or
 // declare -f, lacks the prelude and follows its own rules, so there the calls only keep $?.
 const foreignPrelude = `_mb_judge() { return $((_mb_status=$?)); }; _mb_mark() { return; }; _mb_enter() { _mb_judge; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
-	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; wait "$@"; }; ` +
-	`_mb_run() { "$@"; }; _mb_fork() ( "$@"; ); _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
+	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; "$@"; }; ` +
+	`_mb_run() { "$@"; }; _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
 	`_mb_is_negated() { false; }; _mb_end() { return; }; _mb_leave_job() { return; }; _mb_launch() { exec "$@"; }`
 
 // listPreludeParts returns the top-level commands of prelude.bash, each as one line.

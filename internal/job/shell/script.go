@@ -258,13 +258,13 @@ func formatStatusRestore(stageCount int) string {
 func (b *scriptBuilder) formatAnyStatusRestore() string {
 	formatBranches := func(prefix string, soleStatus string) string {
 		var command strings.Builder
-		command.WriteString("if ((${#_mb_statuses[@]} < 2)); then " + prefix + "_mb_return " + soleStatus + keepStatus)
+		command.WriteString("if ((${#_mb_statuses[@]} < 2)); then " + prefix + "_mb_return " + soleStatus + ` "$_"` + keepStatus)
 		for stageCount := 2; stageCount <= b.maxStageCount && command.Len() <= maxScriptBytes; stageCount++ {
 			fmt.Fprintf(&command, "; elif ((${#_mb_statuses[@]} == %d)); then %s%s%s", stageCount, prefix, formatStatusRestore(stageCount), keepStatus)
 		}
 		return command.String() + "; fi"
 	}
-	return "if _mb_is_negated; then " + formatBranches("! ", "$_mb_statuses") + "; else " + formatBranches("", "$_mb_status") + "; fi"
+	return `if _mb_is_negated "$_"; then ` + formatBranches("! ", `"$_mb_statuses"`) + "; else " + formatBranches("", `"$_mb_status"`) + "; fi"
 }
 
 func (b *scriptBuilder) addList(statements []*syntax.Stmt, at position) {
@@ -297,16 +297,17 @@ func (b *scriptBuilder) addStatement(statement *syntax.Stmt, at position) {
 		defer func() { b.listedJobDepth-- }()
 	}
 	start, end := statement.Pos().Offset(), getEndOffset(statement)
+	stages, _ := flattenPipeline(statement)
 	switch {
 	case !b.killsJobs:
-		b.addSubshell(start, end, untested, func(inner position) { b.addForeground(statement, inner) })
+		b.addStageSubshell(start, end, stages, untested, func(inner position) { b.addForeground(statement, inner) })
 	case b.addKillableJob(statement):
 		return
 	default:
 		b.addKillableShell(start, end, func(inner position) { b.addForeground(statement, inner) })
 		b.registerJob(statement, subshellStage, siteStage{name: "subshell", start: start, end: end})
 	}
-	if stages, _ := flattenPipeline(statement); len(stages) > 1 || redirectsStdin(statement) {
+	if len(stages) > 1 || redirectsStdin(statement) {
 		b.insert(end, keepStdin)
 	}
 }
@@ -321,6 +322,10 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 	stages, _ := flattenPipeline(statement)
 	if statement.Negated || stages[0].Negated {
 		at = at.withTested(alwaysTested)
+		if b.needsErrorTrapGuard(stages...) {
+			b.insert(statement.Pos().Offset(), "{ ")
+			defer b.insert(getEndOffset(statement), keepStatus+"; }")
+		}
 	}
 	if len(stages) > 1 {
 		b.addPipeline(stages, at)
@@ -344,9 +349,27 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 	}
 }
 
+// needsErrorTrapGuard reports whether keepStatus must follow stages that are negated, piped or in the background. Bash runs no ERR trap
+// for these, but would for their checks. It is false if the trap may run inside a stage, which keepStatus would prevent too.
+func (b *scriptBuilder) needsErrorTrapGuard(stages ...*syntax.Stmt) bool {
+	return b.trapsErrors && !slices.ContainsFunc(stages, func(stage *syntax.Stmt) bool {
+		plan := b.planStage(stage)
+		return plan.runsShellCode || plan.mayBeImported || b.hasErrexitInSubstitution(stage)
+	})
+}
+
 // addSubshell wraps the text that a subshell runs.
 func (b *scriptBuilder) addSubshell(start, end uint, tested string, addContents func(position)) {
 	b.addShell(start, end, b.addSite(siteStage{name: "subshell", start: start, end: end}), tested, addContents)
+}
+
+// addStageSubshell is addSubshell for stages that plain bash may execute without a shell around them.
+func (b *scriptBuilder) addStageSubshell(start, end uint, stages []*syntax.Stmt, tested string, addContents func(position)) {
+	b.addSubshell(start, end, tested, func(inner position) {
+		if addContents(inner); b.inheritsErrorTrap && b.needsErrorTrapGuard(stages...) {
+			b.insert(end, keepStatus)
+		}
+	})
 }
 
 // addKillableShell wraps the text of a background job that the command may kill. Its parent or the runner judges its status.
@@ -454,7 +477,11 @@ func (b *scriptBuilder) formatFunctionBody(function *syntax.FuncDecl) (prefix, s
 
 func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
 	for _, substitution := range findNodes[*syntax.ProcSubst](stage) {
-		b.addSubshellList(substitution.Stmts, untested)
+		if isFileRead(substitution.Stmts) {
+			b.addFileRead(substitution.Stmts, untested)
+		} else {
+			b.addSubshellList(substitution.Stmts, untested)
+		}
 	}
 	substitutions, expansions := findNodes[*syntax.CmdSubst](stage), findArithmetic(stage)
 	outerDepth := b.arithmeticDepth
@@ -483,18 +510,22 @@ func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
 		case substitution.TempFile || substitution.ReplyVar:
 			b.addList(statements, at.withTested(tested))
 		case isFileRead(statements):
-			// Bash reads $(<FILE) itself only if nothing else is in it.
-			b.addSubshell(statements[0].Pos().Offset(), getEndOffset(statements[0]), tested, func(inner position) {
-				b.addJudged(statements, []stagePlan{{name: "redirection", kind: programStage}}, inner, func() {
-					b.insert(statements[0].Pos().Offset(), "command -p cat ")
-					b.addSubstitutions(statements[0], inner)
-				})
-			})
+			b.addFileRead(statements, tested)
 		default:
 			b.addSubshellList(statements, tested)
 		}
 		b.arithmeticDepth = outerDepth
 	}
+}
+
+// addFileRead adds the contents of $(<FILE) or <(<FILE). Bash reads the file itself only if nothing else is in the substitution.
+func (b *scriptBuilder) addFileRead(statements []*syntax.Stmt, tested string) {
+	b.addSubshell(statements[0].Pos().Offset(), getEndOffset(statements[0]), tested, func(inner position) {
+		b.addJudged(statements, []stagePlan{{name: "redirection", kind: programStage}}, inner, func() {
+			b.insert(statements[0].Pos().Offset(), "command -p cat ")
+			b.addSubstitutions(statements[0], inner)
+		})
+	})
 }
 
 // findArithmetic returns the outermost nodes of the stage within which bash looks for the end of an arithmetic expression.

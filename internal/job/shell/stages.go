@@ -3,6 +3,7 @@ package shell
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -70,6 +71,8 @@ func (p stagePlan) mayPassWithStatusOne(tested string) bool {
 	return p.kind == searchStage || p.nameWord != "" || isPredicate && tested != untested && tested != alwaysTested
 }
 
+var plainNamePattern = regexp.MustCompile(`^([\w./-]+|\[)$`)
+
 // evaluators run shell code that the parser does not see.
 var evaluators = []string{"eval", "source", "."}
 
@@ -121,7 +124,7 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 	case !isLiteral:
 		plan.name, plan.runsShellCode = text, mayBeFunction && len(b.functions) > 0
 		if b.isPure(words[0]) {
-			plan.nameWord = text
+			plan.nameWord = text + " " + b.formatNextName(words[1:])
 		}
 		return b.planScript(plan, stage)
 	case mayBeFunction && slices.Contains(b.functions, name):
@@ -141,6 +144,14 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 		}
 	}
 	return plan
+}
+
+// formatNextName returns the word that names the program if the first expands to nothing, as in $LAUNCHER grep.
+func (b *scriptBuilder) formatNextName(arguments []*syntax.Word) string {
+	if len(arguments) > 0 && plainNamePattern.MatchString(getSource(b.source, arguments[0])) {
+		return getSource(b.source, arguments[0])
+	}
+	return "''"
 }
 
 // isPure reports whether expanding word again has no side effect, and gives the same result while no variable changes.
@@ -198,7 +209,7 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 				b.addCommand(stage, at.withTested(tested))
 			case isProgram:
 				// An expansion error is never a grep's answer.
-				b.addSubshell(getStartOffset(stage), getEndOffset(stage), untested, addStage)
+				b.addStageSubshell(getStartOffset(stage), getEndOffset(stage), stages[index:index+1], untested, addStage)
 			default:
 				b.addSubshell(getStartOffset(stage), getEndOffset(stage), tested, addStage)
 			}
@@ -217,7 +228,7 @@ func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 		return false
 	}
 	for _, stage := range stages[:len(stages)-1] {
-		b.addSubshell(getStartOffset(stage), getEndOffset(stage), untested, func(inner position) { b.addCommand(stage, inner) })
+		b.addStageSubshell(getStartOffset(stage), getEndOffset(stage), []*syntax.Stmt{stage}, untested, func(inner position) { b.addCommand(stage, inner) })
 	}
 	if isSubshell {
 		plan.name, plan.kind = "subshell", subshellStage
@@ -261,7 +272,11 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 			return
 		}
 	}
-	switch {
+	switch _, isSubshell := stage.Cmd.(*syntax.Subshell); {
+	case isSubshell && at.tested != alwaysTested && b.hasRedirectionSideEffect(stage):
+		// The subshell expands its redirections itself. For a group around it, this shell would.
+		plan.kind, plan.requiredBit, plan.hasRunMarker = subshellStage, runBit, true
+		addContents = func() { b.addRunMarker(stage, at) }
 	case plan.kind == redirectedStage && at.tested != alwaysTested:
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
@@ -300,7 +315,7 @@ func (b *scriptBuilder) hasRedirectionSideEffect(stage *syntax.Stmt) bool {
 // For a program, bash expands it in a child process, which writes the time of this call to a file instead.
 func (b *scriptBuilder) addRunMarker(stage *syntax.Stmt, at position) {
 	// A bash without the prelude would not remove the file.
-	const fileWrite = `$({ builtin umask 077; [[ ! ${_mb_off[1]-} ]] || builtin echo "${_mb_marker[1]}" >|` + runMarkerPath + `"$_mb_marker"; } 2>/dev/null)`
+	const fileWrite = `$({ _mb_status=$?; builtin umask 077; [[ ! ${_mb_off[1]-} ]] || builtin echo "${_mb_marker[1]}" >|` + runMarkerPath + `"$_mb_marker" || ((1)); builtin exit "$_mb_status"; } 2>/dev/null)`
 	const redirection = ` 2>&"${_mb_stderr[$((_mb_called[` + callDepth + `+1]=1,BASHPID!=_mb_marker))]-2` + fileWrite + `}"`
 	b.addContents(stage, at)
 	b.insert(getEndOffset(stage), redirection)
@@ -357,21 +372,19 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 	case name == "return" || name == "exit" || name == "break" || name == "continue":
 		addSubstitutions()
 	case name == "exec" && len(words) > 1:
-		plan.mayBeImported = false
+		plan.mayBeImported, plan.hasRunMarker = false, plan.requiredBit != 0
 		b.wrap(start, end, "{ ", keepStatus+"; "+b.formatJobsEnd()+"_mb_replaced; }", func() {
 			addJudged(at.withTested(`"${_mb_subshell[_mb_current]-0}"`), func() {
-				if plan.requiredBit == 0 {
-					b.wrap(start, end, "( ", " )", addSubstitutions)
-					return
+				if plan.hasRunMarker {
+					addSubstitutions = func() { b.addRunMarker(stage, at) }
 				}
-				b.insert(words[0].Pos().Offset(), "_mb_run _mb_fork ")
-				addSubstitutions()
+				b.wrap(start, end, "( ", b.formatExecReturn(words)+" )", addSubstitutions)
 			})
 		})
 	case name == "wait" && b.killsJobs:
 		addJudged(at, func() {
 			rename()
-			b.insert(words[0].End().Offset(), " "+at.tested)
+			b.insert(words[0].End().Offset(), " "+at.tested+" wait")
 		})
 	case literals[0] == "trap":
 		var lastCommand string
@@ -392,6 +405,15 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 		return false
 	}
 	return true
+}
+
+// formatExecReturn returns what follows an exec in its subshell. If words expand to no program, exec returns, and
+// plain bash continues with its redirections. The subshell cannot pass those on, so the task fails.
+func (b *scriptBuilder) formatExecReturn(words []*syntax.Word) string {
+	if program := b.listLiterals(words)[1]; program != "" && program[0] != '-' {
+		return ""
+	}
+	return fmt.Sprintf(" && _mb_report %d 0 1", b.addSite(siteStage{name: "exec, whose arguments name no program,"}))
 }
 
 // isFailingExit reports whether call is exit with a literal status other than 0.

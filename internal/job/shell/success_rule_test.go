@@ -1,9 +1,12 @@
 package shell
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // ruleCase is a command and a part of its failure on a truncated input. Without one, it must behave as in bash.
@@ -202,4 +205,73 @@ func TestRedirectedBuiltinRunsInItsOwnShell(t *testing.T) {
 		{"G=grep; for d in . absent; do $G X /dev/null >$d/out; done", "grep exited with status 1"},
 		{"f() { :; }; c=f; $c >out; $c >absent/out", "f exited with status 1"},
 	})
+}
+
+func TestRedirectionOfASubshellLeavesTheShellUnchanged(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"i=0; for p in a b; do (echo $p $i) >out$((i++)); done; echo $i; cat out*; f() (grep X) <<<${name:=a}; f; echo $? ${name-}", ""},
+		{"true & job=$!; ! true; (echo $?; cat & wait) < <(echo a); [[ $! == $job ]] && echo same", ""},
+		{"for d in . absent; do (grep X /dev/null) >$d/$((i++)); done", "redirection exited with status 1"},
+		{"(zcat) >out$((i++))", "zcat exited with status 1"},
+		{"(kill -9 $BASHPID) >out$((i++))", "status 137"},
+	})
+}
+
+func TestExecWithoutAProgramFails(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"exec $UNSET; echo a", "name no program"},
+		{`set +e; (exec "$@" >f; echo a) || :`, "name no program"},
+		{"exec -- 3>f; echo a", "name no program"},
+		{"G=grep; exec $G X /dev/null >absent/out", "grep exited with status 1"},
+		{"exec 3>f; G=grep; (exec $G -c X <$F); (exec -a name grep -c X <$F) || :; echo $(exec $G -c a <<E\na\nE\n); exec grep -c X <$F", ""},
+	})
+}
+
+func TestProcessSubstitutionReadsAFile(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"seq 3 >f; paste <(<f) <( <f )", ""},
+		{"cat <(<absent)", "redirection exited with status 1"},
+	})
+}
+
+func TestChecksRunNoErrorTrap(t *testing.T) {
+	const header = "set -E; trap 'echo error' ERR; "
+	runRuleCases(t, []ruleCase{
+		{"trap 'echo error' ERR; ! grep -q X /dev/null; ! true | false; echo $? ${PIPESTATUS[@]}; ! true; echo $? $_", ""},
+		{header + "grep X $F | wc -l; grep X /dev/null & wait; grep X /dev/null", ""},
+		{header + "kill -0 $$; grep X $F | wc -l & wait; echo $_", ""},
+		{header + "set -eo pipefail; ! grep X <<E\na\nE\necho a | grep -c $F || echo $?", ""},
+		{header + "grep X <absent | wc -l", "grep (stage 1 of 2)"},
+		{header + "zcat $F & wait", "zcat exited"},
+	})
+}
+
+func TestEmptyFirstWordIsNoProgram(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"$LAUNCHER grep -c X /dev/null; $LAUNCHER grep -c X <$F | cat; $LAUNCHER [ -f x ] && echo a", ""},
+		{"$LAUNCHER cat grep", "cat exited with status 1"},
+		{"count() { :; }; P=cat; $LAUNCHER $P count", "status 1"},
+	})
+}
+
+func TestKeywordOptionIsRefused(t *testing.T) {
+	require.ErrorContains(t, Validate("set -ek; true"), "set -k")
+	require.ErrorContains(t, Validate("set -o keyword"), "set -k")
+	require.NoError(t, Validate(`set +k; set -- -k 1; sort "$@"; bash -c 'set -k'`))
+}
+
+func TestKnownBugTrapsSeeTheChecks(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{
+		"set -E; trap 'echo error' ERR; f() { grep X /dev/null; }; f | cat",
+		"set -T; trap 'echo returned' RETURN; grep X /dev/null",
+		"(echo $BASH_SUBSHELL) & wait",
+	} {
+		var violation error
+		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
+		if actual, failure := runJudged(t, text, smallInput); failure == nil && actual.stdout != expected.stdout {
+			violation = fmt.Errorf("%s printed %q, and %q in plain bash", text, actual.stdout, expected.stdout)
+		}
+		testenv.ExpectBug(t, "N186", violation)
+	}
 }
