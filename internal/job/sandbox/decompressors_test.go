@@ -215,6 +215,11 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	} {
 		s.requireTaskOutput(newBAMTask(command, truncated), "damaged\n")
 	}
+	// A reducer has no input file.
+	s.requireTaskOutput(Task{Command: "samtools view -c", Stdin: strings.NewReader(bam)}, "5000\n")
+	_, failure = s.runTask(Task{Command: "samtools view -c", Stdin: strings.NewReader(withoutMarker)})
+	require.NotNil(t, failure)
+	require.Contains(t, failure.Message, damageMessage)
 	s.requireTaskOutput(newTask("cat >&2", []byte("[E::bgzf_read] a line of a log\n")), "")
 }
 

@@ -86,8 +86,9 @@ var compressedSuffixes = strings.Fields(".gz .bgz .tgz .bam .bcf .bz2 .xz")
 
 // FindLibraryDamage returns the library that reports damage in stderr, a part of a task's, or nil. The runner cannot tell which process
 // has printed it, so it counts only if the command has no test of a program's failure, and neither DamagePath nor CheckMarkerPath exists.
+// inputName is empty for a reducer and for the init command, any of whose inputs may be compressed.
 func (c *Command) FindLibraryDamage(inputName string, stderr []byte) *StageFailure {
-	if c.testsDamage || !slices.Contains(compressedSuffixes, path.Ext(inputName)) {
+	if c.testsDamage || inputName != "" && !slices.Contains(compressedSuffixes, path.Ext(inputName)) {
 		return nil
 	}
 	for _, known := range libraryMessages {
