@@ -3,6 +3,7 @@ package shell
 import (
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -50,6 +51,20 @@ func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 		return predicateStage
 	}
 	return programStage
+}
+
+// optionPrefixPattern matches the source of a word that is an option or an assignment, whatever its expansions yield.
+var optionPrefixPattern = regexp.MustCompile(`^"?(-[a-zA-Z]|--[\w-]+=|\w+=)`)
+
+// restoreOptions returns literals with the source of each such word in place of "", so that findLaunchedProgram skips it.
+func (b *scriptBuilder) restoreOptions(literals []string, words []*syntax.Word) []string {
+	restored := slices.Clone(literals)
+	for index, word := range words {
+		if text := getSource(b.source, word); literals[index] == "" && optionPrefixPattern.MatchString(text) {
+			restored[index] = strings.TrimPrefix(text, `"`)
+		}
+	}
+	return restored
 }
 
 // findLaunchedProgram returns the index of the program among a launcher's arguments, or -1.

@@ -51,9 +51,16 @@ _mb_wait_for_reader() {
   return 1;
 };
 
+# _mb_is_binary NAME succeeds for an ELF program that is neither a shell nor a wrapper of other programs.
+_mb_is_binary() {
+  local _mb_magic;
+  case ${1##*/} in (@SCRIPT_RUNNERS@) return 1;; esac;
+  IFS= builtin read -r -n 4 _mb_magic 2>/dev/null <"$(builtin type -P -- "$1")" && [[ $_mb_magic == $'\x7fELF' ]];
+};
+
 # _mb_judge SITE TESTED KINDS [MARKER WORD...]... "$_" judges the pipeline that just ended. KINDS has one stageKind for
 # each stage, then "." if only the end of this shell follows. The markers refine a stage's kind: _mb_name by the
-# program's name, _mb_output by its stdout, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
+# program's name, _mb_output by its stdout, _mb_binary by its file, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
 # _mb_marked takes that bit from the file of addRunMarker.
 _mb_judge() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
@@ -69,6 +76,7 @@ _mb_judge() {
         if [[ ${_mb_last[_mb_index]} == 141 ]] && case $5 in
           (/dev/stdout) _mb_has_no_reader;; (/dev/stderr) _mb_has_no_reader 2;; (/dev/fd/*) _mb_has_no_reader "${5##*/}";; (*) [[ -p $5 ]];;
         esac; then _mb_kind[_mb_index]=p; fi;;
+      (_mb_binary=*) _mb_index=${4#*=}; if [[ ${_mb_last[_mb_index]} == 141 ]] && _mb_is_binary "$5"; then _mb_kind[_mb_index]=p; fi;;
       (_mb_marked) if IFS= builtin read -r '_mb_marker[2]' 2>/dev/null <@RUN_MARKER_PATH@"$BASHPID"; then builtin command -p rm -f @RUN_MARKER_PATH@"$BASHPID"; fi;
         [[ ${_mb_marker[2]-} != "${_mb_marker[1]}" ]] || _mb_called[${#BASH_LINENO[@]}]=1;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;

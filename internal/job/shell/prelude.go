@@ -59,6 +59,7 @@ func buildPrelude(script string, functions []string) string {
 		"@PREDICATES@", "'"+strings.Join(predicates, "'|'")+"'",
 		"@DECOMPRESSORS@", strings.Join(Decompressors, "|"),
 		"@SEARCH_PROGRAMS@", strings.Join(searchPrograms, "|"),
+		"@SCRIPT_RUNNERS@", strings.Join(slices.Concat(shellPrograms, scriptWrappers), "|"),
 		"@FUNCTIONS@", strings.Join(patterns, "|"),
 	).Replace(prelude)
 }

@@ -47,6 +47,8 @@ type StageFailure struct {
 	Status     int
 	// HasDamagedInput is set for a decompressor or a library whose status a script may have hidden.
 	HasDamagedInput bool
+	// precedesAnd is that of the siteStage.
+	precedesAnd bool
 }
 
 func (f StageFailure) String() string {
@@ -54,9 +56,20 @@ func (f StageFailure) String() string {
 		return f.Program + " found its input truncated or corrupt"
 	}
 	if f.StageCount == 1 {
-		return f.Program + " " + DescribeStatus(f.Status)
+		return f.Program + " " + DescribeStatus(f.Status) + f.formatRemedy()
 	}
-	return fmt.Sprintf("%s (stage %d of %d) %s", f.Program, f.Index+1, f.StageCount, DescribeStatus(f.Status))
+	return fmt.Sprintf("%s (stage %d of %d) %s", f.Program, f.Index+1, f.StageCount, DescribeStatus(f.Status)) + f.formatRemedy()
+}
+
+// formatRemedy returns how to accept a status that may be no failure, or "".
+func (f StageFailure) formatRemedy() string {
+	switch {
+	case f.Status == sigpipeStatus:
+		return "; if that is harmless, write '{ PROGRAM || [ $? = 141 ]; }'"
+	case f.Status == 1 && f.precedesAnd:
+		return "; if that is an answer, write 'if A; then B; fi' for 'A && B'"
+	}
+	return ""
 }
 
 // DescribeStatus returns a predicate such as "exited with status 2".
@@ -77,6 +90,8 @@ type siteStage struct {
 	start, end uint
 	// position is the index and the stage count in a pipeline that has another site, or zero.
 	position [2]int
+	// precedesAnd is set for a program on the left of && that may be a predicate, but is not known as one.
+	precedesAnd bool
 }
 
 // FormatOrphanStatus returns the record that the runner appends to the report for a process that outlived its shell.
@@ -137,6 +152,7 @@ func (c *Command) Judge(report string, status int) *StageFailure {
 		if failure.Program, failure.StageCount = cmp.Or(name, stage.name), len(stages); stage.position[1] > 0 {
 			failure.Index, failure.StageCount = stage.position[0], stage.position[1]
 		}
+		failure.precedesAnd = stage.precedesAnd
 		first, firstStage = &failure, stage
 	}
 	if first == nil && status != 0 && status != endStatus {

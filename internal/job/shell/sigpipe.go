@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"path"
 	"regexp"
 	"slices"
@@ -142,6 +143,11 @@ func (b *scriptBuilder) planScript(plan stagePlan, stage *syntax.Stmt) stagePlan
 	}
 	if plan.kind = scriptStage; strings.Contains(plan.outputWord, "=") && b.hasRedirectionSideEffect(stage) {
 		plan.outputWord = "" // The judge must not repeat an assignment.
+	}
+	words := stage.Cmd.(*syntax.CallExpr).Args
+	isOutput := func(substitution *syntax.ProcSubst) bool { return substitution.Op == syntax.CmdOut }
+	if slices.ContainsFunc(findNodes[*syntax.ProcSubst](&syntax.Stmt{Cmd: stage.Cmd}), isOutput) && b.isPure(words[0]) && !slices.ContainsFunc(b.listLiterals(words), hasScriptSuffix) {
+		plan.binaryWord = cmp.Or(plan.nameWord, getSource(b.source, words[0]))
 	}
 	return plan
 }

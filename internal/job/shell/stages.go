@@ -43,6 +43,8 @@ type stagePlan struct {
 	nameWord string
 	// outputWord expands to the file to which a scriptStage redirects its stdout.
 	outputWord string
+	// binaryWord expands to the program of a scriptStage whose SIGPIPE may come from a >(...) argument. That passes if it is a binary.
+	binaryWord string
 	// functionBit is set if the name is that of a function of the command. See _mb_called.
 	functionBit int
 	// requiredBit is the bit of _mb_called without which the stage never ran, or 0.
@@ -139,7 +141,7 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 		plan.kind = subshellStage
 	default:
 		literals := append([]string{name}, b.listLiterals(words[1:])...)
-		if plan.kind = classifyCall(literals, stage.Redirs); plan.kind == programStage && callsScript(literals) && !b.isCompleteAtSIGPIPE(literals) {
+		if plan.kind = classifyCall(b.restoreOptions(literals, words), stage.Redirs); plan.kind == programStage && callsScript(literals) && !b.isCompleteAtSIGPIPE(literals) {
 			return b.planScript(plan, stage)
 		}
 	}
@@ -564,12 +566,16 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 	var entry site
 	for index, plan := range plans {
 		entry = append(entry, siteStage{name: plan.name, start: getStartOffset(stages[index]), end: getEndOffset(stages[index]), position: b.pipelinePositions[stages[index]]})
+		entry[index].precedesAnd = at.tested == testedIfPredicate && index == len(plans)-1 && plan.mayDecompress && (plan.kind == programStage || plan.kind == scriptStage)
 		kinds += string(plan.kind)
 		if plan.nameWord != "" {
 			markers += fmt.Sprintf(" _mb_name=%d %s", index, plan.nameWord)
 		}
 		if plan.outputWord != "" {
 			markers += fmt.Sprintf(" _mb_output=%d %s", index, plan.outputWord)
+		}
+		if plan.binaryWord != "" {
+			markers += fmt.Sprintf(" _mb_binary=%d %s", index, plan.binaryWord)
 		}
 		if plan.hasRunMarker {
 			markers += " _mb_marked"

@@ -185,6 +185,9 @@ func TestLauncherKeepsAPredicate(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{"timeout -s KILL 100 cmp -s $F /dev/null && echo a; T=100; env A=1 timeout $T grep -q X /dev/null && echo b; env -u name nice -n 5 sort -c <<<$'b\\na' && echo c", ""},
 		{"ionice -c idle grep -q X /dev/null && echo a; timeout --signal int -k 1 100 stdbuf -oL -e L test -f x && echo b; env -i -- A=1 cmp -s $F /dev/null && echo c", ""},
+		{`x=1; env A=$x "B=$x" C=~/a grep -q X /dev/null && echo a; nice -n$x cmp -s $F /dev/null && echo b`, ""},
+		{"x=1; env A=$x cat grep && echo a", "env exited with status 1"},
+		{"sh -c 'grep -q X /dev/null' && echo a", "sh exited with status 1; if that is an answer, write 'if A; then B; fi'"},
 		{"T=cat; timeout 100 $T diff && echo a", "timeout exited with status 1"},
 		{"ln -s /bin/false STAR; nice ./STAR --prefix test && echo a", "nice exited with status 1"},
 		{"timeout 100 cat grep && echo a", "timeout exited with status 1"},
@@ -274,4 +277,17 @@ func TestKnownBugTrapsSeeTheChecks(t *testing.T) {
 		}
 		testenv.ExpectBug(t, "N186", violation)
 	}
+}
+
+func TestBinaryPassesWithSIGPIPEFromASubstitution(t *testing.T) {
+	const script = `printf '#!/bin/bash\nset -eo pipefail\nyes | head -1\necho end\n' >stopped; chmod +x stopped; `
+	runRuleCases(t, []ruleCase{
+		{"seq 200000 >f; SORT='sort -n'; $SORT -o >(head -1) f; $SORT -o >(head -1) f | cat; $LAUNCHER sort -o >(head -1) f; true", ""},
+		{"mkdir bin; cp $(type -P tee) bin; yes | bin/tee >(head -1) >/dev/null; yes | bin/tee >(head -1) | cat >/dev/null", ""},
+		{script + "./stopped >(head -1)", "status 141 (signal: broken pipe); if that is harmless, write '{ PROGRAM || [ $? = 141 ]; }'"},
+		{script + "S=./stopped; $S >(head -1) | cat", "status 141"},
+		{script + "S=bash; $S stopped >(head -1)", "status 141"},
+		{script + "S='timeout 100'; $S ./stopped >(head -1)", "status 141"},
+		{script + "PATH=.:$PATH S=stopped; $S >(head -1)", "status 141"},
+	})
 }
