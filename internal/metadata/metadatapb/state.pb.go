@@ -357,10 +357,12 @@ type FingerprintState struct {
 	// The latest signing time among those that have executed, and the shard time at which the first with that time did.
 	SignedUnixS int64 `protobuf:"varint,1,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
 	ExecutedMs  int64 `protobuf:"varint,2,opt,name=executed_ms,json=executedMs,proto3" json:"executed_ms,omitempty"`
-	// The last one that was refused, until its retry executes.
-	Refused       *UnidentifiedRequest `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A refused one, until its retry executes or another replaces it.
+	Refused *UnidentifiedRequest `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The number of such replacements since a retry last executed.
+	ReplacementCount uint32 `protobuf:"varint,4,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FingerprintState) Reset() {
@@ -412,6 +414,13 @@ func (x *FingerprintState) GetRefused() *UnidentifiedRequest {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *FingerprintState) GetReplacementCount() uint32 {
+	if x != nil {
+		return x.ReplacementCount
+	}
+	return 0
 }
 
 // Writer is what a shard knows of one writer incarnation.
@@ -1366,12 +1375,13 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\rsigned_unix_s\x18\x03 \x01(\x03R\vsignedUnixS\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\x04R\bbucketId\x12C\n" +
-	"\vfingerprint\x18\x06 \x01(\v2!.mobula.metadata.FingerprintStateR\vfingerprint\"\x97\x01\n" +
+	"\vfingerprint\x18\x06 \x01(\v2!.mobula.metadata.FingerprintStateR\vfingerprint\"\xc4\x01\n" +
 	"\x10FingerprintState\x12\"\n" +
 	"\rsigned_unix_s\x18\x01 \x01(\x03R\vsignedUnixS\x12\x1f\n" +
 	"\vexecuted_ms\x18\x02 \x01(\x03R\n" +
 	"executedMs\x12>\n" +
-	"\arefused\x18\x03 \x01(\v2$.mobula.metadata.UnidentifiedRequestR\arefused\"\xaa\x01\n" +
+	"\arefused\x18\x03 \x01(\v2$.mobula.metadata.UnidentifiedRequestR\arefused\x12+\n" +
+	"\x11replacement_count\x18\x04 \x01(\rR\x10replacementCount\"\xaa\x01\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x12-\n" +

@@ -26,6 +26,8 @@ const (
 	minRetryInterval = time.Second
 	// maxRetryJitter is the resolution of the signing time, and a margin for the way to the gateway.
 	maxRetryJitter = 1250 * time.Millisecond
+	// maxRefusalDoublingCount bounds the time for which a refusal cannot be replaced. It results in 512 s.
+	maxRefusalDoublingCount = 9
 )
 
 // makeFingerprintKey returns nil unless mutation is unidentified and its repetition can undo another write.
@@ -132,7 +134,8 @@ func (m *Machine) destroysNoncurrentVersion(mutation *metadatapb.Mutation) bool 
 	return version != nil && !version.IsCurrent()
 }
 
-// admitRetry reports whether an overtaken request is the retry of the last refused one. Otherwise it records the refusal.
+// admitRetry reports whether an overtaken request is the retry of the recorded refusal. Otherwise it may replace that.
+// Each replacement doubles the time until the next, or else machines that retry alternately would never find their own.
 func (m *Machine) admitRetry(mutation *metadatapb.Mutation) (isRetry bool) {
 	key, fence := m.getFingerprintFence(mutation)
 	request, refused := mutation.Attempt.Unidentified, fence.Fingerprint.Refused
@@ -142,10 +145,14 @@ func (m *Machine) admitRetry(mutation *metadatapb.Mutation) (isRetry bool) {
 	case request.SignedUnixS == fence.Fingerprint.SignedUnixS:
 		// A retry in the next second is not overtaken.
 		return false
-	case refused == nil || (interval-signedInterval).Abs() > maxRetryJitter:
+	case refused == nil:
 		fence.Fingerprint.Refused = request
+	case (interval - signedInterval).Abs() > maxRetryJitter:
+		if count := fence.Fingerprint.ReplacementCount; count == 0 || interval.Abs() >= minRetryInterval<<count {
+			fence.Fingerprint.Refused, fence.Fingerprint.ReplacementCount = request, min(count+1, maxRefusalDoublingCount)
+		}
 	case signedInterval > 0 && interval >= minRetryInterval:
-		fence.Fingerprint.Refused, isRetry = nil, true
+		fence.Fingerprint.Refused, fence.Fingerprint.ReplacementCount, isRetry = nil, 0, true
 	}
 	m.putRow(key, fence)
 	return isRetry
@@ -155,7 +162,10 @@ func (m *Machine) admitRetry(mutation *metadatapb.Mutation) (isRetry bool) {
 func (m *Machine) recordFingerprint(mutation *metadatapb.Mutation) {
 	key, previous := m.getFingerprintFence(mutation)
 	if signedUnixS := mutation.Attempt.GetUnidentified().GetSignedUnixS(); key != nil && signedUnixS > previous.GetFingerprint().GetSignedUnixS() {
-		state := &metadatapb.FingerprintState{SignedUnixS: signedUnixS, ExecutedMs: m.header.TimeMs, Refused: previous.GetFingerprint().GetRefused()}
+		state := &metadatapb.FingerprintState{
+			SignedUnixS: signedUnixS, ExecutedMs: m.header.TimeMs,
+			Refused: previous.GetFingerprint().GetRefused(), ReplacementCount: previous.GetFingerprint().GetReplacementCount(),
+		}
 		m.replaceFence(key, previous, &metadatapb.Fence{TimeMs: m.header.TimeMs, Fingerprint: state})
 	}
 }

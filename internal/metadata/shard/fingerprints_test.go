@@ -40,3 +40,23 @@ func TestOvertakenRequestIsRefusedUnlessItIsARetry(t *testing.T) {
 		require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry), name)
 	}
 }
+
+func TestAlternatingRetriesOfSlowClocksSucceed(t *testing.T) {
+	for _, test := range []struct{ machineCount, intervalMs, maxRoundCount int64 }{{2, 1000, 3}, {2, 200, 12}, {2, 20_000, 5}, {2, 300_000, 7}, {20, 2000, 4}} {
+		f := newAttemptFixture(t)
+		sendDeletion := func(arrivalMs, lagS int64) metadatapb.Code {
+			f.setClock(time.Duration(arrivalMs)*time.Millisecond, startUnixS)
+			request := &metadatapb.UnidentifiedRequest{HeaderHash: 1, SignedUnixS: startUnixS + arrivalMs/1000 - lagS, BegunMs: arrivalMs}
+			return f.sendDeletion(&metadatapb.Attempt{DeadlineMs: math.MaxInt64, Unidentified: request})
+		}
+		require.Equal(t, metadatapb.Code_CODE_OK, sendDeletion(1000, -3600))
+		require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+		var refusalCount int64
+		for sendDeletion(5000+refusalCount*test.intervalMs/test.machineCount, 10*(refusalCount%test.machineCount)) == metadatapb.Code_CODE_OVERTAKEN {
+			refusalCount++
+			require.Less(t, refusalCount, test.machineCount*test.maxRoundCount, "%+v", test)
+		}
+		require.GreaterOrEqual(t, refusalCount, test.machineCount, "a first request has executed: %+v", test)
+		require.Zero(t, f.getCurrentSequence())
+	}
+}

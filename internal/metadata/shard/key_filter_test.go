@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/bits"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,4 +90,43 @@ func TestKeyFilterCoversFences(t *testing.T) {
 	filter.keyCount.Store(minFilterCapacity)
 	putFences(0, 0)
 	require.Greater(t, len(r.machine.GetPublished().IncompleteFilter.words), len(filter.words), "the successor has no capacity for the fences")
+}
+
+// The attempts go through Apply, before, during and after each filling, and their fences may still be in the open batch.
+func TestRetriesFindTheirFencesAcrossFilterRotations(t *testing.T) {
+	r, sequence, invocationCount := newTestReplica(t), uint64(1), uint64(0)
+	sendPuts := func(firstID, count uint64, number uint32, expected metadatapb.Code) {
+		puts := make([]*metadatapb.Mutation, count)
+		for offset := range count {
+			puts[offset] = newPut(sequence+offset, "key")
+			puts[offset].Attempt = newAttempt(number)
+			puts[offset].Attempt.InvocationId = bits.Reverse64(firstID + offset) // On both sides of the filling's cursor.
+		}
+		for offset, outcome := range r.applyCommand(sequence, newCommand(t, sequence, puts...)) {
+			require.Equal(t, expected, outcome.GetCode(), "invocation %d", firstID+uint64(offset))
+		}
+		sequence += count
+	}
+	runBatch := func(newCount uint64) {
+		sendPuts(invocationCount+1, newCount, 1, metadatapb.Code_CODE_OK)
+		invocationCount += newCount
+		// A duplicate of the first attempt does not store its fence again, which would add it to the filters.
+		sendPuts(1, invocationCount, 1, metadatapb.Code_CODE_ALREADY_APPLIED)
+		r.commitBatch()
+		r.machine.Publish(sequence)
+	}
+	runBatch(filterStepRowCount + 1000)
+	for range 3 {
+		filter := r.machine.GetPublished().IncompleteFilter
+		for cursor := []byte{}; cursor != nil; {
+			var err error
+			cursor, err = FillKeyFilter(r.database, filter, cursor)
+			require.NoError(t, err)
+			runBatch(100)
+		}
+		require.Same(t, filter, r.machine.filters.current)
+		filter.keyCount.Store(minFilterCapacity)
+		runBatch(100)
+	}
+	sendPuts(1, invocationCount, 2, metadatapb.Code_CODE_ALREADY_APPLIED)
 }
