@@ -21,7 +21,8 @@ func checkRecordExists(t *testing.T, l *Log, key string) error {
 	return nil
 }
 
-func TestKnownBugFullAuditBufferDropsRecords(t *testing.T) {
+// newOverflowedLog returns a log that has dropped the record of the key "deleted".
+func newOverflowedLog(t *testing.T) *Log {
 	l := openLog(t, t.TempDir(), DefaultCapacityBytes)
 	record := &auditpb.Record{Operation: "DeleteObject", Bucket: "other", Key: strings.Repeat("k", 1024)}
 	l.fileMutex.Lock() // A flush holds it while the disk stalls.
@@ -30,10 +31,11 @@ func TestKnownBugFullAuditBufferDropsRecords(t *testing.T) {
 	}
 	l.Append(&auditpb.Record{Operation: "DeleteObject", Bucket: "runs", Key: "deleted"}, false)
 	l.fileMutex.Unlock()
-	testenv.ExpectBug(t, "K37", checkRecordExists(t, l, "deleted"))
+	return l
 }
 
-func TestKnownBugUserEvictsAnotherUsersAuditRecords(t *testing.T) {
+// newFloodedLog returns a log that has evicted the record of the key "deleted".
+func newFloodedLog(t *testing.T) *Log {
 	l := openLog(t, t.TempDir(), 32<<10)
 	l.Append(&auditpb.Record{User: "bob", Operation: "DeleteObject", Bucket: "runs", Key: "deleted"}, false)
 	require.NoError(t, checkRecordExists(t, l, "deleted"))
@@ -44,5 +46,13 @@ func TestKnownBugUserEvictsAnotherUsersAuditRecords(t *testing.T) {
 			require.NoError(t, l.flush())
 		}
 	}
-	testenv.ExpectBug(t, "K37", checkRecordExists(t, l, "deleted"))
+	return l
+}
+
+func TestKnownBugFullAuditBufferDropsRecords(t *testing.T) {
+	testenv.ExpectBug(t, "K37", checkRecordExists(t, newOverflowedLog(t), "deleted"))
+}
+
+func TestKnownBugUserEvictsAnotherUsersAuditRecords(t *testing.T) {
+	testenv.ExpectBug(t, "K37", checkRecordExists(t, newFloodedLog(t), "deleted"))
 }

@@ -6,6 +6,7 @@
 //
 // The stream "writes" has the new versions of objects, and "changes" everything else. Each has half of the capacity and
 // loses its oldest files first, so that a flood of uploads displaces no deletion. Every start begins new files.
+// Lost records leave a record of their own, from which a lookup warns.
 package audit
 
 import (
@@ -21,8 +22,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/gateway/audit/auditpb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -30,7 +33,7 @@ import (
 const (
 	// DefaultCapacityBytes holds about 80 million records in each stream.
 	DefaultCapacityBytes = 4 << 30
-	// flushInterval is the most that a killed process loses.
+	// flushInterval is the most that a killed process or a power loss loses.
 	flushInterval = 250 * time.Millisecond
 	// maxBufferBytes bounds the records that wait for a stalled disk. Further ones are counted and dropped.
 	maxBufferBytes = 64 << 20
@@ -63,7 +66,11 @@ type stream struct {
 	mutex        sync.Mutex
 	buffer       []byte
 	droppedCount int
+	// droppedUnixMs is the time of the last drop.
+	droppedUnixMs int64
 
+	// unwrittenLosses goes into the next frame. Log.fileMutex guards it.
+	unwrittenLosses losses
 	// file is nil until the next flush. spare and frame are reused buffers.
 	file         *os.File
 	fileBytes    int64
@@ -100,22 +107,28 @@ func (l *Log) Append(record *auditpb.Record, isWrite bool) {
 	if l == nil {
 		return
 	}
-	s, size := &l.changes, record.SizeVT()
+	s := &l.changes
 	if isWrite {
 		s = &l.writes
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.buffer) >= maxBufferBytes {
-		s.droppedCount++
+		s.droppedCount, s.droppedUnixMs = s.droppedCount+1, time.Now().UnixMilli()
 		return
 	}
 	if len(s.buffer) == 0 {
 		wait.Notify(l.isDirty)
 	}
-	buffer := slices.Grow(binary.AppendUvarint(s.buffer, uint64(size)), size)
-	s.buffer = buffer[:len(buffer)+size]
-	_, _ = record.MarshalToSizedBufferVT(s.buffer) // A Record has no field whose encoding can fail.
+	s.buffer = appendRecord(s.buffer, record)
+}
+
+func appendRecord(buffer []byte, record *auditpb.Record) []byte {
+	size := record.SizeVT()
+	buffer = slices.Grow(binary.AppendUvarint(buffer, uint64(size)), size)
+	buffer = buffer[:len(buffer)+size]
+	_, _ = record.MarshalToSizedBufferVT(buffer) // A Record has no field whose encoding can fail.
+	return buffer
 }
 
 func (l *Log) runFlushes(ctx context.Context) {
@@ -143,10 +156,11 @@ func (l *Log) flush() error {
 // flushStream keeps the records after an error, for another file.
 func (l *Log) flushStream(s *stream) error {
 	s.mutex.Lock()
-	records, droppedCount := s.buffer, s.droppedCount
+	records, droppedCount, droppedUnixMs := s.buffer, s.droppedCount, s.droppedUnixMs
 	s.buffer, s.spare, s.droppedCount = s.spare[:0], nil, 0
 	s.mutex.Unlock()
 	if droppedCount > 0 {
+		s.unwrittenLosses.droppedUnixMs = droppedUnixMs
 		l.logger.Error("records of the audit log were dropped", "record_count", droppedCount)
 	}
 	err := l.writeFrame(s, records)
@@ -170,13 +184,16 @@ func (l *Log) writeFrame(s *stream, records []byte) error {
 			return err
 		}
 	}
-	s.frame = l.encoder.EncodeAll(records, s.frame[:0])
+	s.frame = l.encoder.EncodeAll(s.unwrittenLosses.appendRecords(records), s.frame[:0])
 	count, err := s.file.Write(s.frame)
 	if s.fileBytes += int64(count); err != nil && s.fileBytes == 0 {
 		_ = os.Remove(s.file.Name()) // A full disk must not collect an empty file for each attempt.
 	}
-	if err == nil && s.name == l.changes.name {
+	if err == nil {
 		err = s.file.Sync()
+	}
+	if err == nil {
+		s.unwrittenLosses = losses{}
 	}
 	return err
 }
@@ -214,6 +231,7 @@ func (l *Log) startFile(s *stream) error {
 	var totalBytes int64
 	for _, file := range files {
 		if totalBytes += file.Size(); totalBytes > l.streamBytes {
+			s.unwrittenLosses.evictedUnixMs = max(s.unwrittenLosses.evictedUnixMs, file.ModTime().UnixMilli())
 			err = errors.Join(err, os.Remove(filepath.Join(l.directory, file.Name())))
 		}
 	}
@@ -221,6 +239,11 @@ func (l *Log) startFile(s *stream) error {
 		return err
 	}
 	name := fmt.Sprintf("%s-%020d%s", s.name, time.Now().UnixNano(), fileSuffix)
-	s.file, err = os.OpenFile(filepath.Join(l.directory, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if s.file, err = os.OpenFile(filepath.Join(l.directory, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	if err = errors.Join(durable.SyncDirectory(vfs.Default, l.directory), durable.SyncDirectory(vfs.Default, filepath.Dir(l.directory))); err != nil {
+		_ = os.Remove(s.file.Name()) // Each attempt would leave an empty file.
+	}
 	return err
 }

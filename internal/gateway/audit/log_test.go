@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,11 +98,37 @@ func BenchmarkAppend(b *testing.B) {
 }
 
 // A pipe accepts the frame and refuses the sync.
-func TestEveryFlushOfChangesIsSynced(t *testing.T) {
+func TestEveryFlushIsSynced(t *testing.T) {
 	l := openLog(t, t.TempDir(), DefaultCapacityBytes)
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
 	defer writer.Close()
-	require.ErrorIs(t, l.writeFrame(&stream{name: l.changes.name, file: writer}, []byte("records")), syscall.EINVAL)
+	for _, name := range []string{l.changes.name, l.writes.name} {
+		require.ErrorIs(t, l.writeFrame(&stream{name: name, file: writer}, []byte("records")), syscall.EINVAL, name)
+	}
+}
+
+func TestLookupReportsLostRecordsAfterARestart(t *testing.T) {
+	for cause, newLog := range map[string]func(*testing.T) *Log{"dropped": newOverflowedLog, "evicted": newFloodedLog} {
+		t.Run(cause, func(t *testing.T) {
+			original := newLog(t)
+			require.NoError(t, original.Close())
+			l := openLog(t, original.directory, DefaultCapacityBytes)
+			findWarnings := func(sinceUnixMs int64) []string {
+				matches, err := l.FindRecords(t.Context(), &auditpb.Query{Bucket: "runs", Key: "deleted", SinceUnixMs: sinceUnixMs, Limit: 1})
+				require.NoError(t, err)
+				return matches.Warnings
+			}
+			laterUnixMs := time.Now().Add(time.Hour).UnixMilli()
+			require.Len(t, findWarnings(1), 1)
+			require.Contains(t, findWarnings(1)[0], cause)
+			require.Equal(t, cause == "dropped", len(findWarnings(0)) > 0, "a lookup without a start covers the retained records")
+			require.Empty(t, findWarnings(time.Now().UnixMilli()+1))
+			for range 2 {
+				l.Append(&auditpb.Record{UnixMs: laterUnixMs, Bucket: "runs", Key: "deleted"}, false)
+			}
+			require.Empty(t, findWarnings(1), "the newest matches follow the loss")
+		})
+	}
 }

@@ -64,6 +64,7 @@ func (l *Log) FindRecords(ctx context.Context, query *auditpb.Query) (*auditpb.M
 	if query.Bucket != "" {
 		streams = append(streams, &l.writes)
 	}
+	var lost losses
 	for _, s := range streams {
 		files, err := l.listFiles(s)
 		if err != nil {
@@ -77,7 +78,7 @@ func (l *Log) FindRecords(ctx context.Context, query *auditpb.Query) (*auditpb.M
 			if matchCount > int(query.Limit) || file.ModTime().Add(time.Second).UnixMilli() < query.SinceUnixMs {
 				break
 			}
-			found, err := scanFile(filepath.Join(l.directory, file.Name()), query)
+			found, err := scanFile(filepath.Join(l.directory, file.Name()), query, &lost)
 			if err != nil {
 				matches.Warnings = append(matches.Warnings, fmt.Sprintf("its file %s is damaged: %v", file.Name(), err))
 			}
@@ -85,11 +86,12 @@ func (l *Log) FindRecords(ctx context.Context, query *auditpb.Query) (*auditpb.M
 		}
 	}
 	matches.Records, matches.IsTruncated = keepNewest(matches.Records, int(query.Limit), (*auditpb.Record).GetUnixMs)
+	lost.addWarnings(query, matches)
 	return matches, nil
 }
 
-// scanFile returns at least the last query.Limit+1 matches. A frame that a crash has cut short ends the file, and is no error.
-func scanFile(path string, query *auditpb.Query) (records []*auditpb.Record, err error) {
+// scanFile returns at least the last query.Limit+1 matches, and adds to lost. A frame that a crash has cut short ends the file, and is no error.
+func scanFile(path string, query *auditpb.Query, lost *losses) (records []*auditpb.Record, err error) {
 	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
@@ -115,14 +117,14 @@ func scanFile(path string, query *auditpb.Query) (records []*auditpb.Record, err
 		} else if err != nil {
 			return records, err
 		}
-		if !bytes.Contains(encoded[:size], key) {
+		if !bytes.Contains(encoded[:size], key) && !bytes.Contains(encoded[:size], []byte(lossOperationPrefix)) {
 			continue
 		}
 		record := &auditpb.Record{}
 		if err := record.UnmarshalVT(encoded[:size]); err != nil {
 			return records, err
 		}
-		if isMatch(query, record) {
+		if !lost.addRecord(record) && isMatch(query, record) {
 			records = append(records[max(0, len(records)-int(query.Limit)):], record)
 		}
 	}
