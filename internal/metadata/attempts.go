@@ -120,3 +120,9 @@ func (c *Client) AdmitAttempt(ctx context.Context, bucketID uint64, key string) 
 	}
 	return err
 }
+
+// CheckEarlierAttempts returns an *AlreadyAppliedError if another attempt of ctx's invocation has written a version of key.
+func (c *Client) CheckEarlierAttempts(ctx context.Context, bucket *metadatapb.BucketRef, key string) error {
+	admission := &metadatapb.Mutation_AdmitAttempt{AdmitAttempt: &metadatapb.AdmitAttempt{Key: key}}
+	return c.applyWithoutBlob(ctx, key, &metadatapb.Mutation{Bucket: bucket, Operation: admission})
+}

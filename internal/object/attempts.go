@@ -22,6 +22,15 @@ func (s *Service) RefuseAttempts(ctx context.Context, bucket *clusterpb.Bucket, 
 	return s.Metadata.RefuseAttempts(ctx, metadatapb.NewBucketRef(bucket), key)
 }
 
+// CheckEarlierAttempts is metadata.Client.CheckEarlierAttempts under the bucket's current generation.
+func (s *Service) CheckEarlierAttempts(ctx context.Context, bucket *clusterpb.Bucket, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	return s.retryStaleBucket(ctx, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) error {
+		return s.Metadata.CheckEarlierAttempts(ctx, ref, key)
+	})
+}
+
 // CheckDeletedBuckets fails if another attempt of ctx's invocation was decided in a deleted bucket of the same name. Its fence is in
 // another shard, because keys are hashed with the bucket's ID. Only an attempt that was signed early enough has to ask the shards.
 func (s *Service) CheckDeletedBuckets(ctx context.Context, bucket *clusterpb.Bucket) error {

@@ -148,6 +148,12 @@ func (e *exchange) copyObject() error {
 	if source.bucket.Id == e.bucket.Id && source.key == e.key && source.versionID == "" && !changesAttributes {
 		return newBadRequest("InvalidRequest", "copying an object to itself requires x-amz-metadata-directive: REPLACE")
 	}
+	// A slow retry would announce its own version ID before its commit meets the fence.
+	if e.attempt.IsRetry() && e.bucket.Versioning == clusterpb.Versioning_VERSIONING_ENABLED {
+		if err := e.objects.CheckEarlierAttempts(e.ctx, e.bucket, e.key); err != nil {
+			return err
+		}
+	}
 	var version *metadatapb.Object
 	err = e.runWithKeepAlive(true, func() (err error) {
 		for range maxSelfCopyAttempts {

@@ -76,13 +76,22 @@ func TestSlowCopyAndCompletionNameTheirVersion(t *testing.T) {
 		require.Equal(t, f.requireObject("copy", []byte("parts")).VersionId, copied.VersionId)
 	}
 
-	// The retry of an applied copy announces a version that it does not write.
+	// The retry of an applied copy must not announce a version of its own.
 	retried := f.newCall("PUT", "/copy", "", "X-Amz-Copy-Source", *f.bucket+"/key")
 	expected := retried.requireAttempt(1, 200).header.Get(versionIDHeader)
+	current := f.newCall("PUT", "/copy", "", "X-Amz-Copy-Source", *f.bucket+"/key")
+	currentID := current.requireAttempt(1, 200).header.Get(versionIDHeader)
 	f.EastURL = server.URL
-	if actual := retried.sendAttempt(2); !strings.Contains(actual.body, "<Error>") {
-		require.Equal(t, expected, actual.header.Get(versionIDHeader))
+	for number := 2; number <= 3; number++ {
+		for versionID, actual := range map[string]reply{expected: retried.sendAttempt(number), currentID: current.sendAttempt(number)} {
+			require.Contains(t, actual.body, "<CopyObjectResult")
+			require.Equal(t, versionID, actual.header.Get(versionIDHeader))
+		}
 	}
+	unapplied := f.newCall("PUT", "/copy", "", "X-Amz-Copy-Source", *f.bucket+"/key").requireAttempt(2, 200)
+	require.Contains(t, unapplied.body, "<CopyObjectResult")
+	require.Equal(t, *f.requireObject("copy", []byte("parts")).VersionId, unapplied.header.Get(versionIDHeader))
+	require.Len(t, f.describeVersions(), 6)
 }
 
 func testVersions(t *testing.T, f *fixture) {

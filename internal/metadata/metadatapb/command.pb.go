@@ -623,7 +623,9 @@ func (x *RefuseAttempts) GetChecksAnySuccess() bool {
 
 // AdmitAttempt asks for Outcome.admitted_ms.
 type AdmitAttempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, and another attempt has written a version of this key, the outcome is that attempt's.
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *AdmitAttempt) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AdmitAttempt.ProtoReflect.Descriptor instead.
 func (*AdmitAttempt) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AdmitAttempt) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // Resolution decides a staged write. The first one in the log counts.
@@ -3000,8 +3009,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x13retries_unavailable\x18\x05 \x01(\bR\x12retriesUnavailable\"P\n" +
 	"\x0eRefuseAttempts\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x12checks_any_success\x18\x02 \x01(\bR\x10checksAnySuccess\"\x0e\n" +
-	"\fAdmitAttempt\"\x9f\x01\n" +
+	"\x12checks_any_success\x18\x02 \x01(\bR\x10checksAnySuccess\" \n" +
+	"\fAdmitAttempt\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x9f\x01\n" +
 	"\n" +
 	"Resolution\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +

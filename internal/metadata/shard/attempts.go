@@ -207,6 +207,8 @@ func (m *Machine) findEarlierVersion(mutation *metadatapb.Mutation) (outcome *me
 		key = operation.PutObject.Object.Key
 	case *metadatapb.Mutation_RefuseAttempts:
 		key = operation.RefuseAttempts.Key
+	case *metadatapb.Mutation_AdmitAttempt:
+		key = operation.AdmitAttempt.Key
 	case *metadatapb.Mutation_DeleteObject:
 		if key = operation.DeleteObject.Key; operation.DeleteObject.VersionId != "" || operation.DeleteObject.IsRepeated {
 			return nil, false
@@ -262,6 +264,24 @@ func (m *Machine) refuseAttempts(mutation *metadatapb.Mutation) *metadatapb.Outc
 		}
 	}
 	return outcome
+}
+
+// findAppliedAttempt answers an admission that names a key as executeAttempt would answer its PUT, if another attempt has written that version.
+func (m *Machine) findAppliedAttempt(mutation *metadatapb.Mutation) (outcome *metadatapb.Outcome, found bool) {
+	key := mutation.GetAdmitAttempt().GetKey()
+	if key == "" {
+		return nil, false
+	}
+	fenceKey := makeTargetKey(mutation.Attempt.InvocationId, key, "")
+	if fence := getRow[metadatapb.Fence](&m.rowReader, fenceKey); fence == nil {
+		outcome, found = m.findEarlierVersion(mutation)
+	} else if fence.Outcome.GetCode() == metadatapb.Code_CODE_ALREADY_APPLIED {
+		outcome, found = m.getFencedOutcome(mutation.Attempt, fence), true
+	}
+	if outcome.GetCode() == metadatapb.Code_CODE_ALREADY_APPLIED {
+		m.putFence(fenceKey, mutation.Bucket.GetId(), mutation.Attempt, outcome)
+	}
+	return outcome, found
 }
 
 // admitAttempt returns the shard's time if attempt has no fence. A fence that is stored later lasts until FenceLifetime after that.

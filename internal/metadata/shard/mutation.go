@@ -149,6 +149,9 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	case *metadatapb.Mutation_RefuseAttempts:
 		return m.refuseAttempts(mutation)
 	case *metadatapb.Mutation_AdmitAttempt:
+		if outcome, found := m.findAppliedAttempt(mutation); found {
+			return outcome
+		}
 		return m.admitAttempt(mutation.Attempt)
 	}
 	return nil
