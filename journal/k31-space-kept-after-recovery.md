@@ -9,5 +9,7 @@
 **Fix.** Partial. `admin gc --delete-kept` deletes all such orphans (N48), and then the superseded databases of the live metadata nodes. No cost.
 
 **Still open.** An expired writer's row is what refuses its late writes and condemns the copies of a node that returns late, and neither has a time limit.
+Writer IDs are random, so no watermark can replace the rows. Without its row, a paused writer's first command would register it again, and could link copies that were already collected.
+A weekly restart of 1,200 nodes adds about 1.2 MB a year to a shard.
 
 **Test.** `TestDeleteKeptDeletesSupersededDatabases`; `TestKnownBugExpiredWriterKeepsItsRow` shows the rest.

@@ -7,6 +7,8 @@
 **Cause.** Calls may omit the addressing header on an endpoint name, so both requests have the same bytes.
 
 **Partial fix.** The user agents of rclone, s5cmd, htslib, MinIO and s3fs now count as S3 clients too (`testS3RequestsNeverCallTheAPI`). No cost.
-Requiring the header would close the rest, but breaks every program that omits it as the API's page allows.
+
+**Why the rest stays.** A GET, PUT or DELETE of such a key has exactly the bytes of a call, so no rule can refuse one and serve the other.
+Requiring the header would close it, and was rejected: version 2's page on the API allows a program to omit it, and those programs must keep working.
 
 **Test.** `TestKnownBugK36ReservedBucketReachesTheAPI`.
