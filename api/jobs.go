@@ -184,6 +184,7 @@ const (
 	InvalidOutput       TaskErrorCode = "InvalidOutput"
 	LineTooLong         TaskErrorCode = "LineTooLong"
 	ToolMismatch        TaskErrorCode = "ToolMismatch"
+	OutOfSpace          TaskErrorCode = "OutOfSpace"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
 	Cancelled           TaskErrorCode = "Cancelled"
 	Internal            TaskErrorCode = "Internal"

@@ -25,4 +25,7 @@ A node without gawk searches each task's stdout.
 **Still open.** Within one job, the nodes' system programs, libraries and data files are not compared, and get the [warnings](node-tools.md) that they had. `--reuse` misses a file below `/usr` that a program finds by another name than its own.
 Only tracing every task would tell which it opens. A mangled integer that stays inside a pipeline or goes to a named file gets only the warning.
 
+Comparing whole tool directories between nodes was measured and rejected. Two runs of `python3 -m venv` at one path differed in 411 of 859 files, all of them compiled modules, so a digest of contents would fail every job on nodes that were installed alike.
+Names and sizes agreed, but they miss a masked genome of equal size, and differ as soon as one node caches another module.
+
 **Tests.** `TestReuseNeverMixesProgramVersions`, `TestReuseNoticesChangedDataFiles`, `TestChangeSearchFindsSharedLibraries`, `TestJobNeverMixesTheToolsOfTwoNodes`, `TestToolThatIsReplacedDuringAJobFailsItsTasks`, `TestToolsAndAssets`; `TestKnownBugJobMixesTheDataFilesOfTwoNodes`.

@@ -1,7 +1,6 @@
 package job_test
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -17,6 +16,8 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
@@ -118,14 +119,28 @@ func TestResultsAreNotResumedAfterAListingWithGaps(t *testing.T) {
 	require.Equal(t, http.StatusOK, requestResults(otherID, "skip=1"))
 }
 
-func TestKnownBugFullClusterFailsATaskAsInternal(t *testing.T) {
+func TestFullClusterFailsATaskAsOutOfSpace(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.StorageCapacityBytes = 2 << 20 }}))
 	f.putNumbers(1)
 	_, results := f.runToEnd(f.newSpec(mapPhase("head -c 16M /dev/zero"), reducePhase("wc -c", 1)), api.JobFailed)
-	var violation error
-	if failure := results[0].Error; failure.Code == api.Internal {
-		violation = fmt.Errorf("the code does not name the lack of space: %s", failure.Message)
-	}
-	testenv.ExpectBug(t, "K29", violation)
+	require.Equal(t, api.OutOfSpace, results[0].Error.Code, results[0].Error.Message)
+}
+
+func TestKnownBugIntermediatesWithoutAQuotaFillTheDisks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.StorageCapacityBytes = 32 << 20 }}))
+	f.putNumbers(1)
+	f.runToEnd(f.newSpec(mapPhase("head -c 6M /dev/zero"), reducePhase("wc -c", 1)), api.JobSucceeded)
+	content := make([]byte, 28<<20)
+	var err error
+	f.waitUntil("the write succeeds or finds no space", func() bool {
+		writer := f.objects.NewWriter(t.Context(), f.bucket, "object", object.WriteOptions{SizeHint: int64(len(content))})
+		defer writer.Close()
+		if _, err = writer.Write(content); err == nil {
+			_, err = writer.CommitObject(nil, nil)
+		}
+		return err == nil || rpc.GetCode(err) == rpc.NoSpace
+	})
+	testenv.ExpectBug(t, "K29", err)
 }

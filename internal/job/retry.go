@@ -34,6 +34,9 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	if err == nil {
 		err = s.precheckFileUsers(ctx, previous)
 	}
+	if err == nil {
+		err = s.checkJobCount(ctx, plan.OwnerId)
+	}
 	if err != nil {
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}

@@ -75,8 +75,11 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
 	record := newRecord(resolved.plan, digest, user.Name)
-	// After an error the job may have started, so the snapshot is left to ReleaseAbandonedSnapshots.
-	if record, err = s.startJob(ctx, record); err != nil {
+	if record, err = s.startJob(ctx, record); errors.Is(err, errTooManyJobs) {
+		return s.rejectPinnedJob(ctx, user, request.Token, digest, resolved.plan, err)
+	}
+	// After another error the job may have started, so the snapshot is left to ReleaseAbandonedSnapshots.
+	if err != nil {
 		return "", err
 	}
 	if resolved.plan.SnapshotId != record.Plan.SnapshotId {
@@ -132,6 +135,19 @@ func (s *Service) rejectUnlessStarted(ctx context.Context, id string, requestDig
 		return "", cmp.Or(err, rejection)
 	}
 	return getSubmissionResult(existing, requestDigest)
+}
+
+// rejectPinnedJob returns rejection unless the job has started. It always leaves a record, because a slow scheduler may still claim the job.
+func (s *Service) rejectPinnedJob(ctx context.Context, user *clusterpb.User, token string, requestDigest []byte, plan *jobpb.Plan, rejection error) (id string, err error) {
+	if token != "" && getAttempt(ctx).ID != 0 {
+		id, err = s.rejectUnlessResent(ctx, user, token, requestDigest, rejection)
+	} else {
+		id, err = s.rejectUnlessStarted(ctx, plan.Id, requestDigest, rejection)
+	}
+	if errors.Is(err, rejection) {
+		s.releaseSnapshot(ctx, plan.SnapshotId)
+	}
+	return id, err
 }
 
 func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName string) *jobpb.Record {
@@ -205,6 +221,9 @@ func (s *Service) startJob(ctx context.Context, record *jobpb.Record) (*jobpb.Re
 	}
 	var err error
 	if record.Revision == 0 {
+		if err := s.checkJobCount(ctx, record.Plan.OwnerId); err != nil {
+			return nil, err
+		}
 		record, err = s.createRecord(ctx, running)
 	} else {
 		record, err = UpdateRecord(ctx, s.objects.Metadata, record, markRunning)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -46,6 +47,7 @@ func (a *Agent) runAttempt(t *attempt) *jobpb.Outcome {
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_DEFERRED
 		return outcome
 	}
+	outcome.IsOutOfSpace = rpc.GetCode(err) == rpc.NoSpace || errors.Is(err, syscall.ENOSPC)
 	a.config.Logger.Warn("task attempt discarded", "job", t.job.plan.Id, "input", t.task.Input.GetKey(), "error", err)
 	return outcome
 }

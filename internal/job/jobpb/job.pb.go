@@ -2091,7 +2091,9 @@ type Outcome struct {
 	RemoteInput bool                   `protobuf:"varint,3,opt,name=remote_input,json=remoteInput,proto3" json:"remote_input,omitempty"`
 	DurationUs  int64                  `protobuf:"varint,4,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
 	Message     string                 `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
-	Replacement *Task                  `protobuf:"bytes,6,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// The attempt was discarded because a disk had no space.
+	IsOutOfSpace bool  `protobuf:"varint,33,opt,name=is_out_of_space,json=isOutOfSpace,proto3" json:"is_out_of_space,omitempty"`
+	Replacement  *Task `protobuf:"bytes,6,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Of the result.
 	HasStderr      bool   `protobuf:"varint,7,opt,name=has_stderr,json=hasStderr,proto3" json:"has_stderr,omitempty"`
 	StderrLastLine string `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
@@ -2169,6 +2171,13 @@ func (x *Outcome) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *Outcome) GetIsOutOfSpace() bool {
+	if x != nil {
+		return x.IsOutOfSpace
+	}
+	return false
 }
 
 func (x *Outcome) GetReplacement() *Task {
@@ -3404,14 +3413,15 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12&\n" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
-	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\"\xc3\x03\n" +
+	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\"\xea\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
 	"\fremote_input\x18\x03 \x01(\bR\vremoteInput\x12\x1f\n" +
 	"\vduration_us\x18\x04 \x01(\x03R\n" +
 	"durationUs\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\tR\amessage\x122\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\x12%\n" +
+	"\x0fis_out_of_space\x18! \x01(\bR\fisOutOfSpace\x122\n" +
 	"\vreplacement\x18\x06 \x01(\v2\x10.mobula.job.TaskR\vreplacement\x12\x1d\n" +
 	"\n" +
 	"has_stderr\x18\a \x01(\bR\thasStderr\x12(\n" +

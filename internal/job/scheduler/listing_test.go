@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"crypto/md5"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -13,9 +14,11 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/testenv"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // queueFixture is a scheduler without agents, so its jobs stay queued.
@@ -106,20 +109,71 @@ func TestQueuedJobsShareTheSchedulersMemory(t *testing.T) {
 	require.Zero(t, f.memory.listedSize.Load())
 }
 
-func TestKnownBugJobCountHasNoLimit(t *testing.T) {
-	const jobCount = 8
-	f := newQueueFixture(t, 100)
+func TestFullSchedulerLeavesTheStartToTheGateway(t *testing.T) {
+	f := newQueueFixture(t, 1)
 	f.mutex.Lock()
-	f.memory.listedLimit = 0
+	f.memory.uncountedJobLimit = 0
 	f.mutex.Unlock()
-	for range jobCount {
-		f.waitForStatus(f.submitJob(""), func(status *api.JobStatus) bool { return status.InputCount > 0 && status.Scheduler != "" })
+	id := f.submitJob("")
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.Scheduler != "" })
+	record, err := job.GetRecord(t.Context(), f.objects.Metadata, id)
+	require.NoError(t, err)
+	record.Plan.Id, record.Revision, record.Epoch = "new", 0, 0
+	_, err = f.handleNotify(t.Context(), 0, record)
+	require.Equal(t, rpc.Conflict, rpc.GetCode(err))
+}
+
+func TestRunningJobsAreLimited(t *testing.T) {
+	f := newQueueFixture(t, 1)
+	cancelledID := f.submitJob("")
+	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, cancelledID))
+	f.waitForStatus(cancelledID, hasEnded)
+	f.Close()
+	addRunningJobs := func(ownerID uint64, count int) {
+		var group errgroup.Group
+		group.SetLimit(256)
+		for range count {
+			group.Go(func() error {
+				return job.PutRecord(t.Context(), f.objects.Metadata, &jobpb.Record{Plan: &jobpb.Plan{Id: rand.Text(), OwnerId: ownerID}, State: jobpb.State_STATE_RUNNING})
+			})
+		}
+		require.NoError(t, group.Wait())
 	}
-	var violation error
-	if size := f.memory.listedSize.Load(); f.GetJobCount() == jobCount && size > 0 {
-		violation = fmt.Errorf("a scheduler without free memory has accepted %d jobs, which hold %d bytes", jobCount, size)
+	var invocationID uint64
+	submitJob := func(user *clusterpb.User, token string) (string, error) {
+		invocationID++
+		spec := api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: "cat"}}, Inputs: []string{"s3://runs/in/"}, Output: "s3://runs/out/"}
+		return f.jobs.SubmitJob(job.WithAttempt(t.Context(), &invocation.Attempt{ID: invocationID, Number: 1}), user, &api.SubmitRequest{Token: token, Spec: spec})
 	}
-	testenv.ExpectBug(t, "N53", violation)
+	addRunningJobs(f.user.Id, 2999)
+	lastID, err := submitJob(f.user, "last")
+	require.NoError(t, err)
+	_, err = submitJob(f.user, "excess")
+	require.ErrorContains(t, err, "the limit is 3000")
+	require.Equal(t, rpc.Conflict, rpc.GetCode(err))
+	snapshots, err := f.objects.Metadata.ListSnapshots(t.Context())
+	require.NoError(t, err)
+	require.Len(t, snapshots, 2, "the refused job pins nothing")
+	_, err = f.jobs.RetryJob(t.Context(), f.user, cancelledID, &api.RetryRequest{})
+	require.ErrorContains(t, err, "the limit is 3000")
+	resentID, err := submitJob(f.user, "last")
+	require.NoError(t, err)
+	require.Equal(t, lastID, resentID)
+
+	administrator, _, err := f.objects.Member.CreateUser(t.Context(), "other", true)
+	require.NoError(t, err)
+	addRunningJobs(administrator.Id, 999)
+	_, err = submitJob(administrator, "")
+	require.NoError(t, err)
+	_, err = submitJob(administrator, "")
+	require.ErrorContains(t, err, "the limit is 4000")
+
+	last, err := job.GetRecord(t.Context(), f.objects.Metadata, lastID)
+	require.NoError(t, err)
+	last.State = jobpb.State_STATE_SUCCEEDED
+	require.NoError(t, job.PutRecord(t.Context(), f.objects.Metadata, last))
+	_, err = submitJob(f.user, "excess")
+	require.NoError(t, err, "the refusal leaves the token usable")
 }
 
 func TestPermanentErrorEndsTheJob(t *testing.T) {

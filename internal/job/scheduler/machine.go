@@ -257,6 +257,8 @@ func (m *machine) handleFault(a *attempt, outcome *jobpb.Outcome) {
 	}
 	switch {
 	case len(t.attempts) > 0:
+	case t.discardCount == maxDiscardCount && outcome.IsOutOfSpace:
+		m.failTask(t, job.NewFailure(api.OutOfSpace, "the last of %d attempts found no space: %s", maxDiscardCount, outcome.Message))
 	case t.discardCount == maxDiscardCount:
 		m.failTask(t, job.NewFailure(api.Internal, "%d attempts ended in a fault of the system, the last with: %s", maxDiscardCount, outcome.Message))
 	default:

@@ -23,10 +23,13 @@ const (
 	maxReusableSize = 256 << 20
 	// A scan of up to smallResultCount results waits for no other job.
 	smallResultCount = 256
+	// A scheduler with maxUncountedJobCount jobs leaves the start of another to the gateway, which counts the cluster's jobs first.
+	maxUncountedJobCount = 500
 )
 
 // memoryBudget accounts for what grows with the inputs of a scheduler's jobs.
 type memoryBudget struct {
+	uncountedJobLimit          int
 	listedLimit, reusableLimit int64
 	listedSize, reusableSize   atomic.Int64
 	// reusableLoads admits one job at a time, because the size of its results is known only afterwards.
@@ -35,7 +38,7 @@ type memoryBudget struct {
 
 func newMemoryBudget() *memoryBudget {
 	return &memoryBudget{
-		listedLimit: maxListedSize, reusableLimit: maxReusableSize,
+		listedLimit: maxListedSize, reusableLimit: maxReusableSize, uncountedJobLimit: maxUncountedJobCount,
 		scans: semaphore.NewWeighted(maxScanCount), resultScans: semaphore.NewWeighted(maxResultScanCount), reusableLoads: semaphore.NewWeighted(1),
 	}
 }

@@ -111,6 +111,9 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 	if s.ctx.Err() != nil || previous != 0 && previous != s.self && s.objects.Member.IsLive(previous) {
 		return nil, false
 	}
+	if record.Revision == 0 && len(s.runners) >= s.memory.uncountedJobLimit {
+		return nil, false
+	}
 	claim := proto.CloneOf(record)
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
@@ -158,7 +161,7 @@ func (s *Scheduler) handleNotify(ctx context.Context, _ rpc.NodeID, record *jobp
 		if isRunning && record.Epoch > 0 {
 			return &rpc.Empty{}, nil
 		}
-		return nil, rpc.Errorf(rpc.Conflict, "job %s already has a scheduler", record.Plan.Id)
+		return nil, rpc.Errorf(rpc.Conflict, "job %s already has a scheduler, or must be started by its gateway", record.Plan.Id)
 	}
 	select {
 	case <-r.claimed:
