@@ -191,7 +191,7 @@ func (r *replica) sendProbeRequests() {
 func (r *replica) buildProbeReply() *consensuspb.ProbeReply {
 	last := r.log.getLastID()
 	reply := &consensuspb.ProbeReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership, Participating: !r.isIsolated}
-	reply.HasLeader = r.status.Leader != 0
+	reply.HasLeader, reply.BehindProbe = r.status.Leader != 0, last.isBehind(r.probeEntry)
 	if !r.hasSeenLeader {
 		reply.Mark, reply.MarkHolder = &consensuspb.Mark{Term: r.markEntry.term, Index: r.markEntry.index}, r.markHolder
 	}
@@ -267,6 +267,8 @@ func (r *replica) checkProbe() {
 
 func (r *replica) finishProbe() {
 	term, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
+	// The verification by an earlier probe covered only that probe's result.
+	r.isVerified = r.isVouchedFor()
 	if farewell := r.findFarewell(); farewell != nil && r.evaluateReplies() == probeInsufficient {
 		term, r.isVerified = max(term, farewell.Term), true
 		if last := (entryID{term: farewell.LastTerm, index: farewell.LastIndex}); best.isBehind(last) {
@@ -274,7 +276,6 @@ func (r *replica) finishProbe() {
 		}
 	}
 	r.hasProbedLeader = slices.ContainsFunc(slices.Collect(maps.Values(r.recoveryProbe)), (*consensuspb.ProbeReply).GetHasLeader)
-	r.isVerified = r.isVerified || r.isVouchedFor()
 	r.recoveryProbe, r.probeEntry = nil, best
 	if !r.isIsolated {
 		return

@@ -6,6 +6,8 @@ package consensus
 //   - A replica is unverified from its start until replicas that have kept running vouch for it. A leader that counted the vote
 //     of an unverified replica starts its term with a gap nonce. Storage nodes then keep their copies, as after a restore.
 //   - A replica that has committed an entry which its leader lacks takes no entry or snapshot from that leader, and halts the group.
+//
+// test/model/rollback.pml models this file.
 
 import (
 	"fmt"
@@ -39,13 +41,13 @@ func (r *replica) generateNonce() uint64 {
 	return rand.Uint64() | 1
 }
 
-// isVouchedFor reports whether the probe has a reply of a verified replica from every majority that this one can have been part of.
+// isVouchedFor reports whether the probe has a reply of a verified and caught-up replica from every majority that this one can have been part of.
 func (r *replica) isVouchedFor() bool {
 	_, _, membership := r.recoveryProbe.summarize(r.buildProbeReply())
 	peerCount, otherCount := 0, 0
 	for _, voter := range membership.Voters {
 		if id := rpc.NodeID(voter); id != r.self {
-			if peerCount++; r.recoveryProbe[id] == nil || r.getPeer(id).isUnverified {
+			if peerCount++; r.recoveryProbe[id] == nil || r.recoveryProbe[id].BehindProbe || r.getPeer(id).isUnverified {
 				otherCount++
 			}
 		}
@@ -55,7 +57,8 @@ func (r *replica) isVouchedFor() bool {
 
 func (r *replica) tickRollbackEvidence() {
 	// The nonce is the second entry of a term. Once it is committed, the history records any gap.
-	r.isVerified = r.isVerified || r.status.Leader != 0 && r.log.getID(r.log.commit-1).term == r.status.Term
+	// An old disk may have that nonce too, so the log must also reach the entries that the leader has confirmed.
+	r.isVerified = r.isVerified || r.status.Leader != 0 && r.log.getID(r.log.commit-1).term == r.status.Term && r.log.getLastIndex() >= r.siteIndex
 	if r.hasConflict() {
 		r.requestHalt(describeLoss(r.group.host.self.Name, r.conflictEntry))
 	}

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 )
@@ -64,4 +66,50 @@ func TestRolledBackGroupHaltsAndKeepsAnIntactReplica(t *testing.T) {
 			}))
 		})
 	}
+}
+
+func TestReplicaBehindItsProbeVouchesForNoPeer(t *testing.T) {
+	var reply *consensuspb.ProbeReply
+	runScript(t, func(s scriptedPeers) {
+		s.answerProbe(4, entryID{term: 4, index: 20})
+		assert.True(t, s.isVerified)
+		reply = s.buildProbeReply()
+	})
+	runScript(t, func(s scriptedPeers) {
+		reply.Incarnation = s.group.incarnation
+		for i := range s.ids {
+			s.deliver(i, &consensuspb.Envelope{ProbeReply: reply})
+		}
+		assert.False(t, s.isIsolated)
+		assert.False(t, s.isVerified)
+	})
+}
+
+func TestProbeOfUnverifiedPeersEndsAnEarlierVerification(t *testing.T) {
+	runScript(t, func(s scriptedPeers) {
+		s.answerProbe(4, entryID{term: 4, index: 20})
+		assert.True(t, s.isVerified)
+		s.recoveryProbe = recoveryProbe{}
+		for i := range s.ids {
+			s.deliver(i, &consensuspb.Envelope{Unverified: true, ProbeReply: &consensuspb.ProbeReply{Incarnation: s.group.incarnation, Term: 4, LastTerm: 4, LastIndex: 19}})
+		}
+		assert.EqualValues(t, 19, s.probeEntry.index)
+		assert.False(t, s.isVerified)
+	})
+}
+
+func TestLeaderVerifiesOnlyALogWithItsConfirmedEntries(t *testing.T) {
+	runScript(t, func(s scriptedPeers) {
+		s.answerProbe(2, initialEntry)
+		s.isVerified = false
+		for range 4 {
+			last := s.log.getLastID()
+			s.deliver(0, &consensuspb.Envelope{SiteIndex: 5, Messages: []*consensuspb.Message{{
+				Type: int32(raftpb.MsgApp), Term: 2, LogTerm: last.term, Index: last.index, Commit: last.index + 1, Entries: []*consensuspb.Entry{{Term: 2}},
+			}}})
+			s.tickRollbackEvidence()
+			assert.Equal(t, last.index+1, s.log.commit)
+			assert.Equal(t, s.log.commit == 5, s.isVerified, "at index %d", s.log.commit)
+		}
+	})
 }

@@ -25,7 +25,7 @@ func runVerifier(t *testing.T, source []byte, optimization string, spinOptions .
 		slices.Concat([]string{"spin"}, spinOptions, []string{"-a", "model.pml"}),
 		{"gcc", optimization, "-w", "-DSAFETY", "-DNOFAIR", "-o", "pan", "pan.c"},
 		// -E: a process that blocks for ever has crashed, which is no error.
-		{"./pan", "-E", "-n", "-w24", "-m10000"},
+		{"./pan", "-E", "-n", "-w24", "-m100000"},
 	} {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Dir = directory

@@ -897,7 +897,9 @@ type ProbeReply struct {
 	MarkHolder string `protobuf:"bytes,12,opt,name=mark_holder,json=markHolder,proto3" json:"mark_holder,omitempty"`
 	HasLeader  bool   `protobuf:"varint,13,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// That of the asker's predecessor, if the sender knows of no incarnation in between.
-	Farewell      *Farewell `protobuf:"bytes,14,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	Farewell *Farewell `protobuf:"bytes,14,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	// The sender's log lacks entries that its own probe has found.
+	BehindProbe   bool `protobuf:"varint,15,opt,name=behind_probe,json=behindProbe,proto3" json:"behind_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1009,13 @@ func (x *ProbeReply) GetFarewell() *Farewell {
 		return x.Farewell
 	}
 	return nil
+}
+
+func (x *ProbeReply) GetBehindProbe() bool {
+	if x != nil {
+		return x.BehindProbe
+	}
+	return false
 }
 
 // Farewell is the final state of an incarnation that has stopped gracefully. See farewell.go.
@@ -2230,7 +2239,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
-	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xb1\x03\n" +
+	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xd4\x03\n" +
 	"\n" +
 	"ProbeReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -2249,7 +2258,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"markHolder\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\r \x01(\bR\thasLeader\x126\n" +
-	"\bfarewell\x18\x0e \x01(\v2\x1a.mobula.consensus.FarewellR\bfarewell\"\xc7\x01\n" +
+	"\bfarewell\x18\x0e \x01(\v2\x1a.mobula.consensus.FarewellR\bfarewell\x12!\n" +
+	"\fbehind_probe\x18\x0f \x01(\bR\vbehindProbe\"\xc7\x01\n" +
 	"\bFarewell\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
