@@ -11,9 +11,9 @@ answer cannot know. A marker of a clean stop would be rolled back with the disk.
 it, the next incarnation takes it as the result of its probe, so it still trusts nothing on its disk. Every probe reaches one of the two, so an incarnation in between makes that one drop it.
 The recipients are fixed in the message: if any two peers sufficed, two incarnations could each use a different pair.
 
-**Cost.** Two small messages at a stop. The argument is not in the Spin models.
+**Cost.** Two small messages at a stop. `test/model/farewell.pml` checks the argument.
 
-**Still open.** After a crash nobody knows the final state. The same holds after a power loss of one site and the witness.
+**Still open.** After a crash nobody knows the final state. The same holds after a power loss of one site and the witness. A witness that stops before the loss [must choose a site](n167-witness-chose-the-lost-site.md).
 
 **Test.** `TestGracefulRestartDuringASiteLossKeepsReads`, `TestGracefulRestartsDuringASiteLossKeepTheQuorum`, `TestFarewellKeepsAnOldDiskFromElectingALogWithoutItsEntry` and
 `TestFarewellServesOnlyTheNextIncarnation`. `TestKnownBugCrashDuringASiteLossStopsReads` shows the rest.

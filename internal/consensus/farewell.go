@@ -6,6 +6,9 @@ package consensus
 //
 // An incarnation in between would have voted and acknowledged more. But the recipients intersect every set of peers that can end
 // a probe, and each gives the farewell only to the first incarnation that it learns of afterwards. So all recipients must return it.
+//
+// The witness has to choose one data site. If either sufficed, one incarnation could use each, and the second would not know what the first
+// had acknowledged. test/model/farewell.pml models this file.
 
 import (
 	"cmp"
@@ -22,9 +25,13 @@ type peerFarewell struct {
 	successor uint64
 }
 
+func (r *replica) canSendFarewell() bool {
+	return r.status.Failure == nil && !r.isRecovering() && r.isVerified && r.isVoter(r.self)
+}
+
 // sendFarewell directly precedes the stop. Its recipients are the voters that outlast the loss of the other data site.
 func (r *replica) sendFarewell() {
-	if r.status.Failure != nil || r.isRecovering() || !r.isVerified || !r.isVoter(r.self) {
+	if !r.canSendFarewell() {
 		return
 	}
 	r.handleReady()
@@ -42,9 +49,37 @@ func (r *replica) sendFarewell() {
 	}
 }
 
-// chooseFarewellSite returns the replica's own site or, for the witness, the site from which it has heard last.
+// isChoosingFarewellSite reports whether the replica is a stopping witness to which the first data site has not answered.
+func (r *replica) isChoosingFarewellSite() bool {
+	sites := r.loop.dataSites
+	return r.canSendFarewell() && !slices.Contains(sites, r.getSite(r.self)) && slices.Index(sites, r.findAnsweringSite()) != 0
+}
+
+// probeFarewellSites asks which voters are running. A follower otherwise hears only its leader, whose site may have just been lost.
+func (r *replica) probeFarewellSites() {
+	if r.isChoosingFarewellSite() {
+		r.sendProbeRequests()
+	}
+}
+
+// findAnsweringSite returns the first data site whose voters have all answered probeFarewellSites, or "".
+// All groups thus choose the same site, because listings need every shard.
+func (r *replica) findAnsweringSite() string {
+	for _, site := range r.loop.dataSites {
+		voters := slices.DeleteFunc(slices.Clone(r.status.Voters), func(id rpc.NodeID) bool { return r.getSite(id) != site })
+		if len(voters) > 0 && !slices.ContainsFunc(voters, func(id rpc.NodeID) bool { return !r.getPeer(id).hasAnsweredStop }) {
+			return site
+		}
+	}
+	return ""
+}
+
+// chooseFarewellSite returns the replica's own site or, for the witness, one that has answered, or else the one from which it has heard last.
 func (r *replica) chooseFarewellSite() string {
 	if site := r.getSite(r.self); slices.Contains(r.loop.dataSites, site) {
+		return site
+	}
+	if site := r.findAnsweringSite(); site != "" {
 		return site
 	}
 	return r.getSite(slices.MaxFunc(r.status.Voters, func(a, b rpc.NodeID) int {

@@ -31,9 +31,31 @@ func (c *testCluster) stopGracefully(name string, recipients ...string) {
 	node.host = nil
 }
 
+// stopWitness requires that the farewell goes to expectedSite. It waits for the choice beyond handoverTimeout, which an overloaded machine can exceed.
+func (c *testCluster) stopWitness(expectedSite string) {
+	witness := c.nodes["witness-1"]
+	c.waitUntil("the witness has chosen site "+expectedSite, func() (isChosen bool) {
+		witness.inspect(func(r *replica) {
+			r.beginHandover(make(chan struct{}))
+			isChosen = r.findAnsweringSite() == expectedSite
+		})
+		return isChosen
+	})
+	c.stopGracefully(witness.name, expectedSite+"-1", expectedSite+"-2")
+}
+
 func (c *testCluster) isIsolated(name string) (isIsolated bool) {
 	c.nodes[name].inspect(func(r *replica) { isIsolated = r.isIsolated })
 	return isIsolated
+}
+
+// startClusterWithLeader returns five verified voters that follow leader, and the confirmed count of "key".
+func startClusterWithLeader(t *testing.T, leader string) (c *testCluster, count uint64) {
+	c = startTestCluster(t, fiveVoters, false)
+	c.preferredLeader.Store(uint32(c.nodes[leader].id))
+	c.waitForPreferredLeader(fiveVoters...)
+	c.waitForVerification(fiveVoters...)
+	return c, c.write(leader, "key", AllSites)
 }
 
 func TestGracefulRestartsDuringASiteLossKeepTheQuorum(t *testing.T) {
@@ -54,6 +76,27 @@ func TestGracefulRestartsDuringASiteLossKeepTheQuorum(t *testing.T) {
 			require.GreaterOrEqual(t, c.read(name, "key"), count)
 		}
 	}
+}
+
+// The witness has heard last from the leader, whose site is lost.
+func TestWitnessThatStopsJustAfterASiteLossRejoins(t *testing.T) {
+	for lostSite, site := range map[string]string{"east": "west", "west": "east"} {
+		t.Run(lostSite, func(t *testing.T) {
+			c, count := startClusterWithLeader(t, lostSite+"-1")
+			c.crash(lostSite+"-1", lostSite+"-2")
+			c.stopWitness(site)
+			c.start("witness-1")
+			require.GreaterOrEqual(t, c.read("witness-1", "key"), count)
+		})
+	}
+}
+
+func TestStoppedWitnessRejoinsAfterTheLossOfTheSecondSite(t *testing.T) {
+	c, count := startClusterWithLeader(t, "west-1")
+	c.stopWitness("east")
+	c.crash("west-1", "west-2")
+	c.start("witness-1")
+	require.GreaterOrEqual(t, c.read("witness-1", "key"), count)
 }
 
 // The only other surviving holder of the entry is the restarted replica, whose disk has lost it.

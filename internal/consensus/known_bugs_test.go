@@ -58,11 +58,24 @@ func TestKnownBugCrashDuringASiteLossStopsReads(t *testing.T) {
 	c.write("east-1", "key", AllSites)
 	c.crash("west-1", "west-2", "east-1")
 	c.start("east-1")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	testenv.ExpectBug(t, "K27", c.retryRead("east-1"))
+}
+
+func TestKnownBugLossOfTheFirstSiteWhileTheWitnessIsStoppedStopsReads(t *testing.T) {
+	c, _ := startClusterWithLeader(t, "west-1")
+	c.stopWitness("east")
+	c.crash("east-1", "east-2")
+	c.start("witness-1")
+	testenv.ExpectBug(t, "N167", c.retryRead("witness-1"))
+}
+
+// retryRead returns the last error unless a read succeeds within 3 s.
+func (c *testCluster) retryRead(name string) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
 	defer cancel()
-	_, err := c.nodes["east-1"].readCounter(ctx, "key")
+	_, err := c.nodes[name].readCounter(ctx, "key")
 	for err != nil && wait.Sleep(ctx, heartbeatInterval) == nil {
-		_, err = c.nodes["east-1"].readCounter(ctx, "key")
+		_, err = c.nodes[name].readCounter(ctx, "key")
 	}
-	testenv.ExpectBug(t, "K27", err)
+	return err
 }

@@ -266,7 +266,7 @@ func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
 	}
 }
 
-// beginHandover closes done once this replica does not lead, or has no one to hand over to.
+// beginHandover closes done once this replica does not lead, or has no one to hand over to, and knows the recipients of its farewell.
 func (r *replica) beginHandover(done chan struct{}) {
 	r.isStopping = true
 	r.returnLease()
@@ -277,7 +277,8 @@ func (r *replica) beginHandover(done chan struct{}) {
 			return p != nil && p.isLive() && p.canLead && !r.group.host.config.Transport.IsSuspect(id)
 		})
 	}
-	if r.isLeader() && r.isTransferring {
+	r.probeFarewellSites()
+	if r.isLeader() && r.isTransferring || r.isChoosingFarewellSite() {
 		r.handedOver = done
 	} else {
 		close(done)
@@ -286,7 +287,7 @@ func (r *replica) beginHandover(done chan struct{}) {
 
 func (r *replica) checkHandover() {
 	// The pending write is the vote for the successor.
-	if r.handedOver != nil && !r.isLeader() && r.pendingWriteCount == 0 {
+	if r.handedOver != nil && !r.isLeader() && r.pendingWriteCount == 0 && !r.isChoosingFarewellSite() {
 		close(r.handedOver)
 		r.handedOver = nil
 	}

@@ -40,6 +40,8 @@ type peer struct {
 
 	// defersThisReplica is set while the peer leads and needs no prompt acknowledgements.
 	defersThisReplica bool
+	// hasAnsweredStop is set once a probe reply has arrived while this replica is stopping.
+	hasAnsweredStop bool
 
 	stateHash *consensuspb.StateHash
 	peerProgress
@@ -200,6 +202,7 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 		p.receiveFarewell(envelope.Farewell)
 	}
 	if envelope.ProbeReply != nil {
+		p.hasAnsweredStop = r.isStopping
 		r.receiveProbeReply(p, envelope.ProbeReply)
 	}
 	if envelope.Probe {
