@@ -14,7 +14,7 @@ import (
 
 // RefuseAttempts is metadata.Client.RefuseAttempts with the service's timeout. bucket may be nil.
 func (s *Service) RefuseAttempts(ctx context.Context, bucket *clusterpb.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	if bucket == nil {
 		return s.Metadata.RefuseAttempts(ctx, nil, key)
@@ -24,7 +24,7 @@ func (s *Service) RefuseAttempts(ctx context.Context, bucket *clusterpb.Bucket, 
 
 // CheckEarlierAttempts is metadata.Client.CheckEarlierAttempts under the bucket's current generation.
 func (s *Service) CheckEarlierAttempts(ctx context.Context, bucket *clusterpb.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	return s.retryStaleBucket(ctx, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) error {
 		return s.Metadata.CheckEarlierAttempts(ctx, ref, key)
@@ -45,21 +45,21 @@ func (s *Service) CheckDeletedBuckets(ctx context.Context, bucket *clusterpb.Buc
 	if attempt.SignedAt.After(horizon) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	return s.Metadata.CheckForeignFences(ctx, bucket.Id)
 }
 
 // FenceControlAttempts is cluster.Member.FenceEarlierAttempts with the service's timeout.
 func (s *Service) FenceControlAttempts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	return s.Member.FenceEarlierAttempts(ctx)
 }
 
 // ConfirmEarlierChange is cluster.Member.ConfirmEarlierChange with the service's timeout.
 func (s *Service) ConfirmEarlierChange(ctx context.Context) (isApplied bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	return s.Member.ConfirmEarlierChange(ctx)
 }

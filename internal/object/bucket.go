@@ -29,7 +29,7 @@ func (s *Service) ResolveBucket(ctx context.Context, name string) (*clusterpb.Bu
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
 func (s *Service) CreateBucket(ctx context.Context, name string, ownerID uint64) (*clusterpb.Bucket, error) {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	// A copy proves that its shard has existed, and an empty shard then reports lost metadata. So the first bucket follows a read of every shard.
 	if len(s.Member.GetMap().ListBuckets()) == 0 {
@@ -46,7 +46,7 @@ func (s *Service) CreateBucket(ctx context.Context, name string, ownerID uint64)
 
 // DeleteBucket deletes an empty bucket and its open uploads.
 func (s *Service) DeleteBucket(ctx context.Context, bucket *clusterpb.Bucket) error {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	for {
 		// The listing spares the users of a non-empty bucket the fence.
@@ -117,7 +117,7 @@ func (s *Service) resolveDeletion(ctx context.Context, bucket *clusterpb.Bucket)
 // WithBucket runs call under the service's timeout, and runs it again with a
 // newer generation while it returns metadata.ErrStaleBucket.
 func (s *Service) WithBucket(ctx context.Context, bucket *clusterpb.Bucket, call func(context.Context, *metadatapb.BucketRef) error) error {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	return s.retryStaleBucket(ctx, bucket, call)
 }

@@ -29,7 +29,7 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(w.ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(w.ctx, getStepTimeout(w.ctx))
 	defer cancel()
 	if w.stored == nil {
 		if w.stored, err = w.copies.storeSmall(ctx, w.current.data, digest.Checksum, w.preferred, w.staged); err != nil {

@@ -18,6 +18,7 @@ type largeStore struct {
 }
 
 func (c *copySet) startLargeStore(ctx context.Context, sizeHint int64, preferred []rpc.NodeID) (*largeStore, error) {
+	ClearRequestDeadline(ctx)
 	preferred = c.selectPreferred(preferred)
 	nodes, err := c.waitForNodes(ctx, sizeHint, preferred)
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 
 // CreateUpload opens a multipart upload and chooses the nodes for its parts.
 func (s *Service) CreateUpload(ctx context.Context, bucket *clusterpb.Bucket, key string, attributes *metadatapb.Attributes) (*metadatapb.Upload, error) {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	placement := copySet{service: s, bucket: bucket}
 	nodes, err := placement.waitForNodes(ctx, -1, nil)

@@ -63,7 +63,7 @@ type OwnerUsage struct {
 
 // GetUsageByOwner reads the shards' counters, and sums them over the buckets of each user, including deleted ones.
 func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]OwnerUsage, error) {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	byBucket, _, err := s.Metadata.GetUsage(ctx)
 	if err != nil {
@@ -83,7 +83,7 @@ func (s *Service) GetUsageByOwner(ctx context.Context) (map[uint64]OwnerUsage, e
 // RefreshUsage returns once the estimates rest on a read that began after the call. Concurrent calls share one.
 func (s *Service) RefreshUsage(ctx context.Context) error {
 	t, calledAt := s.usage, time.Now()
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	select {
 	case t.reading <- struct{}{}:

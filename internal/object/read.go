@@ -29,7 +29,7 @@ const confirmationTimeout = 2 * time.Second
 func (s *Service) OpenVersion(ctx context.Context, bucket *clusterpb.Bucket, key, versionID string, selectRange func(*metadatapb.Object) (offset, length int64, err error)) (*metadatapb.Object, io.ReadCloser, error) {
 	// The timeout covers the opening only: the body takes as long as the client needs.
 	ctx, cancel := context.WithCancel(ctx)
-	timeout := time.AfterFunc(RequestTimeout, cancel)
+	timeout := time.AfterFunc(getStepTimeout(ctx), cancel)
 	defer timeout.Stop()
 	var previous *metadatapb.Object
 	var readErr error

@@ -64,7 +64,7 @@ func NewService(member *cluster.Member, records *metadata.Client, blobs *blob.Cl
 
 // RefreshMap is Member.RefreshMap with the service's timeout.
 func (s *Service) RefreshMap(ctx context.Context) (*cluster.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	return s.Member.RefreshMap(ctx)
 }

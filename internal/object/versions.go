@@ -25,7 +25,7 @@ func (s *Service) SetLifecycle(ctx context.Context, bucket *clusterpb.Bucket, ru
 
 // reconfigureBucket fences after it has changed the map, because a rejected request needs the new generation to exist.
 func (s *Service) reconfigureBucket(ctx context.Context, bucket *clusterpb.Bucket, change func(context.Context) (*clusterpb.Bucket, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	changed, err := change(ctx)
 	switch {
@@ -45,7 +45,7 @@ func (s *Service) EnforceConfiguration(ctx context.Context, bucket *clusterpb.Bu
 	if bucket.Generation == 1 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	return s.Metadata.EnsureFence(ctx, &metadatapb.BucketRef{Id: bucket.Id, Generation: bucket.Generation - 1})
 }

@@ -7,6 +7,7 @@ import (
 	"hash"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
@@ -29,8 +30,9 @@ const (
 
 // requestBody reads the verified payload, with an idle timeout and a size limit.
 type requestBody struct {
-	payload auth.Payload
-	ticket  *admission.Ticket
+	payload  auth.Payload
+	ticket   *admission.Ticket
+	deadline *object.RequestDeadline
 	// prefetched has been read from payload, and Read has not returned it yet.
 	prefetched []byte
 	// hash, if set, receives every byte.
@@ -44,7 +46,7 @@ func (b *requestBody) Read(buffer []byte) (count int, err error) {
 		count = copy(buffer, b.prefetched)
 		b.prefetched = b.prefetched[count:]
 	} else {
-		count, err = b.ticket.ReadBody(&b.payload, buffer)
+		count, err = b.readPayload(buffer)
 	}
 	if b.hash != nil {
 		b.hash.Write(buffer[:count])
@@ -53,6 +55,11 @@ func (b *requestBody) Read(buffer []byte) (count int, err error) {
 		return 0, newBodyTooLarge(b.limit)
 	}
 	return count, err
+}
+
+func (b *requestBody) readPayload(buffer []byte) (int, error) {
+	defer b.deadline.ExcludeTime(time.Now())
+	return b.ticket.ReadBody(&b.payload, buffer)
 }
 
 // setLimit must be called before the first Read.
@@ -79,7 +86,7 @@ func (e *exchange) reserveUpload() error {
 	e.keepAdmitted()
 	buffer := slices.Grow(e.body.prefetched, admission.SmallBytes-len(e.body.prefetched))
 	for len(buffer) < admission.SmallBytes {
-		count, err := e.ticket.ReadBody(&e.body.payload, buffer[len(buffer):admission.SmallBytes])
+		count, err := e.body.readPayload(buffer[len(buffer):admission.SmallBytes])
 		if buffer = buffer[:len(buffer)+count]; err != nil {
 			size = 0 // The payload repeats its error or its end.
 			break

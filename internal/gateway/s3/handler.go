@@ -58,6 +58,7 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, limi
 type exchange struct {
 	*Handler
 	ctx       context.Context
+	deadline  object.RequestDeadline
 	request   *http.Request
 	response  http.ResponseWriter
 	monitored *monitor.Request
@@ -90,7 +91,9 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		// net/http omits this for an empty body, and botocore then misparses the connection's next response.
 		response.WriteHeader(http.StatusContinue)
 	}
-	e := &exchange{Handler: h, ctx: request.Context(), request: request, response: response, monitored: monitor.GetRequest(response)}
+	e := &exchange{Handler: h, response: response, monitored: monitor.GetRequest(response)}
+	e.ctx, e.body.deadline = e.deadline.Begin(request.Context()), &e.deadline
+	e.request = request.WithContext(e.ctx)
 	e.ticket, e.body.ticket = h.admission.NewTicket(response), &e.ticket
 	e.setHeader(monitor.RequestIDHeader, e.monitored.ID)
 	if err := e.serveRequest(); err != nil {

@@ -1,0 +1,50 @@
+package object
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxRequestWait bounds the sum of a request's waits for the cluster.
+	maxRequestWait = 9 * time.Second
+	// minStepTimeout lets a request that makes progress finish after its deadline, and a failing step learn its cause.
+	minStepTimeout = 500 * time.Millisecond
+)
+
+// RequestDeadline makes the steps of one request share maxRequestWait, instead of taking RequestTimeout each. It is safe for concurrent use.
+type RequestDeadline struct {
+	startedAt time.Time
+	// extension is a time.Duration.
+	extension atomic.Int64
+	isCleared atomic.Bool
+}
+
+type requestDeadlineKey struct{}
+
+// Begin starts the deadline, and returns ctx with it.
+func (d *RequestDeadline) Begin(ctx context.Context) context.Context {
+	d.startedAt = time.Now()
+	return context.WithValue(ctx, requestDeadlineKey{}, d)
+}
+
+// ExcludeTime extends the deadline by the time since start, which was spent waiting for the client.
+func (d *RequestDeadline) ExcludeTime(start time.Time) { d.extension.Add(int64(time.Since(start))) }
+
+// ClearRequestDeadline precedes work that takes time in proportion to an object's size. Each later step has RequestTimeout.
+func ClearRequestDeadline(ctx context.Context) {
+	if deadline, found := ctx.Value(requestDeadlineKey{}).(*RequestDeadline); found {
+		deadline.isCleared.Store(true)
+	}
+}
+
+// getStepTimeout returns the timeout of the next wait for the cluster.
+func getStepTimeout(ctx context.Context) time.Duration {
+	deadline, found := ctx.Value(requestDeadlineKey{}).(*RequestDeadline)
+	if !found || deadline.isCleared.Load() {
+		return RequestTimeout
+	}
+	remainingTime := maxRequestWait + time.Duration(deadline.extension.Load()) - time.Since(deadline.startedAt)
+	return min(max(remainingTime, minStepTimeout), RequestTimeout)
+}
