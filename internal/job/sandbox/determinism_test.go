@@ -2,14 +2,11 @@ package sandbox
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // These tests show that an output depends neither on the input's size nor on earlier tasks.
@@ -99,17 +96,18 @@ func TestInterpreterLeavesNoMemoryToTheNextTask(t *testing.T) {
 	require.Less(t, measureRunner()-baseline, int64(maxIdleHeapBytes))
 }
 
-func TestKnownBugInterpreterChangesTheShellLevel(t *testing.T) {
+func TestInterpreterKeepsTheShellLevel(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "level.awk", Data: []byte(`BEGIN {print ENVIRON["SHLVL"]}`)}}})
-	task := newTask("bash -c 'awk -f level.awk'; :", []byte("a\n"))
-	expected, _ := s.runTask(task)
-	var violation error
-	// As in startsBash, a busy machine can delay the interpreter's first success.
-	for runCount := 0; runCount < 700 && violation == nil; runCount++ {
-		if actual, _ := s.runTask(task); actual != expected {
-			violation = fmt.Errorf("SHLVL was %q in bash, and %q in the interpreter", expected, actual)
-		}
+	s := newFixture(t, Config{}).newSandbox(Spec{keepsPriority: true, Assets: []File{
+		{Name: "level.awk", Data: []byte(`BEGIN {print ENVIRON["SHLVL"]}`)},
+		{Name: "piped.sh", Data: []byte("#!/bin/bash\nawk -f level.awk | cat\nawk -f level.awk\n")},
+		{Name: "subshell.sh", Data: []byte("#!/bin/bash\ntrue | (awk -f level.awk)\n")},
+		{Name: "function.sh", Data: []byte("#!/bin/bash\nf() { awk -f level.awk; }\necho $(f)\n")},
+	}})
+	for _, command := range []string{
+		"bash -c 'awk -f level.awk'", "x=$(awk -f level.awk); echo $x", "x=$(./piped.sh); echo $x", "bash -c ./piped.sh", "./piped.sh", "./subshell.sh", "./function.sh",
+		"bash -c 'cat <(awk -f level.awk); :'", "awk -f level.awk; x=$(true | awk -f level.awk); echo $x", `x=$(awk 'BEGIN {print ENVIRON["SH" "LVL"]}'); echo $x`,
+	} {
+		s.compareInterpreterWithBash(command, []byte("a\n"))
 	}
-	testenv.ExpectBug(t, "K15", violation)
 }

@@ -134,6 +134,9 @@ type interpreter struct {
 	// isJudged is false in a script file, which follows its own rules.
 	isJudged   bool
 	shellLevel int
+	// maySkipFork is set where bash may execute a last program without a fork, which lowers its SHLVL: in bash -c, a subshell or a substitution.
+	// hasUnknownLevel is set in a script that may have been started so.
+	maySkipFork, hasUnknownLevel bool
 
 	variables map[string]variable
 	functions map[string]*syntax.Stmt
@@ -247,7 +250,9 @@ func (i *interpreter) runCompound(command syntax.Command, isTested bool) int {
 	case *syntax.Block:
 		return i.runList(command.Stmts, isTested)
 	case *syntax.Subshell:
-		return i.checkStatus(i.newSubshell().runList(command.Stmts, isTested), isTested)
+		child := i.newSubshell()
+		child.maySkipFork = true
+		return i.checkStatus(child.runList(command.Stmts, isTested), isTested)
 	case *syntax.IfClause:
 		// An else branch is a clause without a condition.
 		for clause := command; clause != nil; clause = clause.Else {
@@ -355,10 +360,10 @@ func (i *interpreter) callFunction(body *syntax.Stmt, arguments []string, isTest
 }
 
 // runScript returns the status of a new bash that runs script.
-func (i *interpreter) runScript(script *Script, arguments []string) int {
+func (i *interpreter) runScript(script *Script, arguments []string, isInline, hasUnknownLevel bool) int {
 	child := &interpreter{
 		interpretation: i.interpretation, script: script, channels: i.channels, shellLevel: i.shellLevel + 1, arguments: arguments,
-		variables: maps.Clone(i.variables), holdsSubstitution: i.holdsSubstitution,
+		variables: maps.Clone(i.variables), holdsSubstitution: i.holdsSubstitution, maySkipFork: isInline, hasUnknownLevel: hasUnknownLevel,
 	}
 	maps.DeleteFunc(child.variables, func(_ string, value variable) bool { return !value.isExported })
 	return child.runList(script.file.Stmts, false)

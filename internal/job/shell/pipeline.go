@@ -3,6 +3,7 @@ package shell
 import (
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -237,15 +238,17 @@ func (i *interpreter) runPipeline(statement *syntax.Stmt, isTested bool) (status
 func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isTested bool) {
 	var stage Stage
 	var script *Script
+	var isInline bool
+	hasUnknownLevel := r.hasUnknownLevel || r.maySkipFork && len(r.statements) == 1
 	call, isCall := statement.Cmd.(*syntax.CallExpr)
 	if isCall && len(call.Args) > 0 {
 		if stage = process.expandCall(statement, call); r.needsBash {
 			return
 		}
 		if process.isProgram(stage.Arguments[0]) {
-			r.require(len(r.statements) > 1 || !mayPrintShellLevel(stage.Arguments))
 			var scriptArguments []string
 			if script, scriptArguments = r.host.FindScript(stage.Arguments); script == nil || len(call.Assigns)+len(stage.Substitutions) > 0 {
+				r.require(!hasUnknownLevel || ignoresShellLevel(stage.Arguments))
 				r.created = slices.Concat(r.created, stage.Substitutions, process.applyRedirects(statement.Redirs))
 				if stage.Channels = process.channels; r.shellLevel > 1 {
 					stage.Assignments = append(stage.Assignments, "SHLVL="+strconv.Itoa(r.shellLevel))
@@ -253,7 +256,7 @@ func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isT
 				r.programs = append(r.programs, stage)
 				return
 			}
-			stage.Arguments = scriptArguments
+			stage.Arguments, isInline = scriptArguments, slices.Contains(stage.Arguments, script.source)
 		}
 	}
 	r.runPrograms()
@@ -267,7 +270,7 @@ func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isT
 	switch {
 	case r.needsBash:
 	case script != nil:
-		status = process.checkStage(process.runScript(script, stage.Arguments), isTested)
+		status = process.checkStage(process.runScript(script, stage.Arguments, isInline, hasUnknownLevel), isTested)
 	case !isCall:
 		status = process.runCompound(statement.Cmd, isTested)
 	case len(call.Args) == 0:
@@ -295,10 +298,23 @@ func readsAllInput(stages []*syntax.Stmt) bool {
 	return true
 }
 
-// mayPrintShellLevel reports whether a call may show SHLVL, which bash lowers for a program that it executes without a fork.
-func mayPrintShellLevel(arguments []string) bool {
-	name := path.Base(arguments[len(arguments)-1])
-	return name == "env" || name == "printenv" || slices.ContainsFunc(arguments, func(argument string) bool { return strings.Contains(argument, "SHLVL") })
+var (
+	// levelIndependentPrograms neither read SHLVL nor run the user's code.
+	levelIndependentPrograms = slices.Concat(exhaustiveReaders, lineFilters, searchPrograms, Decompressors,
+		strings.Fields("basename dirname readlink realpath head seq expr bc date stat ls mkdir touch nl od comm join cmp diff samtools tabix"))
+	// awkEnvironmentPattern matches an argument with which awk may read its environment, start a program or load code.
+	awkEnvironmentPattern = regexp.MustCompile(`^-[^Fv]|ENVIRON|SYMTAB|system|getline|@\s*[a-zA-Z_]|(^|[^|])\|($|[^|])`)
+)
+
+// ignoresShellLevel reports whether a call is known to have the same result for any SHLVL.
+func ignoresShellLevel(arguments []string) bool {
+	if slices.ContainsFunc(arguments, func(argument string) bool { return path.Base(argument) == "environ" }) {
+		return false
+	}
+	if slices.Contains([]string{"awk", "gawk", "mawk"}, arguments[0]) {
+		return !slices.ContainsFunc(arguments, awkEnvironmentPattern.MatchString)
+	}
+	return slices.Contains(levelIndependentPrograms, arguments[0])
 }
 
 func (r *pipelineRun) runPrograms() {
@@ -354,6 +370,7 @@ func (i *interpreter) captureOutput(statements []*syntax.Stmt, holdsSubstitution
 		return output, 0
 	}
 	child := i.newSubshell()
+	child.maySkipFork = true
 	child.channels[1], child.holdsSubstitution, i.lastStatus = output, i.holdsSubstitution || holdsSubstitution, -1
 	if child.channels[0].Kind == AdjacentStage {
 		// The previous stage has not run yet, so any read must fail.
