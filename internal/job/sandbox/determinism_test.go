@@ -2,11 +2,14 @@ package sandbox
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // These tests show that an output depends neither on the input's size nor on earlier tasks.
@@ -110,4 +113,27 @@ func TestInterpreterKeepsTheShellLevel(t *testing.T) {
 	} {
 		s.compareInterpreterWithBash(command, []byte("a\n"))
 	}
+}
+
+func TestKnownBugAnotherTaskChangesTheCtimeOfAFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	other := f.newSandbox(Spec{})
+	file := File{Name: "shared", Path: other.writeBlob([]byte("a"))}
+	s := f.newSandbox(Spec{Assets: []File{file}})
+	readCtime := func() string {
+		stdout, failure := s.runTask(Task{Command: "stat -L -c %z shared"})
+		require.Nil(t, failure)
+		return stdout
+	}
+	expected := readCtime()
+	var violation error
+	// The file system's clock may be as coarse as 1 s.
+	for attempt := 0; attempt < 100 && violation == nil; attempt++ {
+		other.requireTaskOutput(Task{Command: "sleep 0.02", Input: &file}, "")
+		if actual := readCtime(); actual != expected {
+			violation = fmt.Errorf("the ctime of a read-only file changed from %q to %q", expected, actual)
+		}
+	}
+	testenv.ExpectBug(t, "N188", violation)
 }

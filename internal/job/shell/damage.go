@@ -19,6 +19,9 @@ const CheckMarkerPath = DamagePath + "-check"
 // MonitorVariable holds the process ID of the monitor in the environment of a decompressor that runs as its child.
 const MonitorVariable = "MOBULA_MONITOR_PID"
 
+// MonitorName is the process name of such a monitor.
+const MonitorName = "mobula-monitor"
+
 // Decompressors are the names of the programs whose damaged input fails a task.
 var Decompressors = strings.Fields(`gzip gunzip zcat pigz unpigz bgzip bzip2 bunzip2 bzcat xz unxz xzcat lzma unlzma lzcat
 	zstd unzstd zstdcat zstdmt lz4 unlz4 lz4cat lz4c`)
@@ -32,7 +35,7 @@ var monitorSource string
 // FormatMonitor returns a script that runs the decompressor at programPath, and records damage in DamagePath.
 func FormatMonitor(bashPath, programPath string) string {
 	return strings.NewReplacer("@BASH_PATH@", bashPath, "@PROGRAM@", quoteWord(programPath), "@DAMAGE_PATH@", DamagePath,
-		"@CHECK_MARKER_PATH@", CheckMarkerPath, "@MONITOR_VARIABLE@", MonitorVariable).Replace(monitorSource)
+		"@CHECK_MARKER_PATH@", CheckMarkerPath, "@MONITOR_VARIABLE@", MonitorVariable, "@MONITOR_NAME@", MonitorName).Replace(monitorSource)
 }
 
 // FindDamage returns the first decompressor that found damage which the command did not test, or nil. records is the content of DamagePath:

@@ -24,6 +24,7 @@ stdin_name=stdin
 # With a process substitution in place of the pipeline, bash 5.2 sometimes loses the status.
 shopt -s lastpipe
 exec {output}>&1 {errors}>&2 2>/dev/null
+printf @MONITOR_NAME@ >/proc/self/comm
 trap 'kill $(jobs -p)' EXIT
 @MONITOR_VARIABLE@=$$ exec -a "$name" @PROGRAM@ "$@" 2>&1 >&$output {output}>&- {errors}>&- | while end=$'\n'; IFS= read -r line || { end=; [[ $line ]]; }; do
   trap '' PIPE
