@@ -14,8 +14,9 @@ const sedCommand = `(/(\\.|[^/])*/\s*!?\s*)?([dp]|([sy]/((\\.|[^/])*/){2}|s\|([^
 var (
 	// lineFilters treat the first line like any other.
 	lineFilters = strings.Fields(`cat cut tr wc sort uniq rev tee cp mv rm mktemp cd base64 md5sum sha1sum sha256sum sha512sum cksum`)
-	// contextOptionPattern matches the options with which grep prints other lines than those that match, or stops.
-	contextOptionPattern = regexp.MustCompile(`\s(-[a-zA-Z]*[ABCm0-9]|--(after|before|context|max))`)
+	// contextOptionPattern matches the options with which grep prints other lines than those that match, prints their positions, or stops.
+	contextOptionPattern = regexp.MustCompile(`\s(-[a-zA-Z]*[ABCbmn0-9]|--(after|before|byte|context|line-n|max))`)
+	numberOptionPattern  = regexp.MustCompile(`\s(-[a-zA-Z]*[bn]|--n)`)
 	lineWiseSedPattern   = regexp.MustCompile(`^sed(\s+-[nEr]+)*((\s+-[nEr]*e)?\s+['"]?(` + sedCommand + `\s*;?\s*)+['"]?)+(\s+"?\$MOBULA_INPUT_FILE"?)?$`)
 	// harmlessAwkPattern matches the ways to drop, pass or count marked lines, and to use the count of lines at the end.
 	harmlessAwkPattern = regexp.MustCompile(`(?s)!~?\s*/\^[^/]*/|/\^[^/]*/\s*(\|\||\{\s*(print(\s*\\?\$0)?\s*;|\w+\+\+\s*;?)?\s*(next\s*;?)?\s*\})|\bEND\s*\{[^{}]*\}`)
@@ -107,6 +108,8 @@ func isLineFilter(words []*syntax.Word, text string) bool {
 	switch program := words[0].Lit(); program {
 	case "grep", "egrep", "fgrep", "zgrep":
 		return !contextOptionPattern.MatchString(text)
+	case "cat":
+		return !numberOptionPattern.MatchString(text)
 	case "sed":
 		return lineWiseSedPattern.MatchString(text)
 	case "awk", "gawk", "mawk":

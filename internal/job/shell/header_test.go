@@ -27,6 +27,7 @@ func TestIgnoresHeader(t *testing.T) {
 		"awk 'NR % 2'": false, `awk '/^#CHROM/ {split($0, names)} {print names[10]}'`: false, `awk '/^>/ {name = $1} {print name}'`: false,
 		"awk 'seen++ {n += $3}'": false, `awk '$1 == "id" {for (i = 1; i <= NF; i++) column[$i] = i} {n += $(column["depth"])}'`: false,
 		"awk '!seen {seen = 1; next} 1'": false, "awk -f program": false, `awk "$PROGRAM"`: false, "sed -n '2,$p'": false, "sed '0,/a/d'": false, "grep -A1 '>'": false,
+		"grep -n rs1": false, "grep -ob rs1": false, "grep --line-number rs1": false, "cat -n": false, "cat --number-nonblank": false,
 	} {
 		assert.False(t, IgnoresHeader(command), command)
 		assert.Equal(t, skipsFirstLine, SkipsFirstLine(command), command)
