@@ -34,7 +34,7 @@ Cost: other scripts that end so still fail, such as one with an earlier `| awk`,
 last stage needs bash or the interpreter.
 
 **Libraries.** `samtools view | wc -l` in a script gave a short count, and `samtools view -c` exits 0 on a BAM that ends after a block. The runner now looks
-for the messages of htslib, Python and Java in the task's stderr. It cannot tell who printed one, so it ignores them if the command tests any program.
+for the messages of htslib, Python and Java in the task's stderr. It cannot tell who printed one, so it ignores them once a tested program has failed ([N193](n193-any-test-hid-library-damage.md)).
 A monitor around these programs was rejected (reasoned): Python and Java have too many names and paths. Cost: a BAM from an old writer, without the EOF marker, fails.
 
 Still open: library damage whose message is redirected, unknown or ignored as above, and the cases of status 141 in

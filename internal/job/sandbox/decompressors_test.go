@@ -197,10 +197,13 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	const eofMarkerBytes = 28
 	truncated, withoutMarker := bam[:len(bam)-100], bam[:len(bam)-eofMarkerBytes]
 	for command, damaged := range map[string]string{
-		"samtools view -c":                                                     withoutMarker,
-		"sh -c 'cat | samtools view | wc -l'":                                  truncated,
-		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                        truncated,
-		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`: truncated,
+		"samtools view -c": withoutMarker,
+		`ls "$MOBULA_INPUT_FILE" >/dev/null || exit 1; samtools view -c`:                       withoutMarker,
+		`if ls absent &>/dev/null || gzip -t <"$MOBULA_INPUT_FILE"; then samtools view -c; fi`: withoutMarker,
+		"mkdir d || exit 1; samtools view -c || exit 1":                                        withoutMarker,
+		"sh -c 'cat | samtools view | wc -l'":                                                  truncated,
+		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                                        truncated,
+		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`:                 truncated,
 	} {
 		for range 3 { // Later runs may take shortcuts.
 			s.requireTaskOutput(newBAMTask(command, bam), "5000\n")
@@ -210,10 +213,13 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 		}
 	}
 	for _, command := range []string{
+		"f() { samtools view >out; }; f || echo damaged", "x=$(cat | samtools view) || echo damaged", "x=$(samtools view) || echo damaged", "S=samtools; cat | $S view >f || echo damaged",
 		"samtools view >f || echo damaged", "set +e; sh -c 'samtools view | wc -l' >f; echo damaged", "bgzip -t && echo intact; echo damaged",
 		`sh -c 'samtools quickcheck "$MOBULA_INPUT_FILE" || echo damaged'`, "sh -c 'bgzip -t || echo damaged'",
 	} {
-		s.requireTaskOutput(newBAMTask(command, truncated), "damaged\n")
+		for range 3 {
+			s.requireTaskOutput(newBAMTask(command, truncated), "damaged\n")
+		}
 	}
 	// A reducer has no input file.
 	s.requireTaskOutput(Task{Command: "samtools view -c", Stdin: strings.NewReader(bam)}, "5000\n")
@@ -221,6 +227,18 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	require.NotNil(t, failure)
 	require.Contains(t, failure.Message, damageMessage)
 	s.requireTaskOutput(newTask("cat >&2", []byte("[E::bgzf_read] a line of a log\n")), "")
+}
+
+func TestCRAMWithoutItsEndFailsTheTask(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
+	s.requirePrograms("samtools")
+	cram, failure := s.runTask(newTask(`seq 50000 | awk '{print "r" $1 "\t4\t*\t0\t0\t*\t*\t0\t0\tA\tF"}' | samtools view -C`, nil))
+	require.Nil(t, failure)
+	const command, eofContainerBytes = `samtools head -n 1 "$MOBULA_INPUT_FILE" >f; samtools view -c`, 38
+	s.requireTaskOutput(Task{Command: command, Input: &File{Name: "a.cram", Data: []byte(cram)}}, "50000\n")
+	_, failure = s.runTask(Task{Command: command, Input: &File{Name: "a.cram", Data: []byte(cram[:len(cram)-eofContainerBytes])}})
+	require.NotNil(t, failure)
 }
 
 func TestKnownBugLibraryDamageWithoutAMessagePasses(t *testing.T) {

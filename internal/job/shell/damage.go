@@ -13,7 +13,7 @@ import (
 // DamagePath is the file in which decompressors record a truncated or corrupt input, at any depth. See FindDamage.
 const DamagePath = "/dev/shm/.mobula-damaged-input"
 
-// CheckMarkerPath exists once bgzip has been called only to check a file.
+// CheckMarkerPath exists once bgzip has been called only to check a file, or a tested program other than a predicate has failed.
 const CheckMarkerPath = DamagePath + "-check"
 
 // MonitorVariable holds the process ID of the monitor in the environment of a decompressor that runs as its child.
@@ -77,6 +77,7 @@ func FindDamage(records string) *StageFailure {
 var libraryMessages = []struct{ library, message string }{
 	{"htslib", "[E::bgzf_read"}, {"htslib", "[E::bgzf_uncompress]"}, {"htslib", "] No BGZF EOF marker"},
 	{"htslib", "[W::bam_hdr_read] EOF marker is absent"}, {"htslib", "[W::bgzf_read_block] EOF marker is absent"},
+	{"htslib", "[W::hts_close] EOF marker is absent"}, {"bwa", "[gzclose] buffer error"},
 	{"Python", "\nEOFError: Compressed file ended"}, {"Python", "BadGzipFile: CRC check failed"}, {"Python", "\nzlib.error: Error -3 while decompressing data: invalid"},
 	{"Java", "EOFException: Unexpected end of ZLIB input stream"}, {"Java", "ZipException: Corrupt GZIP trailer"},
 }
@@ -85,10 +86,10 @@ var libraryMessages = []struct{ library, message string }{
 const MaxLibraryMessageBytes = 128
 
 // compressedSuffixes end the names of the inputs for which libraryMessages count. Another input may be a log that quotes them.
-var compressedSuffixes = strings.Fields(".gz .bgz .tgz .bam .bcf .bz2 .xz")
+var compressedSuffixes = strings.Fields(".gz .bgz .tgz .bam .bcf .cram .bz2 .xz")
 
 // FindLibraryDamage returns the library that reports damage in stderr, a part of a task's, or nil. The runner cannot tell which process
-// has printed it, so it counts only if the command has no test of a program's failure, and neither DamagePath nor CheckMarkerPath exists.
+// has printed it, so it counts only if the command has no set +e, and neither DamagePath nor CheckMarkerPath exists.
 // inputName is empty for a reducer and for the init command, any of whose inputs may be compressed.
 func (c *Command) FindLibraryDamage(inputName string, stderr []byte) *StageFailure {
 	if c.testsDamage || inputName != "" && !slices.Contains(compressedSuffixes, path.Ext(inputName)) {

@@ -56,7 +56,7 @@ func runBash(t *testing.T, arguments []string, input testInput) bashResult {
 	defer stdin.Close()
 	arguments = slices.Clone(arguments)
 	for index := range arguments {
-		arguments[index] = strings.ReplaceAll(arguments[index], ReportPath, reportPath)
+		arguments[index] = strings.NewReplacer(ReportPath, reportPath, CheckMarkerPath, reportPath+"-check").Replace(arguments[index])
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

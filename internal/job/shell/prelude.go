@@ -51,6 +51,7 @@ func buildPrelude(script string, functions []string) string {
 	return strings.NewReplacer(
 		"@REPORT_PATH@", ReportPath,
 		"@DAMAGE_PATH@", DamagePath,
+		"@CHECK_MARKER_PATH@", CheckMarkerPath,
 		"@WAIT_ERROR_PATH@", ReportPath+"-wait",
 		"@RUN_MARKER_PATH@", runMarkerPath,
 		"@JOB_SITE@", strconv.Itoa(jobSite),

@@ -30,7 +30,7 @@ const (
 type Command struct {
 	bashArguments []string
 	sites         []site
-	// testsDamage is set if the command may test the failure of a program that reads a damaged input.
+	// testsDamage is set if the command may run a program after set +e, which tests all damage.
 	testsDamage bool
 	// script is nil unless the parser reads the command exactly as bash does.
 	script *Script

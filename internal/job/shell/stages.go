@@ -57,6 +57,8 @@ type stagePlan struct {
 	mayBeImported bool
 	// mayDecompress is set if the stage may start a program, other than by the command's own text.
 	mayDecompress bool
+	// mayTestLibrary is set if a tested failure of the stage may come from damage that a library has found.
+	mayTestLibrary bool
 }
 
 // runBit is the bit of _mb_called that _mb_run sets.
@@ -462,7 +464,8 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	// The command tests the damage that a failed stage has found, and all damage after set +e.
 	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })
 	mayTestDamage := mayBeOff || last.mayDecompress && last.kind != searchStage && at.tested != untested && at.tested != testedIfPredicate
-	b.testsDamage = b.testsDamage || mayBeOff || mayTestDamage && last.kind != predicateStage
+	b.testsDamage = b.testsDamage || mayBeOff
+	plans[len(plans)-1].mayTestLibrary = mayTestDamage && last.kind != predicateStage && last.kind != checkStage
 	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || mayTestDamage) {
 		check.judge, check.quietJudge = b.formatJudge(stages, plans, at)
 		if mayTestDamage {
@@ -576,6 +579,9 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 		}
 		if plan.binaryWord != "" {
 			markers += fmt.Sprintf(" _mb_binary=%d %s", index, plan.binaryWord)
+		}
+		if plan.mayTestLibrary {
+			markers += " _mb_library"
 		}
 		if plan.hasRunMarker {
 			markers += " _mb_marked"
