@@ -14,6 +14,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -70,6 +71,17 @@ func (w *extentWriter) Write(data []byte) (count int, _ error) {
 }
 
 func (w *extentWriter) copyFrom(ctx context.Context, objects *object.Service, source *blobpb.Blob) error {
+	clusterMap := objects.Member.GetMap()
+	isRemoved := func(stored *blobpb.Copy) bool {
+		return clusterMap.GetNode(rpc.NodeID(stored.Node)).GetState() == clusterpb.NodeState_NODE_STATE_REMOVED
+	}
+	// A removed node never returns, so its copy is absent and not merely unreachable.
+	if slices.ContainsFunc(source.Copies, isRemoved) {
+		source = proto.CloneOf(source)
+		if source.Copies = slices.DeleteFunc(source.Copies, isRemoved); len(source.Copies) == 0 {
+			return rpc.Errorf(rpc.Absent, "all nodes with a copy have been removed")
+		}
+	}
 	reader, err := objects.Blobs.OpenReader(ctx, source, w.extent.Offset, w.extent.Length)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ package job
 // So only the attempt that counts ever has a visible file. See publisher.go and journal/named-files.md.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -22,6 +23,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
@@ -121,7 +123,10 @@ func ReuseFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, r
 	source := fileSource{fileLocation{reused.FileBucket, reused.FileKeys[index]}, previous}
 	file := &jobpb.OutputFile{Name: previous.Name, Size: previous.Size, Checksum: previous.Checksum}
 	if plan.PublishBucket.GetId() == source.bucket.Id && plan.PublishPrefix+file.Name == source.key {
-		_, err := source.LocateBlob(ctx, objects)
+		stored, err := source.LocateBlob(ctx, objects)
+		if err == nil {
+			err = source.probeCopies(ctx, objects, stored, 1)
+		}
 		return file, err
 	}
 	file.StagedId = rand.Text()[:stagedIDLength]
@@ -167,7 +172,7 @@ func (s fileSource) copyTo(ctx context.Context, objects *object.Service, output 
 	return CopyExtent(ctx, objects, Extent{Blob: source, Length: source.GetSize(), Source: s}, output)
 }
 
-// linkTo copies the object on its own nodes, where large files are hard links.
+// linkTo copies the object on its own nodes, where large files are hard links. It fails with ErrUnavailable if the bytes are lost.
 func (s fileSource) linkTo(ctx context.Context, objects *object.Service, target fileLocation, attributes *metadatapb.Attributes, condition *metadatapb.Condition) error {
 	_, err := objects.CopyObject(ctx, object.CopyRequest{
 		SourceBucket: s.bucket, SourceKey: s.key, Bucket: target.bucket, Key: target.key, Condition: condition,
@@ -178,7 +183,29 @@ func (s fileSource) linkTo(ctx context.Context, objects *object.Service, target 
 			return attributes, nil
 		},
 	})
+	if !rpc.IsTransient(err) {
+		return err
+	}
+	probeSize := int64(1)
+	if errors.Is(err, object.ErrNoIntactCopy) {
+		probeSize = s.file.Size
+	}
+	if source, locateErr := s.LocateBlob(ctx, objects); locateErr == nil {
+		return cmp.Or(s.probeCopies(ctx, objects, source, probeSize), err)
+	}
 	return err
+}
+
+// probeCopies returns ErrUnavailable if the object exists and no copy of source can ever deliver its first probeSize bytes, and otherwise nil.
+func (s fileSource) probeCopies(ctx context.Context, objects *object.Service, source *blobpb.Blob, probeSize int64) error {
+	err := CopyExtent(ctx, objects, Extent{Blob: source, Length: min(probeSize, source.GetSize()), Source: s}, io.Discard)
+	if errors.Is(err, ErrUnavailable) {
+		// That error may also mean that the object has just been deleted.
+		if _, locateErr := s.LocateBlob(ctx, objects); locateErr == nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReduceFile is one file below $MOBULA_INPUT_DIR.
