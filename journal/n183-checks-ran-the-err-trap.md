@@ -6,6 +6,7 @@
 
 **Cause.** Bash runs no ERR trap for a negated, piped or background program, but did for the check that returns its status.
 
-**Fix.** With such a trap, the check is the left side of an `&&`. Doing that for functions and subshells too was tried and dropped: bash then also ignores `set -e` and the trap inside them. Those remain as [N186](n186-traps-see-the-checks.md). No cost.
+**Fix.** With such a trap, the check is the left side of an `&&`. Doing that for functions and subshells too was tried and dropped: bash then also ignores `set -e` and the trap inside them. Those remain as [N186](n186-traps-see-the-checks.md).
+Under `set -E`, a redirected grep gets a run marker, since the trap also ran inside the function that called it. Cost: two more processes for that call.
 
 **Test.** `TestChecksRunNoErrorTrap`, which also covers `$_` after `wait` in a command with `kill`.

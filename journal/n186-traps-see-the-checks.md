@@ -4,7 +4,8 @@
 
 **Symptom.** The output differs from plain bash's if it includes one of these:
 
-- an ERR trap, which runs once more for a failing function, group or subshell that is negated, or under `set -E` piped or in the background;
+- an ERR trap, which runs once more for a failing function, group or subshell that is negated, or under `set -E` piped or in the background. A program counts too if it could be a function (its name is in a variable, or the command uses `source` or `eval`), or under `set -E` has a substitution;
+- the status of a negated alias of several commands;
 - a DEBUG trap, a RETURN trap under `set -T`, or the echo of `set -v`;
 - `$BASH_SUBSHELL` in a background job, or the number that `{fd}<f` takes in a piped compound command;
 - an EXIT trap that a piped `while` loop sets, which bash 5.2 omits;

@@ -285,8 +285,8 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
 		}
-	case plan.requiredBit == runBit && (isBuiltin(plan.name) || plan.nameWord != "" || !at.isFinal && b.hasRedirectionSideEffect(stage)):
-		// In _mb_run, a builtin would act on that function's arguments, variables, loops and descriptors.
+	case plan.requiredBit == runBit && (isBuiltin(plan.name) || plan.nameWord != "" || b.inheritsErrorTrap && b.setsTraps || !at.isFinal && b.hasRedirectionSideEffect(stage)):
+		// In _mb_run, a builtin would act on that function's arguments, variables, loops and descriptors. An inherited ERR trap would run there too.
 		plan.hasRunMarker = true
 		addContents = func() { b.addRunMarker(stage, at) }
 	case plan.requiredBit == runBit:

@@ -244,6 +244,7 @@ func TestChecksRunNoErrorTrap(t *testing.T) {
 		{header + "grep X $F | wc -l; grep X /dev/null & wait; grep X /dev/null", ""},
 		{header + "kill -0 $$; grep X $F | wc -l & wait; echo $_", ""},
 		{header + "set -eo pipefail; ! grep X <<E\na\nE\necho a | grep -c $F || echo $?", ""},
+		{header + ". /dev/null; grep -c X $F >out; cat out", ""},
 		{header + "grep X <absent | wc -l", "grep (stage 1 of 2)"},
 		{header + "zcat $F & wait", "zcat exited"},
 	})
