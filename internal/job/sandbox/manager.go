@@ -68,6 +68,9 @@ type Manager struct {
 // NewManager removes what a killed node has left, and builds a trial sandbox.
 // If that fails, the error says what to enable.
 func NewManager(config Config) (*Manager, error) {
+	if err := checkToolDirectories(config.ToolDirectories); err != nil {
+		return nil, err
+	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}

@@ -186,6 +186,15 @@ func TestInitFilesAreRestoredForEachTask(t *testing.T) {
 	}
 }
 
+func TestHiddenToolDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, directory := range []string{"/work", "/work/lab/tools/", "/opt/../input/tools", "/output/tools", "/opt/tools:1"} {
+		_, err := NewManager(Config{Directory: t.TempDir(), ToolDirectories: []string{directory}})
+		require.ErrorContains(t, err, "tasks cannot use the tool directory", directory)
+	}
+	require.NoError(t, checkToolDirectories([]string{"/workspace/tools", "/opt/work"}))
+}
+
 func TestToolDirectoriesLeadPath(t *testing.T) {
 	t.Parallel()
 	tools, err := os.MkdirTemp("/tmp", "mobula-tools")
