@@ -8,6 +8,6 @@
 
 **Fix.** A restore from a backup requests the cancellation of such jobs before the database is installed. Other jobs replace no object, and continue.
 
-**Cost.** An overwriting job that was still running at the loss needs `job retry`. A shard that continues from an old replica is not amended, so it can still revive one.
+**Cost.** An overwriting job that was still running at the loss needs `job retry`. For a shard that continues from an old replica, see [N190](n190-old-replica-revived-an-overwriting-job.md).
 
 **Test.** `TestRestoreRevivesNoJobThatOverwrites`.

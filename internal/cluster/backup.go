@@ -34,9 +34,19 @@ func (m *Map) listRemovedNodeRows() (rows []*clusterpb.Row) {
 	return rows
 }
 
-// listAmendingRows returns the keys, groups, grants, buckets and removed nodes.
+// listStorageNodeRows omits the removed nodes.
+func (m *Map) listStorageNodeRows() (rows []*clusterpb.Row) {
+	for _, node := range m.nodes {
+		if node.State != clusterpb.NodeState_NODE_STATE_REMOVED && node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+			rows = append(rows, newNodeRow(node))
+		}
+	}
+	return rows
+}
+
+// listAmendingRows returns the keys, groups, grants, buckets, removed nodes and storage nodes.
 func (m *Map) listAmendingRows() []*clusterpb.Row {
-	rows := m.listRemovedNodeRows()
+	rows := append(m.listRemovedNodeRows(), m.listStorageNodeRows()...)
 	for _, key := range m.accessKeys {
 		rows = append(rows, newAccessKeyRow(key))
 	}
@@ -106,7 +116,8 @@ func (m *Map) EncodeBackupAmendment(known *Map, keepsLaterBuckets bool) ([]byte,
 	for _, row := range rows {
 		row.Version = m.topologyVersion
 	}
-	delta := &clusterpb.MapDelta{Version: known.version, Rows: append(rows, known.listAmendingRows()...)}
+	// A node with both roles has two rows, and that of the topology prevails.
+	delta := &clusterpb.MapDelta{Version: known.version, Rows: append(known.listAmendingRows(), rows...)}
 	return (&clusterpb.BackupAmendment{Known: delta, KeepsLaterBuckets: keepsLaterBuckets}).MarshalVT()
 }
 
@@ -135,7 +146,7 @@ func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte) error {
 		return err
 	}
 	saved, known := s.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
-	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known))
+	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known), listLaterStorageNodes(saved, known))
 	if amendment.KeepsLaterBuckets {
 		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
 	}
@@ -147,6 +158,11 @@ func listNodeRemovals(saved, known *Map) []*clusterpb.Row {
 	return slices.DeleteFunc(known.listRemovedNodeRows(), func(row *clusterpb.Row) bool {
 		return saved.GetNode(rpc.NodeID(row.GetNode().Id)).HasRole(clusterpb.Role_ROLE_METADATA)
 	})
+}
+
+// listLaterStorageNodes returns the storage nodes that saved lacks. They hold copies, and may be down.
+func listLaterStorageNodes(saved, known *Map) []*clusterpb.Row {
+	return slices.DeleteFunc(known.listStorageNodeRows(), func(row *clusterpb.Row) bool { return saved.GetNode(rpc.NodeID(row.GetNode().Id)) != nil })
 }
 
 // isSuccessorOf reports whether m has every change of earlier. In another epoch, a row may be absent because it was lost.

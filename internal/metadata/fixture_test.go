@@ -43,7 +43,7 @@ func newFixture(t testing.TB, shardCount uint32, roundTrip time.Duration) *fixtu
 		if node.Host != nil {
 			records := NewClient(node.Member, node.Logger)
 			node.AddCleanup(records.Close)
-			server, err := NewServer(node.Host, records, node.Logger)
+			server, err := NewServer(node.Host, records, nil, node.Logger)
 			require.NoError(t, err)
 			node.AddCleanup(server.Close)
 			f.servers.Store(node.Name, server)

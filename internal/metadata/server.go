@@ -51,8 +51,8 @@ type Server struct {
 	// replicas is indexed by shard; an element is nil without a local replica.
 	replicas  []atomic.Pointer[replica]
 	fillMutex wait.Mutex
-	// amendJob, if set, changes each active job of a backup that is being restored.
-	amendJob atomic.Pointer[func(*metadatapb.Job) error]
+	// amendJob is shard.Machine.AmendJob.
+	amendJob func(*metadatapb.Job) error
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -74,12 +74,13 @@ type replica struct {
 }
 
 // NewServer starts the assigned replicas and follows the map. It does not wait for peers. records is the node's one client.
-func NewServer(host *consensus.Host, records *Client, logger *slog.Logger) (*Server, error) {
+// A restore passes each active job to amendJob, before any scheduler can read it.
+func NewServer(host *consensus.Host, records *Client, amendJob func(*metadatapb.Job) error, logger *slog.Logger) (*Server, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	member, transport := records.member, records.transport
 	s := &Server{
 		host: host, member: member, logger: logger, self: transport.Self().ID, cancel: cancel,
-		records: records, blobs: blob.NewClient(transport),
+		records: records, blobs: blob.NewClient(transport), amendJob: amendJob,
 		replicas: make([]atomic.Pointer[replica], member.GetMap().GetShardCount()),
 	}
 	if err := s.reconcileReplicas(ctx); err != nil {
@@ -132,20 +133,16 @@ func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 	return err
 }
 
-// SetJobAmender makes a restore pass each active job of the backup to amend, before any scheduler can read it.
-func (s *Server) SetJobAmender(amend func(*metadatapb.Job) error) { s.amendJob.Store(&amend) }
-
 func (s *Server) prepareBackup(shardID uint32, batch *pebble.Batch) error {
-	if amend := s.amendJob.Load(); amend != nil {
-		if err := shard.AmendActiveJobs(shardID, batch, *amend); err != nil {
-			return err
-		}
+	if err := shard.AmendActiveJobs(shardID, batch, s.amendJob); err != nil {
+		return err
 	}
 	return shard.ResolveRestoredWrites(shardID, batch)
 }
 
 func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	groupID, machine := cluster.GetShardGroup(shardID), newReplicaMachine(shardID)
+	machine.AmendJob = s.amendJob
 	group, err := s.host.StartGroup(consensus.GroupConfig{
 		ID:                 groupID,
 		InitialVoters:      s.member.GetMap().GetInitialVoters(groupID),

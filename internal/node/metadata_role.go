@@ -137,11 +137,10 @@ func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
 	if role.control, err = cluster.NewControlServer(role.host, n.Member); err != nil {
 		return nil, errors.Join(err, role.host.Close())
 	}
-	if role.shards, err = metadata.NewServer(role.host, n.records, n.logger); err != nil {
+	if role.shards, err = metadata.NewServer(role.host, n.records, job.CancelOverwritingJob, n.logger); err != nil {
 		role.control.Close()
 		return nil, errors.Join(fmt.Errorf("start the metadata shards: %w", err), role.host.Close())
 	}
-	role.shards.SetJobAmender(job.CancelOverwritingJob)
 	role.controller = topology.StartController(n.Objects, role.control.IsLeader, n.config.ReplicaRebuildDelay, n.logger)
 	return role, nil
 }

@@ -1,7 +1,11 @@
 package jobs
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,7 +17,57 @@ import (
 )
 
 func TestRestoreRevivesNoJobThatOverwrites(t *testing.T) {
-	c, ctx, directory := harness.StartCluster(t, devcluster.Options{ShardCount: 2, StorageNodes: 1}), t.Context(), t.TempDir()
+	directory := t.TempDir()
+	checkRestoredJobs(t, 2, func(c *harness.Cluster) {
+		_, err := c.East.BackUpMetadata(t.Context(), directory)
+		require.NoError(t, err)
+	}, func(c *harness.Cluster) {
+		_, err := c.East.RestoreBackup(t.Context(), directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+		require.NoError(t, err)
+	})
+}
+
+func TestRestoreFromOldReplicasRevivesNoJobThatOverwrites(t *testing.T) {
+	oldDisks := t.TempDir()
+	// All nodes stop, so that they save their marks.
+	restartNodes := func(c *harness.Cluster, change func(directory, oldDirectory string) error) {
+		require.NoError(t, c.Stop(t.Context(), "east", "west", "witness"))
+		for _, node := range c.Status.Nodes {
+			if slices.Contains(node.Roles, "metadata") {
+				require.NoError(t, change(node.DataDirectory, filepath.Join(oldDisks, node.Name)))
+			}
+		}
+		require.NoError(t, c.Start(t.Context(), "east", "west", "witness"))
+	}
+	checkRestoredJobs(t, 1, func(c *harness.Cluster) {
+		restartNodes(c, func(directory, oldDirectory string) error { return os.CopyFS(oldDirectory, os.DirFS(directory)) })
+		require.NoError(t, c.WaitUntilReady(t.Context()))
+	}, func(c *harness.Cluster) {
+		// Deleting garbage gives the storage nodes marks of the current term.
+		for range 2 {
+			harness.PutObjects(t, c.East, map[string][]byte{"garbage": []byte("data")})
+		}
+		harness.WaitUntil(t, func(collect *assert.CollectT) {
+			_, err := c.East.CollectGarbage(t.Context())
+			assert.NoError(collect, err)
+		})
+		restartNodes(c, func(directory, oldDirectory string) error {
+			return errors.Join(os.RemoveAll(directory), os.Rename(oldDirectory, directory))
+		})
+		harness.WaitUntil(t, func(collect *assert.CollectT) {
+			_, restoreErr := c.East.RestoreMetadata(t.Context(), api.ChangeRequest{Apply: true})
+			status, err := c.East.GetClusterStatus(t.Context())
+			require.NoError(collect, err, "restore: %v", restoreErr)
+			for _, group := range status.Groups {
+				assert.True(collect, group.Leader != "" && !group.MetadataLost, "restore: %v", restoreErr)
+			}
+		})
+	})
+}
+
+// checkRestoredJobs cancels an overwriting job between saveMetadata and restoreMetadata.
+func checkRestoredJobs(t *testing.T, shardCount int, saveMetadata, restoreMetadata func(*harness.Cluster)) {
+	c, ctx := harness.StartCluster(t, devcluster.Options{ShardCount: shardCount, StorageNodes: 1}), t.Context()
 	require.NoError(t, c.East.CreateBucket(ctx, bucket))
 	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("data")})
 	submitJob := func(overwrites bool) string {
@@ -25,11 +79,9 @@ func TestRestoreRevivesNoJobThatOverwrites(t *testing.T) {
 		return id
 	}
 	overwritingID, otherID := submitJob(true), submitJob(false)
-	_, err := c.East.BackUpMetadata(ctx, directory)
-	require.NoError(t, err)
+	saveMetadata(c)
 	require.NoError(t, c.East.CancelJob(ctx, overwritingID))
-	_, err = c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
-	require.NoError(t, err)
+	restoreMetadata(c)
 	for id, expectedState := range map[string]api.JobState{overwritingID: api.JobCancelled, otherID: api.JobRunning} {
 		harness.WaitUntil(t, func(t *assert.CollectT) {
 			status, err := c.East.GetJobStatus(ctx, id)

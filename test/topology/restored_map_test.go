@@ -183,3 +183,21 @@ func TestRestoreEndsWhenTheBackupLacksItsKey(t *testing.T) {
 	require.NoError(t, process.Wait())
 	require.Contains(t, output.String(), "key that the backup has")
 }
+
+func TestRestoreKeepsALaterStorageNodeThatIsDown(t *testing.T) {
+	const later = "east-storage-9"
+	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
+	f.runAdmin("backup", directory)
+	_, _, err := f.AddNode(t.Context(), later, east, "storage")
+	require.NoError(t, err)
+	require.NoError(t, f.Start(t.Context(), later))
+	requireNode := func(c *assert.CollectT) {
+		status, err := f.East.GetClusterStatus(t.Context())
+		require.NoError(c, err)
+		assert.True(c, slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return node.Name == later }))
+	}
+	harness.WaitUntil(t, requireNode)
+	require.NoError(t, f.Kill(t.Context(), later))
+	f.runAdmin("restore", directory, "--accept-data-loss", "--yes", "--no-salvage")
+	harness.WaitUntil(t, requireNode)
+}

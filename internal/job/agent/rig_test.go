@@ -95,7 +95,7 @@ func (r *rig) startRole(node *clustertest.Node, runTask func(*attempt, io.Writer
 	records := metadata.NewClient(node.Member, node.Logger)
 	node.AddCleanup(records.Close)
 	if node.Host != nil {
-		server, err := metadata.NewServer(node.Host, records, node.Logger)
+		server, err := metadata.NewServer(node.Host, records, nil, node.Logger)
 		require.NoError(r, err)
 		node.AddCleanup(server.Close)
 		return

@@ -23,7 +23,7 @@ func startMetadataCluster(t *testing.T) (*object.Service, *clustertest.Cluster) 
 		records := metadata.NewClient(node.Member, node.Logger)
 		node.AddCleanup(records.Close)
 		if node.Host != nil {
-			server, err := metadata.NewServer(node.Host, records, node.Logger)
+			server, err := metadata.NewServer(node.Host, records, nil, node.Logger)
 			require.NoError(t, err)
 			node.AddCleanup(server.Close)
 		} else if node.Site == clustertest.East && !node.HasRole(clusterpb.Role_ROLE_STORAGE) {

@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -223,6 +224,10 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 	if err != nil {
 		return err
 	}
+	restoreCommand, err := shard.EncodeRestoreCommand()
+	if err != nil {
+		return err
+	}
 	v := readView(ctx, a.member, r.Map, r.groups)
 	var promotions errgroup.Group
 	for _, group := range r.groups {
@@ -232,7 +237,7 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 				return err
 			}
 			request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm}
-			var commands [][]byte
+			commands := [][]byte{restoreCommand}
 			if group == cluster.ControlGroup {
 				request.Amendment, commands = amendment, [][]byte{amendmentCommand}
 			}

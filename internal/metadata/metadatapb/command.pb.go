@@ -229,7 +229,9 @@ type Command struct {
 	// Keys of rows that shard.FindObsoleteRows has returned.
 	ObsoleteRows [][]byte `protobuf:"bytes,60,rep,name=obsolete_rows,json=obsoleteRows,proto3" json:"obsolete_rows,omitempty"`
 	// Set in a command of its own, which the leader appends.
-	Clock         *ClockReading `protobuf:"bytes,70,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock *ClockReading `protobuf:"bytes,70,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Set in a command of its own, with which a restore promotes an old replica.
+	Restored      bool `protobuf:"varint,80,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *Command) GetClock() *ClockReading {
 		return x.Clock
 	}
 	return nil
+}
+
+func (x *Command) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // ClockReading advances the shard's time.
@@ -2975,7 +2984,7 @@ var File_internal_metadata_metadatapb_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xd6\x02\n" +
+	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xf2\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x12\n" +
@@ -2985,7 +2994,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\tmutations\x18\x06 \x03(\fR\tmutations\x12=\n" +
 	"\vresolutions\x18\x14 \x03(\v2\x1b.mobula.metadata.ResolutionR\vresolutions\x12#\n" +
 	"\robsolete_rows\x18< \x03(\fR\fobsoleteRows\x123\n" +
-	"\x05clock\x18F \x01(\v2\x1d.mobula.metadata.ClockReadingR\x05clock\"Y\n" +
+	"\x05clock\x18F \x01(\v2\x1d.mobula.metadata.ClockReadingR\x05clock\x12\x1a\n" +
+	"\brestored\x18P \x01(\bR\brestored\"Y\n" +
 	"\fClockReading\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x15\n" +
 	"\x06unix_s\x18\x02 \x01(\x03R\x05unixS\x12\x19\n" +

@@ -249,6 +249,14 @@ func TestKnownBugRetryAfterTheFenceHasExpiredAppliesAgain(t *testing.T) {
 	testenv.ExpectBug(t, "K2", violation)
 }
 
+func TestRestoreFromAnOldReplicaFinalizesAStagedWrite(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
+	f.sendCommand(&metadatapb.Command{Restored: true})
+	f.resolveStaged(1, metadatapb.Verdict_VERDICT_ABORT)
+	require.EqualValues(t, 1, f.getCurrentSequence())
+}
+
 func TestRestoreFinalizesAStagedWrite(t *testing.T) {
 	f := newAttemptFixture(t)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))

@@ -76,6 +76,8 @@ type Machine struct {
 	shard uint32
 	// FilterBegun receives a value after Published.IncompleteFilter has changed.
 	FilterBegun chan struct{}
+	// AmendJob changes each active job at a restore. It must be deterministic, and be set before Apply.
+	AmendJob func(*metadatapb.Job) error
 
 	// The command that is being applied.
 	rowReader
@@ -187,6 +189,10 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 
 	if command.Clock != nil {
 		m.advanceClock(command.Clock)
+	}
+	if command.Restored {
+		m.amendActiveJobs()
+		m.resolveRestoredWrites()
 	}
 	var reply metadatapb.Reply
 	reply.WriterExpired = command.Writer != 0 && !m.recordProgress(&command)

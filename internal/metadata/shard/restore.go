@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +18,12 @@ func ResolveRestoredWrites(shardID uint32, batch *pebble.Batch) error {
 		return err
 	}
 	m.batch, m.unixMs = batch, time.Now().UnixMilli()
+	m.resolveRestoredWrites()
+	m.pending.assignSlot()
+	return m.FinishBatch(batch)
+}
+
+func (m *Machine) resolveRestoredWrites() {
 	for _, write := range slices.Clone(m.pending.writes) {
 		resolution := &metadatapb.Resolution{Writer: write.Mutation.Writer, Sequence: write.Mutation.Sequence}
 		switch {
@@ -33,24 +38,31 @@ func ResolveRestoredWrites(shardID uint32, batch *pebble.Batch) error {
 		}
 		m.resolveStaged(resolution)
 	}
-	m.pending.assignSlot()
-	return m.FinishBatch(batch)
 }
 
 // AmendActiveJobs stores each active job of a backup as amend leaves it.
-func AmendActiveJobs(shardID uint32, batch *pebble.Batch, amend func(*metadatapb.Job) error) (err error) {
+func AmendActiveJobs(shardID uint32, batch *pebble.Batch, amend func(*metadatapb.Job) error) error {
 	m := NewMachine(shardID)
 	if err := m.Load(batch); err != nil {
 		return err
 	}
-	m.batch = batch
+	m.batch, m.AmendJob = batch, amend
+	m.amendActiveJobs()
+	return m.FinishBatch(batch)
+}
+
+func (m *Machine) amendActiveJobs() {
 	var keys [][]byte
 	m.scanPrefix([]byte{tableActiveJob}, func(key, _ []byte) { keys = append(keys, makeNameKey(tableJob, string(key[1:]))) })
 	for _, key := range keys {
 		if job := getRow[metadatapb.Job](&m.rowReader, key); job != nil {
-			err = errors.Join(err, amend(job))
+			m.recordError(m.AmendJob(job))
 			m.putRow(key, job)
 		}
 	}
-	return errors.Join(err, m.err, m.FinishBatch(batch))
+}
+
+// EncodeRestoreCommand returns the command that does to an old replica what AmendActiveJobs and ResolveRestoredWrites do to a backup.
+func EncodeRestoreCommand() ([]byte, error) {
+	return (&metadatapb.Command{Version: FormatVersion, UnixMs: time.Now().UnixMilli(), Restored: true}).MarshalVT()
 }
