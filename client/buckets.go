@@ -27,22 +27,22 @@ func newBucketRequest(method, bucket string) (*request, error) {
 	return &request{method: method, path: "/" + bucket, header: map[string]string{}}, nil
 }
 
-func (c *Client) changeBucket(ctx context.Context, method, bucket, repeatedCode string) error {
+func (c *Client) changeBucket(ctx context.Context, method, bucket string) error {
 	r, err := newBucketRequest(method, bucket)
 	if err != nil {
 		return err
 	}
-	return ignoreResent(c.fetchXML(ctx, r, nil), repeatedCode)
+	return c.fetchXML(ctx, r, nil)
 }
 
 // CreateBucket creates a bucket that the user owns.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
-	return c.changeBucket(ctx, http.MethodPut, bucket, "BucketAlreadyOwnedByYou")
+	return c.changeBucket(ctx, http.MethodPut, bucket)
 }
 
 // DeleteBucket deletes an empty bucket.
 func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
-	return c.changeBucket(ctx, http.MethodDelete, bucket, api.CodeNoSuchBucket)
+	return c.changeBucket(ctx, http.MethodDelete, bucket)
 }
 
 // ListBuckets returns the user's buckets.

@@ -180,3 +180,20 @@ func TestDetectsDamagedDownload(t *testing.T) {
 		}
 	}
 }
+
+func TestResentCallKeepsItsRefusal(t *testing.T) {
+	t.Parallel()
+	direct, bucket := newBucket(t)
+	c := newClient(t, client.Config{}, startProxy(t, func(response *http.Response) {
+		if response.Request.Header.Get("Amz-Sdk-Request") == "attempt=1" {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	assert.Equal(t, "BucketAlreadyOwnedByYou", client.GetErrorCode(c.CreateBucket(t.Context(), bucket)))
+	assert.True(t, client.IsNotFound(c.DeleteBucket(t.Context(), bucket+"-absent")), "DeleteBucket")
+	assert.True(t, client.IsNotFound(c.RemoveJob(t.Context(), "absent")), "RemoveJob")
+	upload, err := direct.CreateMultipartUpload(t.Context(), bucket, "key", client.PutOptions{})
+	require.NoError(t, err)
+	assert.NoError(t, c.AbortMultipartUpload(t.Context(), upload))
+	assert.True(t, client.IsNotFound(c.AbortMultipartUpload(t.Context(), upload)), "AbortMultipartUpload")
+}

@@ -149,7 +149,15 @@ func (c *Client) CancelJob(ctx context.Context, id string) error {
 
 // RemoveJob removes an ended job's record, results and pins.
 func (c *Client) RemoveJob(ctx context.Context, id string) error {
+	// A removal has no fence, so only this lookup tells the 404 after an applied attempt from that of an absent job.
+	_, lookupErr := c.GetJobStatus(ctx, id)
+	if IsTransient(lookupErr) {
+		return lookupErr
+	}
 	_, err := callJob[struct{}](ctx, c, id, request{method: http.MethodDelete, holdTime: longHoldTime}, nil)
+	if IsNotFound(lookupErr) {
+		return err
+	}
 	return ignoreResent(err, api.CodeNotFound)
 }
 

@@ -108,7 +108,7 @@ func (c *Client) AbortMultipartUpload(ctx context.Context, upload MultipartUploa
 	if err != nil {
 		return err
 	}
-	return ignoreResent(c.fetchXML(ctx, r, nil), "NoSuchUpload")
+	return c.fetchXML(ctx, r, nil)
 }
 
 // listPartETags returns the ETags of an upload's stored parts by part number.
