@@ -196,6 +196,7 @@ func (e *exchange) runWithKeepAlive(writesVersion bool, work func() error) error
 			}
 			if !e.keptAlive {
 				e.setHeader("Content-Type", "application/xml")
+				e.setHeader("X-Accel-Buffering", "no") // Otherwise nginx holds the whitespace.
 				if writesVersion && *versionID != "" {
 					e.sentVersionID = *versionID
 					e.setHeader(versionIDHeader, *versionID)

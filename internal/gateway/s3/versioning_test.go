@@ -92,6 +92,8 @@ func TestSlowCopyAndCompletionNameTheirVersion(t *testing.T) {
 	require.Contains(t, unapplied.body, "<CopyObjectResult")
 	require.Equal(t, *f.requireObject("copy", []byte("parts")).VersionId, unapplied.header.Get(versionIDHeader))
 	require.Len(t, f.describeVersions(), 6)
+	isKeptAlive := unapplied.header.Get("Content-Length") == ""
+	require.Equal(t, isKeptAlive, unapplied.header.Get("X-Accel-Buffering") == "no", "a proxy may hold the keep-alive whitespace")
 }
 
 func testVersions(t *testing.T, f *fixture) {
