@@ -1,6 +1,6 @@
 # N174: `ls` and `rm --glob` denied braces across two grants
 
-**Found by** a model tester, as a lead.
+**Found by** a model tester, as a lead, and by a model tester of the clients as N198.
 
 **Symptom.** With grants on `v/` and `out/`, `mobula ls 's3://B/{v,out}/*'` got AccessDenied. A job accepted the same input.
 

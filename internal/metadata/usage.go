@@ -18,15 +18,20 @@ type Usage struct {
 	NoncurrentCount, NoncurrentBytes int64
 	// DeletedOwnerID is set for a bucket whose deletion has begun: its owner at that time.
 	DeletedOwnerID uint64
+	// UncertainPartBytes is the share of PartBytes that may belong to removed uploads, until their cleanup ends.
+	UncertainPartBytes int64
 }
 
 func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
+	if bucket.HasRemovedUploads {
+		u.UncertainPartBytes += bucket.PartBytes
+	}
 	return Usage{
 		u.ObjectCount + bucket.ObjectCount, u.ObjectBytes + bucket.ObjectBytes,
 		u.RetainedCount + bucket.RetainedCount, u.RetainedBytes + bucket.RetainedBytes,
 		u.PartCount + bucket.PartCount, u.PartBytes + bucket.PartBytes,
 		u.NoncurrentCount + bucket.NoncurrentCount, u.NoncurrentBytes + bucket.NoncurrentBytes,
-		0,
+		0, u.UncertainPartBytes,
 	}
 }
 
@@ -36,6 +41,7 @@ func (u Usage) Add(other Usage) Usage {
 	u.RetainedCount, u.RetainedBytes = u.RetainedCount+other.RetainedCount, u.RetainedBytes+other.RetainedBytes
 	u.PartCount, u.PartBytes = u.PartCount+other.PartCount, u.PartBytes+other.PartBytes
 	u.NoncurrentCount, u.NoncurrentBytes = u.NoncurrentCount+other.NoncurrentCount, u.NoncurrentBytes+other.NoncurrentBytes
+	u.UncertainPartBytes += other.UncertainPartBytes
 	return u
 }
 

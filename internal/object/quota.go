@@ -162,7 +162,7 @@ func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) 
 		}
 		t := s.usage
 		t.mutex.Lock()
-		usedBytes, storedBytes := t.getUsedBytes(ownerID), t.storedBytes[ownerID]
+		usedBytes, storedBytes := t.getUsedBytes(ownerID), t.storedBytes[ownerID]-t.byOwner[ownerID].UncertainPartBytes
 		isAdmitted := size <= limit-usedBytes && (isFresh || time.Since(t.readAt) <= maxUsageAge)
 		if isAdmitted {
 			t.reservedBytes[ownerID] += size
@@ -174,7 +174,7 @@ func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) 
 		if isFresh && size > limit-storedBytes {
 			return QuotaReservation{}, fmt.Errorf("%w: the write has %s, and %s", ErrQuotaExceeded, humanize.IBytes(uint64(size)), DescribeStorageQuota(clusterMap, ownerID, storedBytes))
 		}
-		// The other writes may fail, or be in the counters already.
+		// The other writes may fail, or be in the counters already. The parts of a removed upload are about to be unlinked.
 		if isFresh && (time.Since(startTime) > reservationTimeout || backoff.Wait(ctx) != nil) {
 			return QuotaReservation{}, rpc.Errorf(rpc.NotReady, "writes in progress have reserved the rest of the storage quota of %s", clusterMap.GetUser(ownerID).GetName())
 		}

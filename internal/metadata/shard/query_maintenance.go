@@ -72,6 +72,11 @@ func (q *queryRun) scanTable(table metadatapb.Table) {
 		q.answer.Pins = scanRows[metadatapb.Pin](q, tablePin)
 	case metadatapb.Table_TABLE_BUCKETS:
 		q.answer.Buckets = scanRows[metadatapb.BucketState](q, tableBucket)
+		for _, bucket := range q.answer.Buckets {
+			if prefix := makeKey(tableRemovedUpload, bucket.Id, ""); bucket.PartCount > 0 {
+				bucket.HasRemovedUploads = q.scanRange(prefix, computePrefixEnd(prefix), func(_, _ []byte) bool { return false }) != nil
+			}
+		}
 	case metadatapb.Table_TABLE_CLOCK_GAPS:
 		q.answer.ClockGaps = getRow[metadatapb.Header](&q.rowReader, []byte{tableHeader}).GetClockGaps()
 	case metadatapb.Table_TABLE_UPLOADS:
