@@ -80,6 +80,9 @@ func (c *copier) uploadFile(path string, to objectName) error {
 	// Pipes, and files such as those in /proc, report no size.
 	if !before.Mode().IsRegular() || before.Size() == 0 {
 		defer context.AfterFunc(c.ctx, func() { file.Close() })()
+		if before.Mode().IsRegular() {
+			return c.uploadStream(zeroSizeFile{file}, to)
+		}
 		return c.uploadStream(file, to)
 	}
 	options := client.UploadOptions{OnProgress: c.progress.addProgress, BeforeCommit: func() error { return checkUnchanged(file, before) }}
@@ -107,9 +110,26 @@ func (c *copier) uploadFile(path string, to objectName) error {
 func checkUnchanged(file *os.File, before fs.FileInfo) error {
 	after, err := file.Stat()
 	if err == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
-		return fmt.Errorf("%s was modified during the upload; copy it again when it is complete", file.Name())
+		return newModifiedError(file)
 	}
 	return err
+}
+
+func newModifiedError(file *os.File) error {
+	return fmt.Errorf("%s was modified during the upload; copy it again when it is complete", file.Name())
+}
+
+// zeroSizeFile reads a regular file that reported no size. It fails at the end if the file has one by then.
+type zeroSizeFile struct{ file *os.File }
+
+func (f zeroSizeFile) Read(buffer []byte) (int, error) {
+	count, err := f.file.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		if info, statErr := f.file.Stat(); statErr == nil && info.Size() > 0 {
+			err = newModifiedError(f.file)
+		}
+	}
+	return count, err
 }
 
 // openUploadRecord opens and locks the file that holds the multipart upload ID of this copy. It returns

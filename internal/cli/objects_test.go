@@ -175,6 +175,15 @@ func TestObjectCommands(t *testing.T) {
 		assert.Empty(t, listURLs(t, "s3://data/growing"))
 	})
 
+	t.Run("file that reports no size", func(t *testing.T) {
+		requireSuccess(t, "cp", "/proc/version", "s3://data/version")
+		assert.Contains(t, requireSuccess(t, "cat", "s3://data/version"), "Linux")
+		path := writeTree(t, map[string]string{"empty": ""}) + "/empty"
+		interceptRequests(t, cluster, func(*http.Request) bool { return assert.NoError(t, os.Truncate(path, 1)) })
+		assert.Contains(t, requireFailure(t, exitFailure, "cp", path, "s3://data/begun"), "was modified during the upload")
+		assert.Empty(t, listURLs(t, "s3://data/begun"))
+	})
+
 	t.Run("interrupted stdin is not stored", func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		stdin, producer := io.Pipe()
