@@ -16,6 +16,8 @@ import (
 
 const (
 	maxErrorBytes = 64 << 10
+	// codeRequestTimeout is the 400 for a body that stopped arriving, as from a suspended client.
+	codeRequestTimeout = "RequestTimeout"
 	// plainHTTPRefusal is the reply of net/http to a request that arrives at a TLS listener without TLS.
 	plainHTTPRefusal = "Client sent an HTTP request to an HTTPS server"
 )
@@ -93,7 +95,7 @@ func IsTransient(err error) bool {
 	case http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, http.StatusTooManyRequests:
 		return true
 	default:
-		return false
+		return GetErrorCode(err) == codeRequestTimeout
 	}
 }
 

@@ -112,11 +112,11 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 		}
 	} else if !IsTransient(err) {
 		return err
-	} else if reply.Code != api.CodeSlowDown {
+	} else if reply.Code != api.CodeSlowDown && reply.Code != codeRequestTimeout {
 		r.endpoint.failedAt.Store(readClock())
 	}
 
-	if operation, ok := errors.AsType[*net.OpError](err); !ok || operation.Op != "dial" {
+	if operation, ok := errors.AsType[*net.OpError](err); (!ok || operation.Op != "dial") && reply.Code != codeRequestTimeout {
 		r.resent = true
 	}
 	if r.failureCount++; r.failureCount == 1 {

@@ -94,6 +94,8 @@ func TestSmallUploadsThatShareASlowLinkSucceed(t *testing.T) {
 type lossyTransport struct {
 	bodyDelay, replyDelay time.Duration
 	attemptCount          int
+	// errorCode, if set, is the code of a 400 that replaces the lost reply.
+	errorCode string
 }
 
 func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -105,6 +107,9 @@ func (l *lossyTransport) RoundTrip(request *http.Request) (*http.Response, error
 		_, _ = io.Copy(io.Discard, request.Body)
 	}
 	time.Sleep(l.replyDelay)
+	if l.errorCode != "" {
+		return &http.Response{StatusCode: http.StatusBadRequest, Body: io.NopCloser(bytes.NewBufferString("<Error><Code>" + l.errorCode + "</Code></Error>"))}, nil
+	}
 	return nil, io.ErrUnexpectedEOF
 }
 
@@ -143,4 +148,14 @@ func TestWriteIsNotResentAfterItsFenceMayHaveExpired(t *testing.T) {
 			assert.False(t, client.IsRejected(err), name)
 		})
 	}
+}
+
+// A gateway answers RequestTimeout to a client that was suspended within a body. That attempt was not applied, so its age does not matter.
+func TestUploadIsResentAfterRequestTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &lossyTransport{replyDelay: time.Hour, errorCode: "RequestTimeout"}
+		c := newClient(t, client.Config{WrapTransport: func(http.RoundTripper) http.RoundTripper { return transport }}, "http://127.0.0.1:1")
+		_, err := c.PutObject(t.Context(), "runs", "key", []byte("data"), client.PutOptions{})
+		require.NoError(t, err)
+	})
 }
