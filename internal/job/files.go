@@ -47,15 +47,19 @@ func (l fileLocation) String() string {
 }
 
 func getStagedLocation(plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) fileLocation {
-	return fileLocation{getIntermediateBucket(plan), getStageRoot(plan, stage) + "files/" + file.StagedId}
+	bucket := getIntermediateBucket(plan)
+	if !KeepsFilesHidden(plan, stage) {
+		bucket = cmp.Or(plan.StagingBucket, bucket) // The file counts in the quota of its target, and not in the submitter's.
+	}
+	return fileLocation{bucket, getStageRoot(plan, stage) + "files/" + file.StagedId}
 }
 
 func getStageRoot(plan *jobpb.Plan, stage uint32) string {
 	return getIntermediateRoot(plan) + strconv.Itoa(int(stage)) + "/"
 }
 
-// keepsFilesHidden reports whether the stage's files stay staged, because only the next stage reads them.
-func keepsFilesHidden(plan *jobpb.Plan, stage uint32) bool {
+// KeepsFilesHidden reports whether the stage's files stay staged, because only the next stage reads them.
+func KeepsFilesHidden(plan *jobpb.Plan, stage uint32) bool {
 	return plan.PublishBucket == nil && isReadAsFiles(plan, stage)
 }
 
@@ -64,7 +68,7 @@ func getFileLocation(plan *jobpb.Plan, stage uint32, rowKey []byte, file *jobpb.
 	switch {
 	case plan.PublishBucket != nil:
 		return fileLocation{plan.PublishBucket, plan.PublishPrefix + file.Name}
-	case keepsFilesHidden(plan, stage):
+	case KeepsFilesHidden(plan, stage):
 		return getStagedLocation(plan, stage, file)
 	case stage > 0:
 		return fileLocation{plan.OutputBucket, getFinalKey(plan, &jobpb.Task{Stage: stage, Reducer: binary.BigEndian.Uint32(rowKey)}) + "/" + file.Name}
@@ -96,7 +100,8 @@ func CheckFileNames(plan *jobpb.Plan, task *jobpb.Task, names []string) *jobpb.F
 // StageFile stores content in both sites as a hidden object, which no other attempt names.
 func StageFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, name string, content io.Reader, size int64) (*jobpb.OutputFile, error) {
 	file := &jobpb.OutputFile{Name: name, StagedId: rand.Text()[:stagedIDLength]}
-	writer := objects.NewWriter(ctx, getIntermediateBucket(plan), getStagedLocation(plan, stage, file).key, object.WriteOptions{SizeHint: size, LocalCopy: true})
+	staged := getStagedLocation(plan, stage, file)
+	writer := objects.NewWriter(ctx, staged.bucket, staged.key, object.WriteOptions{SizeHint: size, LocalCopy: true})
 	defer writer.Close()
 	if _, err := writer.ReadFrom(content); err != nil {
 		return nil, err
@@ -109,7 +114,8 @@ func StageFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, s
 
 // DeleteStagedFile deletes a file that no committed result needs any more.
 func DeleteStagedFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) error {
-	return objects.DeleteObject(ctx, getIntermediateBucket(plan), getStagedLocation(plan, stage, file).key, nil)
+	staged := getStagedLocation(plan, stage, file)
+	return objects.DeleteObject(ctx, staged.bucket, staged.key, nil)
 }
 
 // CopyStagedFile writes the bytes of a staged file to output.

@@ -78,7 +78,8 @@ func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.
 		}
 		ended, err := listEndedJobs(ctx, records, bucketID, isSelected)
 		for _, record := range ended {
-			if err == nil && (record.IntermediatesDeleted || record.Removed) && !keepsMapOutputs(record, now) {
+			hasOnlyStagedFiles := bucketID != getIntermediateBucket(record.Plan).Id
+			if err == nil && (hasOnlyStagedFiles || (record.IntermediatesDeleted || record.Removed) && !keepsMapOutputs(record, now)) {
 				err = records.DeletePrefix(ctx, bucketID, getIntermediateRoot(record.Plan))
 			}
 		}

@@ -26,7 +26,7 @@ func (f *fixture) removeHolders(key string) {
 func TestInputOnRemovedNodesIsUnavailable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))
-	f.putNumbers(1)
+	f.putObjects(map[string]string{"in/empty": ""}) // It needs no copy, so it survives any removal.
 	f.putObjects(map[string]string{"in/lost": strings.Repeat("a", 10_000)})
 	f.removeHolders("in/lost")
 	status, results := f.runToEnd(f.newSpec(mapPhase("wc -c")), api.JobFailed)
@@ -37,7 +37,7 @@ func TestInputOnRemovedNodesIsUnavailable(t *testing.T) {
 func TestTaskWhoseReusedFileIsOnRemovedNodesRunsAgain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))
-	f.putNumbers(1)
+	f.putObjects(map[string]string{"in/empty": ""}) // It needs no copy, so it survives any removal.
 	spec := f.newPublishingSpec(mapPhase(`head -c 10000 /dev/zero >"$MOBULA_OUTPUT_DIR/file"`))
 	first, _ := f.runToEnd(spec, api.JobSucceeded)
 	f.removeHolders("published/file")

@@ -117,7 +117,7 @@ type Publication struct {
 // NewPublication returns nil if the result, given by its body, has no files that become visible.
 func (p *Publisher) NewPublication(stage uint32, rowKey, body []byte) (*Publication, error) {
 	result, err := DecodeResult(&metadatapb.TaskResult{JobId: p.plan.Id, Body: body})
-	if err != nil || len(result.Files) == 0 || keepsFilesHidden(p.plan, stage) {
+	if err != nil || len(result.Files) == 0 || KeepsFilesHidden(p.plan, stage) {
 		return nil, err
 	}
 	origin := &metadatapb.Provenance{JobId: p.plan.Id, Phase: getLastPhase(p.plan, stage), SubmitterId: p.plan.OwnerId, InputVersion: result.InputVersion}

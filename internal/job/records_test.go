@@ -2,6 +2,7 @@ package job_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -88,6 +90,27 @@ func TestQuotaBoundsTheIntermediatesOfARunningJob(t *testing.T) {
 		require.Equal(t, api.QuotaExceeded, results[0].Error.Code)
 	}
 	f.runJob(f.newSpec(mapPhase("head -c 17M /dev/zero"), reducePhase("wc -c", 1)))
+}
+
+func TestFilesThatBecomeVisibleAreNoIntermediates(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	f.setQuota(&clusterpb.Quota{StorageBytes: new(int64(1 << 20))})
+	id := f.submitJob(f.newPublishingSpec(mapPhase("sleep 1000"), reducePhase("cat", 1)))
+	content := strings.Repeat("a", 17<<20)
+	_, err := job.StageFile(t.Context(), f.objects, f.getRecord(id).Plan, 0, "file", strings.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	require.Equal(t, "000\n", f.runJob(f.newSpec(mapPhase("cat"), reducePhase("cat", 1))))
+
+	listStagedFiles := func() []string {
+		require.NoError(t, job.SweepIntermediates(t.Context(), f.objects.Metadata, time.Now(), func(string) bool { return true }))
+		return f.listKeys(cluster.NewIntermediateBucket(cluster.IntermediateBucketID), id)
+	}
+	require.Len(t, listStagedFiles(), 1)
+	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+	f.waitForEnd(id, api.JobCancelled)
+	require.Empty(t, listStagedFiles())
 }
 
 func TestResultsAreNotResumedAfterAListingWithGaps(t *testing.T) {

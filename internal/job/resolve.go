@@ -92,6 +92,7 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	plan := parsed.plan
 	plan.Id, plan.OwnerId = id, user.Id
 	plan.IntermediateBucket = cluster.NewIntermediateBucket(cluster.GetIntermediateBucketID(user.Id))
+	plan.StagingBucket = sharedBucket
 	if err := s.checkLimits(plan.Limits); err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult
 	result.Seconds, result.PeakMemoryBytes = float64(body.DurationUs)/1e6, body.PeakMemoryKib<<10
 	result.StderrOffset, result.Reused = body.StderrOffset, body.IsReused
 	for _, file := range body.Files {
-		if !keepsFilesHidden(plan, row.Phase) {
+		if !KeepsFilesHidden(plan, row.Phase) {
 			result.Files = append(result.Files, getFileLocation(plan, row.Phase, row.Task, file).String())
 		}
 	}

@@ -69,7 +69,7 @@ func (s *Service) planRetry(ctx context.Context, user *clusterpb.User, previous 
 		return nil, rpc.Errorf(rpc.Conflict, "job %s is %s; only a failed or cancelled job can be retried", previous.Plan.Id, stateNames[previous.State])
 	}
 	plan = proto.CloneOf(previous.Plan)
-	plan.AllowPartial = plan.AllowPartial || request.AllowPartial
+	plan.AllowPartial, plan.StagingBucket = plan.AllowPartial || request.AllowPartial, sharedBucket
 	if plan.Id, err = computeJobID(user, request.Token); err != nil {
 		return nil, err
 	}

@@ -97,7 +97,9 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 		}
 		previous, err := GetRecord(ctx, records, id)
 		if err == nil && !previous.Removed && bytes.Equal(previous.Plan.MapDigest, record.Plan.MapDigest) {
-			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error { return reusable.addRows(previous, rows) })
+			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error {
+				return reusable.addRows(previous, rows, id == record.RetryOfId)
+			})
 		}
 		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
 			return nil, err
@@ -106,7 +108,7 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 	return reusable, nil
 }
 
-func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult) error {
+func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult, isRetried bool) error {
 	plan := record.Plan
 	for _, row := range rows {
 		if row.Output == nil {
@@ -118,6 +120,10 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 		}
 		if plan.PieceSize > 0 && result.FormatVersion < format.Version3 {
 			continue // Its pieces' records may have been merged, or its input truncated.
+		}
+		// Format version 2 took some failed commands for successes. Its results have no ProgramChecksum, also after a retry has copied them.
+		if result.ProgramChecksum == 0 && hasLeadingMap(plan) && !isRetried {
+			continue
 		}
 		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result, SubmittedUnixMs: record.SubmittedUnixMs}
 		if !reused.Blob.IsInline() {

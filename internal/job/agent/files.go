@@ -65,7 +65,7 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	if result.Failure = job.CheckFileNames(e.plan, &t.task, names); result.Failure != nil {
 		return nil
 	}
-	if !job.IsFinalStage(e.plan, t.task.Stage) && e.plan.PublishBucket == nil {
+	if job.KeepsFilesHidden(e.plan, t.task.Stage) {
 		if result.Failure = t.job.intermediateQuota.check(e.fileSize, true); result.Failure != nil {
 			return nil
 		}

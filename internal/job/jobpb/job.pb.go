@@ -509,8 +509,10 @@ type Plan struct {
 	OmittedInputCount int64    `protobuf:"varint,61,opt,name=omitted_input_count,json=omittedInputCount,proto3" json:"omitted_input_count,omitempty"`
 	// Unset in format version 1, whose jobs share one.
 	IntermediateBucket *clusterpb.Bucket `protobuf:"bytes,62,opt,name=intermediate_bucket,json=intermediateBucket,proto3" json:"intermediate_bucket,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Holds the files that wait for their publication. Unset before format version 3, where the intermediate bucket does.
+	StagingBucket *clusterpb.Bucket `protobuf:"bytes,63,opt,name=staging_bucket,json=stagingBucket,proto3" json:"staging_bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -749,6 +751,13 @@ func (x *Plan) GetOmittedInputCount() int64 {
 func (x *Plan) GetIntermediateBucket() *clusterpb.Bucket {
 	if x != nil {
 		return x.IntermediateBucket
+	}
+	return nil
+}
+
+func (x *Plan) GetStagingBucket() *clusterpb.Bucket {
+	if x != nil {
+		return x.StagingBucket
 	}
 	return nil
 }
@@ -3234,7 +3243,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xdc\t\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x9b\n" +
+	"\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3275,7 +3285,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\x12!\n" +
 	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
 	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
-	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\"f\n" +
+	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\x12=\n" +
+	"\x0estaging_bucket\x18? \x01(\v2\x16.mobula.cluster.BucketR\rstagingBucket\"f\n" +
 	"\fAssetSummary\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3590,42 +3601,43 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	8,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
 	36, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
 	36, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
-	10, // 10: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	11, // 11: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	7,  // 12: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 13: mobula.job.Record.state:type_name -> mobula.job.State
-	9,  // 14: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	34, // 15: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	13, // 16: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	15, // 17: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	37, // 18: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	14, // 19: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	36, // 20: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	36, // 21: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	38, // 22: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	38, // 23: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	16, // 24: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	13, // 25: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 26: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	18, // 27: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 28: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	6,  // 29: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	1,  // 30: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	17, // 31: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	20, // 32: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 33: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	17, // 34: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	13, // 35: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 36: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	31, // 37: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	38, // 38: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	14, // 39: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	15, // 40: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	36, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
+	10, // 11: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	11, // 12: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	7,  // 13: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 14: mobula.job.Record.state:type_name -> mobula.job.State
+	9,  // 15: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	34, // 16: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	13, // 17: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	15, // 18: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	37, // 19: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	14, // 20: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	36, // 21: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	36, // 22: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	38, // 23: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	38, // 24: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	16, // 25: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	13, // 26: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 27: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	18, // 28: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 29: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	6,  // 30: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	1,  // 31: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	17, // 32: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	20, // 33: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 34: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	17, // 35: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	13, // 36: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 37: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	31, // 38: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	38, // 39: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	14, // 40: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	15, // 41: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
