@@ -13,6 +13,7 @@ more than 45 minutes after its version was replaced is still a new write; no fin
 
 **Mobula's own client** retries for only 20 s, but counts them from the first failure, which a stopped or suspended process sees hours later. It now fails with an unknown outcome
 once the first attempt's last byte is 30 minutes old. Parts are exempt, since their repetition undoes nothing. The cost is that a `cp -r` which was suspended reports the files that were in flight.
+Behind a proxy that lost the reply, a `cp` that was stopped for 47 minutes replaced a later write before this change, and exits with 1 after it.
 
 | Rejected for other clients | Why |
 | --- | --- |

@@ -27,3 +27,12 @@ func (m *Machine) recordClockGap(unixMs int64) {
 		m.header.ClockGaps = gaps[1:]
 	}
 }
+
+// restartExpiries makes the next gap cover every earlier date. A version that is noncurrent
+// in restored state may have become current since, and lifecycle rules must not delete it at once.
+func (m *Machine) restartExpiries() {
+	if m.header.GetClockUnixMs() != 0 {
+		m.header.ClockUnixMs = 0
+		m.putRow([]byte{tableHeader}, m.header)
+	}
+}

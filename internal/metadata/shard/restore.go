@@ -24,6 +24,7 @@ func ResolveRestoredWrites(shardID uint32, batch *pebble.Batch) error {
 }
 
 func (m *Machine) resolveRestoredWrites() {
+	m.restartExpiries()
 	for _, write := range slices.Clone(m.pending.writes) {
 		resolution := &metadatapb.Resolution{Writer: write.Mutation.Writer, Sequence: write.Mutation.Sequence}
 		switch {
