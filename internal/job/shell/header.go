@@ -15,8 +15,8 @@ var (
 	// lineFilters treat the first line like any other.
 	lineFilters = strings.Fields(`cat cut tr wc sort uniq rev tee cp mv rm mktemp cd base64 md5sum sha1sum sha256sum sha512sum cksum`)
 	// contextOptionPattern matches the options with which grep prints other lines than those that match, prints their positions, or stops.
-	contextOptionPattern = regexp.MustCompile(`\s(-[a-zA-Z]*[ABCbmn0-9]|--(after|before|byte|context|line-n|max))`)
-	numberOptionPattern  = regexp.MustCompile(`\s(-[a-zA-Z]*[bn]|--n)`)
+	contextOptionPattern = regexp.MustCompile(`^(-[a-zA-Z]*[ABCbmn0-9]|--(after|before|byte|context|line-n|max))`)
+	numberOptionPattern  = regexp.MustCompile(`^(-[a-zA-Z]*[bn]|--n)`)
 	lineWiseSedPattern   = regexp.MustCompile(`^sed(\s+-[nEr]+)*((\s+-[nEr]*e)?\s+['"]?(` + sedCommand + `\s*;?\s*)+['"]?)+(\s+"?\$MOBULA_INPUT_FILE"?)?$`)
 	// harmlessAwkPattern matches the ways to drop, pass or count marked lines, and to use the count of lines at the end.
 	harmlessAwkPattern = regexp.MustCompile(`(?s)!~?\s*/\^[^/]*/|/\^[^/]*/\s*(\|\||\{\s*(print(\s*\\?\$0)?\s*;|\w+\+\+\s*;?)?\s*(next\s*;?)?\s*\})|\bEND\s*\{[^{}]*\}`)
@@ -24,7 +24,7 @@ var (
 	headerAwkPattern = regexp.MustCompile(`\b(F?NR|RS|next|getline|system|CHROM)\b|["/]\^?[#>@]|@include|\s(-[fiE]|--[fie])|\s"\$\{?[a-zA-LN-Z_(]|` +
 		`\$([a-z_]|\([^N])|(['"}(]|&&|\|\|)\s*!?(\+\+\w|\w+\+\+)|split\(\\?\$0`)
 	// counterPattern matches a call that may print a count of lines.
-	counterPattern = regexp.MustCompile(`(?s)^(wc\b|\w?grep\b.*\s(-[a-zA-Z]*c|--count)|\w?awk\b.*\bEND\s*\{)`)
+	counterPattern = regexp.MustCompile(`(?s)^(wc\b|(\w?grep|uniq)\b.*\s(-[a-zA-Z]*c|--count)|\w?awk\b.*\bEND\s*\{)`)
 	awkEndPattern  = regexp.MustCompile(`(?s)\bEND\s*\{.*`)
 	// subtrahendPattern matches the subtraction of a constant at the start of a text.
 	subtrahendPattern = regexp.MustCompile(`^["')\s]*-\s*[1-9]`)
@@ -46,7 +46,7 @@ func IgnoresHeader(command string) bool {
 	isKnown := true
 	syntax.Walk(file, func(node syntax.Node) bool {
 		if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 0 {
-			isKnown = isKnown && isLineFilter(call.Args, getCallText(command, call))
+			isKnown = isKnown && isLineFilter(command, call)
 		}
 		return isKnown
 	})
@@ -70,13 +70,13 @@ func subtractsFromCount(command string, file *syntax.File) bool {
 	for node := range syntax.Preorder(file) {
 		isCount := false
 		switch node := node.(type) {
-		case *syntax.CallExpr:
-			text := getCallText(command, node)
+		case *syntax.Stmt:
+			text := getCallText(command, node.Cmd)
 			afterCount := awkEndPattern.FindString(text)
-			if followsCounter {
+			if followsCounter || slices.ContainsFunc(findMatches(node, isSubstitution), hasCounter) {
 				afterCount = text
 			}
-			if text != "" && strings.HasSuffix(node.Args[0].Lit(), "awk") && subtractionPattern.MatchString(afterCount) {
+			if text != "" && strings.HasSuffix(node.Cmd.(*syntax.CallExpr).Args[0].Lit(), "awk") && subtractionPattern.MatchString(afterCount) {
 				return true
 			}
 			followsCounter = followsCounter || counterPattern.MatchString(text)
@@ -96,6 +96,26 @@ func subtractsFromCount(command string, file *syntax.File) bool {
 	return false
 }
 
+func isSubstitution(node syntax.Node) bool {
+	switch node.(type) {
+	case *syntax.CmdSubst, *syntax.ProcSubst:
+		return true
+	}
+	return false
+}
+
+// hasMatchingOption reports whether pattern matches one of the arguments that precede --, other than the value of -e.
+func hasMatchingOption(command string, words []*syntax.Word, pattern *regexp.Regexp) bool {
+	for index := 1; index < len(words) && words[index].Lit() != "--"; index++ {
+		if words[index].Lit() == "-e" && words[0].Lit() != "cat" {
+			index++
+		} else if pattern.MatchString(strings.TrimLeft(getSource(command, words[index]), `"'`)) {
+			return true
+		}
+	}
+	return false
+}
+
 // getCallText returns a call without its assignments, and "" for any other node.
 func getCallText(command string, node syntax.Node) string {
 	if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 0 {
@@ -104,12 +124,13 @@ func getCallText(command string, node syntax.Node) string {
 	return ""
 }
 
-func isLineFilter(words []*syntax.Word, text string) bool {
+func isLineFilter(command string, call *syntax.CallExpr) bool {
+	words, text := call.Args, getCallText(command, call)
 	switch program := words[0].Lit(); program {
 	case "grep", "egrep", "fgrep", "zgrep":
-		return !contextOptionPattern.MatchString(text)
+		return !hasMatchingOption(command, words, contextOptionPattern)
 	case "cat":
-		return !numberOptionPattern.MatchString(text)
+		return !hasMatchingOption(command, words, numberOptionPattern)
 	case "sed":
 		return lineWiseSedPattern.MatchString(text)
 	case "awk", "gawk", "mawk":
