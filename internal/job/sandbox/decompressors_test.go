@@ -198,12 +198,14 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	truncated, withoutMarker := bam[:len(bam)-100], bam[:len(bam)-eofMarkerBytes]
 	for command, damaged := range map[string]string{
 		"samtools view -c": withoutMarker,
-		`ls "$MOBULA_INPUT_FILE" >/dev/null || exit 1; samtools view -c`:                       withoutMarker,
-		`if ls absent &>/dev/null || gzip -t <"$MOBULA_INPUT_FILE"; then samtools view -c; fi`: withoutMarker,
-		"mkdir d || exit 1; samtools view -c || exit 1":                                        withoutMarker,
-		"sh -c 'cat | samtools view | wc -l'":                                                  truncated,
-		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                                        truncated,
-		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`:                 truncated,
+		`ls "$MOBULA_INPUT_FILE" >/dev/null || exit 1; samtools view -c`:                        withoutMarker,
+		`if ls absent &>/dev/null || gzip -t <"$MOBULA_INPUT_FILE"; then samtools view -c; fi`:  withoutMarker,
+		"mkdir d || exit 1; samtools view -c || exit 1":                                         withoutMarker,
+		"{ yes || true; } | head -1 >f; samtools view -c":                                       withoutMarker,
+		"G=grep C=cmp; $G X /dev/null || $C -s /dev/null /etc/passwd || true; samtools view -c": withoutMarker,
+		"sh -c 'cat | samtools view | wc -l'":                                                   truncated,
+		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                                         truncated,
+		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`:                  truncated,
 	} {
 		for range 3 { // Later runs may take shortcuts.
 			s.requireTaskOutput(newBAMTask(command, bam), "5000\n")
@@ -214,6 +216,7 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	}
 	for _, command := range []string{
 		"f() { samtools view >out; }; f || echo damaged", "x=$(cat | samtools view) || echo damaged", "x=$(samtools view) || echo damaged", "S=samtools; cat | $S view >f || echo damaged",
+		"f() { samtools view >out || echo damaged; }; export -f f; bash -c f", `gzip -t || { samtools view -H "$MOBULA_INPUT_FILE" >f; echo damaged; }`,
 		"samtools view >f || echo damaged", "set +e; sh -c 'samtools view | wc -l' >f; echo damaged", "bgzip -t && echo intact; echo damaged",
 		`sh -c 'samtools quickcheck "$MOBULA_INPUT_FILE" || echo damaged'`, "sh -c 'bgzip -t || echo damaged'",
 	} {
@@ -239,6 +242,17 @@ func TestCRAMWithoutItsEndFailsTheTask(t *testing.T) {
 	s.requireTaskOutput(Task{Command: command, Input: &File{Name: "a.cram", Data: []byte(cram)}}, "50000\n")
 	_, failure = s.runTask(Task{Command: command, Input: &File{Name: "a.cram", Data: []byte(cram[:len(cram)-eofContainerBytes])}})
 	require.NotNil(t, failure)
+}
+
+func TestKnownBugReducerFailsForAQuotedLibraryMessage(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	var violation error
+	_, failure := s.runTask(Task{Command: "cat >&2", Stdin: strings.NewReader("[E::bgzf_read] a line of a log\n")})
+	if failure != nil && strings.Contains(failure.Message, damageMessage) {
+		violation = errors.New("an intact log counted as a damaged input")
+	}
+	testenv.ExpectBug(t, "N213", violation)
 }
 
 func TestKnownBugLibraryDamageWithoutAMessagePasses(t *testing.T) {

@@ -77,7 +77,7 @@ _mb_judge() {
           (/dev/stdout) _mb_has_no_reader;; (/dev/stderr) _mb_has_no_reader 2;; (/dev/fd/*) _mb_has_no_reader "${5##*/}";; (*) [[ -p $5 ]];;
         esac; then _mb_kind[_mb_index]=p; fi;;
       (_mb_binary=*) _mb_index=${4#*=}; if [[ ${_mb_last[_mb_index]} == 141 ]] && _mb_is_binary "$5"; then _mb_kind[_mb_index]=p; fi;;
-      (_mb_library) if ((_mb_is_tested & 1 && _mb_last[-1])) && [[ ! -e @CHECK_MARKER_PATH@ ]]; then builtin true >>@CHECK_MARKER_PATH@; fi;;
+      (_mb_library) if ((_mb_is_tested & 1 && _mb_last[-1] && _mb_last[-1] != 141)) && [[ ${_mb_kind[${#_mb_kinds}-1]-} != [cgq] && ! -e @CHECK_MARKER_PATH@ ]]; then builtin true >>@CHECK_MARKER_PATH@; fi;;
       (_mb_marked) if IFS= builtin read -r '_mb_marker[2]' 2>/dev/null <@RUN_MARKER_PATH@"$BASHPID"; then builtin command -p rm -f @RUN_MARKER_PATH@"$BASHPID"; fi;
         [[ ${_mb_marker[2]-} != "${_mb_marker[1]}" ]] || _mb_called[${#BASH_LINENO[@]}]=1;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;

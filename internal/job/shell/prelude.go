@@ -12,8 +12,9 @@ import (
 var preludeSource string
 
 // foreignPrelude starts a function body. Another bash, which got the function from export -f or
-// declare -f, lacks the prelude and follows its own rules, so there the calls only keep $?.
-const foreignPrelude = `_mb_judge() { return $((_mb_status=$?)); }; _mb_mark() { return; }; _mb_enter() { _mb_judge; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
+// declare -f, lacks the prelude and follows its own rules, so there the calls only keep $? and record a tested failure.
+const foreignPrelude = `_mb_judge() { case $((_mb_status=$?)):${2-}:$* in (0:*|141:*|*grep*) ;; (*:[13]:*_mb_library*) true >>` + CheckMarkerPath + `;; esac; return "$_mb_status"; }; ` +
+	`_mb_mark() { return; }; _mb_enter() { _mb_judge; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
 	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; "$@"; }; ` +
 	`_mb_run() { "$@"; }; _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
 	`_mb_is_negated() { false; }; _mb_end() { return; }; _mb_leave_job() { return; }; _mb_launch() { exec "$@"; }`

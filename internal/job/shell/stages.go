@@ -465,7 +465,7 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })
 	mayTestDamage := mayBeOff || last.mayDecompress && last.kind != searchStage && at.tested != untested && at.tested != testedIfPredicate
 	b.testsDamage = b.testsDamage || mayBeOff
-	plans[len(plans)-1].mayTestLibrary = mayTestDamage && last.kind != predicateStage && last.kind != checkStage
+	plans[len(plans)-1].mayTestLibrary = mayTestDamage && last.kind != predicateStage && (last.kind != checkStage || IsDecompressor(last.name))
 	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || mayTestDamage) {
 		check.judge, check.quietJudge = b.formatJudge(stages, plans, at)
 		if mayTestDamage {
