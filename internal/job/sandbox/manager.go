@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,7 +88,9 @@ func NewManager(config Config) (*Manager, error) {
 		m.cgroups, cgroupErr = newCgroupTree()
 	}
 	if err := m.runTrialTask(); err != nil {
-		m.Close()
+		if m.Close(); errors.Is(err, errUnusableTools) {
+			return nil, err
+		}
 		return nil, fmt.Errorf("cannot build a task sandbox: %w; it needs Linux 5.14 or later with overlayfs, bash, and user namespaces "+
 			"(sysctl user.max_user_namespaces above 0, kernel.unprivileged_userns_clone=1, "+
 			"kernel.apparmor_restrict_unprivileged_userns=0; in a container, no seccomp profile and an unmasked /proc)", err)
@@ -149,6 +152,37 @@ func (m *Manager) runTrialTask() (err error) {
 	failure, err := sandbox.RunTask(ctx, Task{Command: "true", Input: &File{Name: "input", Data: make([]byte, maxInlineBytes+1)}, Stdout: io.Discard})
 	if failure != nil {
 		return fmt.Errorf("trial task: %s: %s", failure.Message, failure.Stderr)
+	}
+	if err != nil {
+		return err
+	}
+	return m.checkToolPrograms(ctx, sandbox)
+}
+
+// checkToolPrograms refuses a program that tasks cannot execute, as a link to an unmounted directory, if their PATH would find another of its name.
+func (m *Manager) checkToolPrograms(ctx context.Context, sandbox *Sandbox) error {
+	var paths []byte
+	isListed := map[string]bool{}
+	for _, directory := range toAbsolutePaths(m.config.ToolDirectories) {
+		names, _ := listPath(string(directory) + "/bin")
+		for _, name := range names {
+			if path := string(directory) + "/bin/" + name; !isListed[name] && isExecutable(path) {
+				isListed[name], paths = true, append(paths, path+"\x00"...)
+			}
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	const command = `while IFS= read -rd '' path; do if [[ ! -x $path ]] && type -P -- "${path##*/}" >/dev/null; then printf %s "$path"; break; fi; done`
+	var path strings.Builder
+	failure, err := sandbox.RunTask(ctx, Task{Command: command, Input: &File{Name: "paths", Data: paths}, Stdout: &path})
+	if failure != nil {
+		return fmt.Errorf("check the tool directories: %s: %s", failure.Message, failure.Stderr)
+	}
+	if path.Len() > 0 {
+		return fmt.Errorf("%w %s: they cannot execute %s, and would run another program of that name; make it executable for all users, and give a link's target as a tool directory too",
+			errUnusableTools, filepath.Dir(filepath.Dir(path.String())), &path)
 	}
 	return err
 }

@@ -241,12 +241,14 @@ func isExecutable(path string) bool {
 	return err == nil && info.Mode().IsRegular() && unix.Access(path, unix.X_OK) == nil
 }
 
+var errUnusableTools = errors.New("tasks cannot use the tool directory")
+
 // checkToolDirectories refuses a directory that a task's own mounts would cover, or that PATH cannot name. Tasks would run the system's programs instead.
 func checkToolDirectories(directories []string) error {
 	for _, directory := range toAbsolutePaths(directories) {
 		isCovered := func(mountPath string) bool { return strings.HasPrefix(string(directory)+"/", mountPath+"/") }
 		if isCovered(workPath) || isCovered(inputPath) || isCovered(outputPath) || strings.Contains(string(directory), ":") {
-			return fmt.Errorf("tasks cannot use the tool directory %s: its path must have no colon, and lie outside their own %s, %s and %s", directory, workPath, inputPath, outputPath)
+			return fmt.Errorf("%w %s: its path must have no colon, and lie outside their own %s, %s and %s", errUnusableTools, directory, workPath, inputPath, outputPath)
 		}
 	}
 	return nil

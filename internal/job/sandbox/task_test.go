@@ -195,6 +195,23 @@ func TestHiddenToolDirectoryIsRefused(t *testing.T) {
 	require.NoError(t, checkToolDirectories([]string{"/workspace/tools", "/opt/work"}))
 }
 
+func TestToolThatTasksCannotExecuteIsRefused(t *testing.T) {
+	t.Parallel()
+	root, err := os.MkdirTemp("/tmp", "mobula-tools")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(root) })
+	require.NoError(t, errors.Join(os.Chmod(root, 0o755), createDirectories(root, "view/bin"), createDirectories(root, "store"),
+		os.WriteFile(root+"/store/tool", []byte("#!/bin/sh\necho tool\n"), 0o755), os.Symlink(root+"/store/tool", root+"/view/bin/only_here")))
+	// Without a system program of its name, a call fails explicitly.
+	newFixture(t, Config{ToolDirectories: []string{root + "/view"}}).newSandbox(Spec{}).requireFailure("only_here", api.NonZeroExit, "status 127")
+
+	require.NoError(t, os.Symlink(root+"/store/tool", root+"/view/bin/wc"))
+	_, err = NewManager(Config{Directory: t.TempDir(), ToolDirectories: []string{root + "/view"}})
+	require.ErrorIs(t, err, errUnusableTools)
+	require.ErrorContains(t, err, "bin/wc")
+	newFixture(t, Config{ToolDirectories: []string{root + "/view", root + "/store"}}).newSandbox(Spec{}).requireOutput("wc", "tool\n")
+}
+
 func TestToolDirectoriesLeadPath(t *testing.T) {
 	t.Parallel()
 	tools, err := os.MkdirTemp("/tmp", "mobula-tools")
