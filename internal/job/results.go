@@ -138,5 +138,9 @@ func (s *Service) WriteOutputs(ctx context.Context, user *clusterpb.User, id str
 	if errors.Is(err, ErrUnavailable) {
 		return rpc.Errorf(rpc.Conflict, "%w", err)
 	}
+	// A job that was aborted lacks results.
+	if err != nil && !rpc.IsTransient(err) && record.Error != "" {
+		return rpc.Errorf(rpc.Conflict, "%w; the job has failed: %s", err, record.Error)
+	}
 	return err
 }

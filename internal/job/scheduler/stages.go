@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -23,6 +24,8 @@ const (
 	cpuCheckpointDivisor = 20
 	minCPUCheckpoint     = time.Minute
 )
+
+var errOldSplitResult = errors.New("version 2 has split some inputs, and may have merged the records of their pieces; job retry runs them again")
 
 // run claims the job and drives it to a final state. After an error a later claim continues from the rows.
 func (r *runner) run() error {
@@ -132,6 +135,9 @@ func (r *runner) runStages() error {
 	var upstreamFailure *jobpb.Failure
 	for stage := range uint32(len(plan.Stages)) {
 		finished, err := r.beginStage(stage)
+		if errors.Is(err, errOldSplitResult) {
+			return r.endJob(nil, err.Error())
+		}
 		if err != nil {
 			return err
 		}
@@ -178,6 +184,7 @@ func (r *runner) runStages() error {
 func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 	finished := rowKeySet{}
 	var counts stageCounts
+	var hasOldSplitResult bool
 	r.toolChecksum.Store(0)
 	scanResults := func() error {
 		return r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
@@ -186,6 +193,10 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 				outcome, err := job.NewCommittedOutcome(row)
 				if err != nil {
 					return err
+				}
+				if stage == 0 && r.initial.Plan.PieceSize > 0 && !row.Failed {
+					result, _ := job.DecodeResult(row) // NewCommittedOutcome has decoded it.
+					hasOldSplitResult = hasOldSplitResult || result.FormatVersion < format.Version3
 				}
 				finished.addKey(row.Task)
 				counts.add(outcome)
@@ -210,6 +221,9 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	if hasOldSplitResult {
+		return nil, errOldSplitResult
 	}
 	r.post(func() {
 		if stage == 1 {
