@@ -99,7 +99,8 @@ func (m *Member) updateHistory(topology *Map) {
 	m.historyVersion = topology.topologyVersion
 	history := rpc.History{Epoch: topology.settings.GetRecoveryVersion()}
 	if sites := topology.GetDataSites(); len(sites) == 1 {
-		history.SoleSite = sites[0]
+		history.SoleSite, history.PlacementEpoch = sites[0], topology.GetPlacementEpoch()
+		history.ReturnEpoch, history.ReturnPlacementEpoch = topology.settings.SiteReturnRecoveryVersion, topology.settings.SiteReturnPlacementEpoch
 	}
 	if history != m.transport.GetHistory() {
 		m.saveTopology(topology)

@@ -99,7 +99,11 @@ func changeTopology(m *Map, change *clusterpb.TopologyChange) ([]*clusterpb.Row,
 	if err != nil {
 		return nil, err
 	}
-	rows[0].GetSettings().JoiningSite = change.JoiningSite
+	settings := rows[0].GetSettings()
+	settings.JoiningSite = change.JoiningSite
+	if change.CompletesSiteReturn {
+		settings.SiteReturnRecoveryVersion, settings.SiteReturnPlacementEpoch = settings.RecoveryVersion, settings.PlacementEpoch
+	}
 	next := m.applyRows(m.version, rows)
 	for _, group := range change.Groups {
 		groupRows, err := setReplicas(next, group)

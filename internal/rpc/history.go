@@ -18,11 +18,21 @@ type History struct {
 	SoleSite string
 	// Epoch changes with each forced recovery of the control group.
 	Epoch uint64
+	// PlacementEpoch grows with each change of the data sites. It and the following fields are 0 without a SoleSite.
+	PlacementEpoch uint64
+	// ReturnEpoch and ReturnPlacementEpoch are Epoch and PlacementEpoch at the last completed return of a site, or 0.
+	ReturnEpoch, ReturnPlacementEpoch uint64
+}
+
+// supersedes reports whether other precedes a site's return in h, after which both sites had every write that other has confirmed.
+func (h History) supersedes(other History) bool {
+	return other.Epoch == h.ReturnEpoch && other.PlacementEpoch < h.ReturnPlacementEpoch
 }
 
 // checkCompatible accepts a peer of the same epoch: Raft orders both states, so one of them is merely old.
 func (h History) checkCompatible(peer greeting) error {
-	if other := peer.History; h.SoleSite != "" && other.SoleSite != "" && h.SoleSite != other.SoleSite && h.Epoch != other.Epoch {
+	if other := peer.History; h.SoleSite != "" && other.SoleSite != "" && h.SoleSite != other.SoleSite && h.Epoch != other.Epoch &&
+		!h.supersedes(other) && !other.supersedes(h) {
 		return fmt.Errorf("%w: peer %s belongs to a cluster that confirms writes in site %q alone, and this node to one that does so in site %q",
 			errDiverged, peer.Peer.Name, other.SoleSite, h.SoleSite)
 	}

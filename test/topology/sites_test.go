@@ -2,6 +2,7 @@ package topology
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/devcluster"
 	"github.com/mobula-store/mobula/test/harness"
 )
@@ -172,4 +174,51 @@ func TestGracefulRestartDuringASiteLossKeepsReads(t *testing.T) {
 	require.NoError(t, f.Start(ctx, restarted))
 	waitForReads()
 	f.runAdmin("site", "remove", west, "--yes")
+}
+
+// The late node's saved topology names east as the only data site, and the current one names west.
+func TestNodeThatMissedASiteReturnHasNotDiverged(t *testing.T) {
+	const lateNode = "east-metadata-3"
+	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
+	f.runAdmin("site", "remove", west, "--yes")
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		assert.Equal(t, []string{east}, f.readSavedTopology(t, lateNode).Rows[0].GetSettings().GetDataSites())
+	})
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) { assertVoters(t, status, east, east, witness) })
+	require.NoError(t, f.Stop(ctx, lateNode))
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		_, err := f.East.AddSite(ctx, west, api.ChangeRequest{Apply: true})
+		assert.NoError(t, err)
+	})
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) { assertFiveVoters(t, status) })
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		settings := f.readSavedTopology(t, "west-storage-1").Rows[0].GetSettings()
+		assert.Len(t, settings.GetDataSites(), 2)
+		assert.Empty(t, settings.GetJoiningSite())
+	})
+	require.NoError(t, f.Kill(ctx, east, witness))
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		_, err := f.West.RemoveSite(ctx, east, api.ChangeRequest{Apply: true, Force: true})
+		assert.NoError(t, err)
+	})
+	require.NoError(t, f.putNewObject(ctx, f.West, 4096))
+	require.NoError(t, f.Start(ctx, lateNode))
+	f.waitForNoReplicaData(lateNode)
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		status, err := f.West.GetClusterStatus(ctx)
+		require.NoError(t, err)
+		assert.True(t, findNode(status, lateNode).Live)
+		assert.Empty(t, status.DivergedNodes)
+	})
+	f.requireObjects(f.West)
+}
+
+// readSavedTopology returns the node's topology file, whose first row holds the settings.
+func (f *topologyFixture) readSavedTopology(t *assert.CollectT, name string) *clusterpb.MapDelta {
+	const headerBytes = 5
+	content, err := os.ReadFile(filepath.Join(f.GetDataDirectory(name), "topology"))
+	require.NoError(t, err)
+	saved := &clusterpb.MapDelta{}
+	require.NoError(t, saved.UnmarshalVT(content[headerBytes:]))
+	return saved
 }

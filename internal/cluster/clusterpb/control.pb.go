@@ -39,8 +39,11 @@ type Settings struct {
 	PlacementEpoch uint64 `protobuf:"varint,7,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// The first map version of the current recovery epoch, or 0. Rows of earlier versions may have been lost.
 	RecoveryVersion uint64 `protobuf:"varint,10,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// recovery_version and placement_epoch at the last completed return of a site, or 0. See rpc.History.
+	SiteReturnRecoveryVersion uint64 `protobuf:"varint,12,opt,name=site_return_recovery_version,json=siteReturnRecoveryVersion,proto3" json:"site_return_recovery_version,omitempty"`
+	SiteReturnPlacementEpoch  uint64 `protobuf:"varint,13,opt,name=site_return_placement_epoch,json=siteReturnPlacementEpoch,proto3" json:"site_return_placement_epoch,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -125,6 +128,20 @@ func (x *Settings) GetPlacementEpoch() uint64 {
 func (x *Settings) GetRecoveryVersion() uint64 {
 	if x != nil {
 		return x.RecoveryVersion
+	}
+	return 0
+}
+
+func (x *Settings) GetSiteReturnRecoveryVersion() uint64 {
+	if x != nil {
+		return x.SiteReturnRecoveryVersion
+	}
+	return 0
+}
+
+func (x *Settings) GetSiteReturnPlacementEpoch() uint64 {
+	if x != nil {
+		return x.SiteReturnPlacementEpoch
 	}
 	return 0
 }
@@ -648,9 +665,11 @@ type TopologyChange struct {
 	// id and replicas of the groups that change.
 	Groups []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Follows a recovery without a quorum. Members may hold map versions that the recovery has discarded.
-	Forced        bool `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forced bool `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
+	// The joining site becomes active. Every shard is fenced with the current placement epoch.
+	CompletesSiteReturn bool `protobuf:"varint,6,opt,name=completes_site_return,json=completesSiteReturn,proto3" json:"completes_site_return,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TopologyChange) Reset() {
@@ -714,6 +733,13 @@ func (x *TopologyChange) GetGroups() []*Group {
 func (x *TopologyChange) GetForced() bool {
 	if x != nil {
 		return x.Forced
+	}
+	return false
+}
+
+func (x *TopologyChange) GetCompletesSiteReturn() bool {
+	if x != nil {
+		return x.CompletesSiteReturn
 	}
 	return false
 }
@@ -1889,7 +1915,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xb7\x02\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xb7\x03\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1902,7 +1928,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\fjoining_site\x18\x06 \x01(\tR\vjoiningSite\x12'\n" +
 	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\x12)\n" +
 	"\x10recovery_version\x18\n" +
-	" \x01(\x04R\x0frecoveryVersion\"Z\n" +
+	" \x01(\x04R\x0frecoveryVersion\x12?\n" +
+	"\x1csite_return_recovery_version\x18\f \x01(\x04R\x19siteReturnRecoveryVersion\x12=\n" +
+	"\x1bsite_return_placement_epoch\x18\r \x01(\x04R\x18siteReturnPlacementEpoch\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
@@ -1940,14 +1968,15 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"access_key\x18\x02 \x01(\v2\x19.mobula.cluster.AccessKeyR\taccessKey\">\n" +
 	"\rAccessKeyList\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\xcd\x01\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\x81\x02\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\x15base_topology_version\x18\x01 \x01(\x04R\x13baseTopologyVersion\x12\x1d\n" +
 	"\n" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
-	"\x06forced\x18\x05 \x01(\bR\x06forced\"\xe5\v\n" +
+	"\x06forced\x18\x05 \x01(\bR\x06forced\x122\n" +
+	"\x15completes_site_return\x18\x06 \x01(\bR\x13completesSiteReturn\"\xe5\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +

@@ -49,6 +49,16 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SiteReturnPlacementEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteReturnPlacementEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.SiteReturnRecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteReturnRecoveryVersion))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RecoveryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
 		i--
@@ -690,6 +700,16 @@ func (m *TopologyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompletesSiteReturn {
+		i--
+		if m.CompletesSiteReturn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Forced {
 		i--
@@ -1994,6 +2014,12 @@ func (m *Settings) SizeVT() (n int) {
 	if m.RecoveryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
 	}
+	if m.SiteReturnRecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteReturnRecoveryVersion))
+	}
+	if m.SiteReturnPlacementEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteReturnPlacementEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2270,6 +2296,9 @@ func (m *TopologyChange) SizeVT() (n int) {
 		}
 	}
 	if m.Forced {
+		n += 2
+	}
+	if m.CompletesSiteReturn {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3067,6 +3096,44 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteReturnRecoveryVersion", wireType)
+			}
+			m.SiteReturnRecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteReturnRecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteReturnPlacementEpoch", wireType)
+			}
+			m.SiteReturnPlacementEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteReturnPlacementEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4442,6 +4509,26 @@ func (m *TopologyChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Forced = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletesSiteReturn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CompletesSiteReturn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -178,7 +178,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		}
 	}
 	change := v.buildChange(nil)
-	change.JoiningSite = ""
+	change.JoiningSite, change.CompletesSiteReturn = "", true
 	c.logger.Info("every blob has a copy in both sites again", "site", site)
 	return applyChange(ctx, c.member, change)
 }
