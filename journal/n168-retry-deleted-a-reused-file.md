@@ -15,6 +15,6 @@
 Allowing a retry once the reusing job has failed is unsafe, because that job can itself be retried or reused.
 
 **Cost.** The older job can no longer be retried; a new job with `--reuse` reads the current inputs instead of the pinned ones. `--reuse --publish` takes one more read, and a write if the reused job could be retried.
-Jobs of version 2 did not register, so the retry of a record of that version lists its owner's jobs. That misses a removed job, and an administrator's.
+Jobs of version 2 did not register, and a restore can undo a registration, so a retry with `--publish` also lists its owner's jobs. That misses an unregistered job that has been removed, or is an administrator's.
 
-**Tests.** `TestRetryIsRefusedOnceAJobReusesItsFiles`, `TestRetryFindsAReusingJobOfVersion2`, `TestRunningRetryRefusesOtherUsersOfItsFiles` and `TestRetryKeepsAFileThatItsJobHasOnlyRepeated`.
+**Tests.** `TestRetryIsRefusedOnceAJobReusesItsFiles`, `TestRetryFindsAnUnregisteredReusingJob`, `TestRunningRetryRefusesOtherUsersOfItsFiles` and `TestRetryKeepsAFileThatItsJobHasOnlyRepeated`.

@@ -11,7 +11,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -69,16 +68,19 @@ func (s *Service) precheckFileUsers(ctx context.Context, previous *jobpb.Record)
 	if err != nil {
 		return err
 	}
-	if previous.FormatVersion < format.Version3 {
-		// The jobs of that version did not register.
-		records, err := ListRecords(ctx, s.objects.Metadata, previous.Plan.OwnerId, false)
-		if err != nil {
-			return err
+	// The jobs of format version 2 did not register, and a restore can undo a registration.
+	records, err := ListRecords(ctx, s.objects.Metadata, previous.Plan.OwnerId, false)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if record.PinOwnerId == owner.Plan.Id && !slices.Contains(owner.PinUserIds, record.Plan.Id) {
+			owner.PinUserIds = append(owner.PinUserIds, record.Plan.Id)
 		}
-		for _, record := range records {
-			if id := record.Plan.ReusedJobId; (id == owner.Plan.Id || slices.Contains(owner.PinUserIds, id)) && canKeepFiles(record.Plan, previous.Plan) {
-				owner.ReusingJobIds = append(owner.ReusingJobIds, record.Plan.Id)
-			}
+	}
+	for _, record := range records {
+		if id := record.Plan.ReusedJobId; (id == owner.Plan.Id || slices.Contains(owner.PinUserIds, id)) && canKeepFiles(record.Plan, previous.Plan) {
+			owner.ReusingJobIds = append(owner.ReusingJobIds, record.Plan.Id)
 		}
 	}
 	return checkFileUsers(ctx, owner, s.findRecord)

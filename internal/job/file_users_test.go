@@ -29,6 +29,13 @@ func (f *fixture) addPinUser(ownerID string, retry *jobpb.Record) {
 	require.NoError(f, err)
 }
 
+// undoRegistrations has the effect of a restore of the shard with job id's record.
+func (f *fixture) undoRegistrations(id string) {
+	record := f.getRecord(id)
+	record.PinUserIds, record.ReusingJobIds = nil, nil
+	require.NoError(f, job.PutRecord(f.Context(), f.objects.Metadata, record))
+}
+
 // deleteOutputs makes the next job or retry run its tasks instead of reusing them.
 func (f *fixture) deleteOutputs() {
 	for _, key := range f.listKeys(f.bucket, "out/") {
@@ -62,7 +69,7 @@ func TestRetryIsRefusedOnceAJobReusesItsFiles(t *testing.T) {
 	f.requireRetryConflict(retry.ID, reusing.ID)
 }
 
-func TestRetryFindsAReusingJobOfVersion2(t *testing.T) {
+func TestRetryFindsAnUnregisteredReusingJob(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	f.putNumbers(2)
@@ -70,8 +77,10 @@ func TestRetryFindsAReusingJobOfVersion2(t *testing.T) {
 	first, _ := f.runToEnd(spec, api.JobFailed)
 	spec.Reuse, spec.Inputs = first.ID, []string{f.getURL("in/000")}
 	reusing, _ := f.runToEnd(spec, api.JobSucceeded)
+	f.undoRegistrations(first.ID)
+	f.requireRetryConflict(first.ID, reusing.ID)
 	record := f.getRecord(first.ID)
-	record.FormatVersion, record.ReusingJobIds = format.Version2, nil
+	record.FormatVersion = format.Version2
 	body, err := record.MarshalVT()
 	require.NoError(t, err)
 	_, err = f.objects.Metadata.PutJob(t.Context(), &metadatapb.Job{Id: first.ID, OwnerId: f.user.Id, Revision: record.Revision, Body: body})
@@ -88,6 +97,8 @@ func TestRetryIsRefusedAfterASuccessfulRetry(t *testing.T) {
 	retry, _ := f.waitForEnd(f.retryJob(first.ID, api.Limits{}), api.JobSucceeded)
 	f.requireRetryConflict(first.ID, retry.ID)
 	require.Len(t, f.listKeys(f.bucket, "published/"), 1)
+	f.undoRegistrations(first.ID)
+	f.requireRetryConflict(first.ID, retry.ID)
 }
 
 func TestRunningRetryRefusesOtherUsersOfItsFiles(t *testing.T) {

@@ -5,6 +5,7 @@ package job
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,10 +74,14 @@ func (s *Service) FailJobsWithLostResults(ctx context.Context) {
 			err = group.Wait()
 		}
 		if err == nil {
+			// The restore may have revived hidden objects whose copies are gone. They would count as lost until the next sweep.
+			err = SweepIntermediates(ctx, s.objects.Metadata, time.Now(), func(string) bool { return true })
+		}
+		if err == nil {
 			return
 		}
 		if !rpc.IsTransient(err) || backoff.Wait(ctx) != nil {
-			s.logger.Warn("the results of succeeded jobs could not be counted after the restore", "error", err)
+			s.logger.Warn("the results of ended jobs could not be checked after the restore", "error", err)
 			return
 		}
 	}
