@@ -23,22 +23,36 @@ func (f *fixture) removeHolders(key string) {
 	}
 }
 
+// putSurvivingInput stores an object with two copies in each site, of which removeHolders leaves one. It returns the object's URL.
+func (f *fixture) putSurvivingInput() string {
+	bucket, err := f.objects.CreateBucket(f.Context(), f.bucket.Name+"-surviving", f.user.Id)
+	require.NoError(f, err)
+	require.NoError(f, f.objects.Member.SetCopiesPerSite(f.Context(), bucket.Id, 2))
+	other := *f
+	other.bucket = f.objects.Member.GetMap().GetBucketByID(bucket.Id)
+	other.putObjects(map[string]string{"input": "surviving\n"})
+	require.Len(f, other.getObject("input").Blob.Copies, 4)
+	return other.getURL("input")
+}
+
 func TestInputOnRemovedNodesIsUnavailable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))
-	f.putObjects(map[string]string{"in/empty": ""}) // It needs no copy, so it survives any removal.
 	f.putObjects(map[string]string{"in/lost": strings.Repeat("a", 10_000)})
+	spec := f.newSpec(mapPhase("cat"))
+	spec.Inputs = append(spec.Inputs, f.putSurvivingInput())
 	f.removeHolders("in/lost")
-	status, results := f.runToEnd(f.newSpec(mapPhase("wc -c")), api.JobFailed)
+	status, results := f.runToEnd(spec, api.JobFailed)
 	require.EqualValues(t, 1, status.SucceededCount)
-	require.Equal(t, api.InputUnavailable, results[1].Error.Code)
+	require.Equal(t, api.InputUnavailable, results[0].Error.Code)
+	require.Equal(t, "surviving\n", f.readOutputs(status.ID))
 }
 
 func TestTaskWhoseReusedFileIsOnRemovedNodesRunsAgain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))
-	f.putObjects(map[string]string{"in/empty": ""}) // It needs no copy, so it survives any removal.
 	spec := f.newPublishingSpec(mapPhase(`head -c 10000 /dev/zero >"$MOBULA_OUTPUT_DIR/file"`))
+	spec.Inputs = []string{f.putSurvivingInput()}
 	first, _ := f.runToEnd(spec, api.JobSucceeded)
 	f.removeHolders("published/file")
 	spec.Reuse, spec.Publish = first.ID, f.getURL("copies/")
