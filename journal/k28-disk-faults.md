@@ -9,9 +9,17 @@ disk, and Pebble's state is undefined.
 
 **Fix.** Partial. The check now writes and syncs a block, so the composition fails within 6 s.
 
-Still open, and not attempted: the replicas need a restart of the process. Pebble cannot close a database after a fatal error, and an exit would stop the node's
+Still open, by reasoning: the replicas need a restart of the process. Pebble cannot close a database after a fatal error, and an exit would stop the node's
 other roles. The status names the failure, and the replicas are rebuilt on another node if the site has one. A panic still ends the process, on purpose: to
 continue with a broken invariant could give wrong answers.
+
+Three automatic recoveries were considered:
+
+| Option | Why it was not built |
+| --- | --- |
+| Repeat the fsync | The kernel may have marked the pages clean, so a second fsync can succeed without writing them. |
+| Reopen the role in the process | `Fatalf` parks a goroutine that may hold Pebble's locks, so closing can hang, and the old databases could still write into the reopened directories. For a failure of the log alone it is possible, but it needs new handlers on a running transport and a limit on repetitions. That was not attempted. |
+| Exit, so that systemd restarts the node | It ends the node's uploads and tasks. A disk that keeps failing would do so every few seconds. |
 
 **Cost.** One synced block every 3 s of a long composition or repair.
 

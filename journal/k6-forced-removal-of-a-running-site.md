@@ -11,6 +11,9 @@ A replica that [restarts gracefully](k27-restart-during-a-site-loss.md) while th
 The flag stays necessary after a crash: that disk cannot be told from an old one (K5), and may have been the only holder of a confirmed write in its site. For a storage node above 1 GiB, `node drain`
 verifies every copy and needs no such flag.
 
+Two ways to drop the flag were reasoned, and fail on one run: a gateway of the lost site confirms a write that both its replicas and only the crashed one hold, and the crashed one's disk then loses it.
+The survivor's running replica and the witness never received that entry, so their logs agree with the old disk. The survivor's marks trail it, and the one mark that covers it is in the lost site.
+
 **Review.** The exemption for a replica that is being added was read again. It applies only if the running process saw, with a fresh map, that it had no
 replica, has discarded no database since, and is no voter of the chosen log. Its log then has all that it has acknowledged as this member. No fault was found.
 

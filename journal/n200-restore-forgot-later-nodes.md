@@ -6,7 +6,7 @@
 
 **Cause.** The restored map lacked a node that had joined since the backup until that node registered again, and the status and salvage ask only the map's nodes.
 
-**Fix.** The amendment and a gateway's `known-map` carry the storage nodes. A gateway that has lost its disk still knows none; see [K7](k7-restore-revived-keys.md).
+**Fix.** The amendment and a gateway's `known-map` carry the storage nodes. If every gateway has lost its disk, none is known; see [K7](k7-restore-revived-keys.md).
 
 **Cost.** One row for each storage node in `known-map`. A later node that will not return needs `node remove`.
 

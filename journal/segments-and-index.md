@@ -73,3 +73,9 @@ Compaction wrote a segment's live records before it removed the segment, so once
 holes alone needs no space, but frees nothing while records smaller than a block alternate between live and deleted. So the store does
 both: when a relocation fails for lack of space, it removes a ballast of 4 MiB and deallocates the segment's dead blocks, which include
 those of the records relocated so far. Each round then frees more than it has written. A reader that loses the race reads again from the new location.
+
+## Deletions after a power loss
+
+A deletion is not synced. On real processes, 20 of 100 objects were deleted, all nodes were killed, and the index files were emptied, as a power loss can leave them.
+No key came back, and the other 80 were intact. The 40 copies returned without a record: they were kept, `admin salvage` put them in `lost+found`, and `admin gc --delete-kept` deleted them.
+A copy is deleted only once its shard can never reference it, so its return changes no decision.

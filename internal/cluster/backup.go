@@ -139,11 +139,14 @@ func EncodeAmendmentCommand(amendment []byte) ([]byte, error) {
 	return (&clusterpb.Command{FormatVersion: format.Current, Operation: &clusterpb.Command_AmendMap{AmendMap: amendment}}).MarshalVT()
 }
 
-// amendMap leaves an empty map empty. The order of its rows varies, but not their result.
+// amendMap leaves an empty map empty, and saves the nodes and the topology for its initial rows. The order of its rows varies, but not their result.
 func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte) error {
 	amendment := &clusterpb.BackupAmendment{}
-	if err := amendment.UnmarshalVT(encoded); err != nil || s.working.version == 0 {
+	if err := amendment.UnmarshalVT(encoded); err != nil {
 		return err
+	}
+	if s.working.version == 0 {
+		return saveKnownNodes(batch, amendment.Known)
 	}
 	saved, known := s.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
 	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known), listLaterStorageNodes(saved, known))
@@ -215,9 +218,14 @@ func listLaterBuckets(saved, known *Map) (rows []*clusterpb.Row) {
 	return rows
 }
 
-// listSiteChanges returns the topology of known if a site has been removed or added since saved.
+// listSiteChanges returns the topology of known if a site has been removed or added since saved, or a host of saved's replicas has been removed.
 func listSiteChanges(saved, known *Map) []*clusterpb.Row {
-	if known.topologyVersion <= saved.topologyVersion || slices.Equal(known.GetDataSites(), saved.GetDataSites()) && known.GetJoiningSite() == saved.GetJoiningSite() {
+	hasRemovedHost := slices.ContainsFunc(saved.ListNodes(clusterpb.Role_ROLE_METADATA), func(node *clusterpb.Node) bool {
+		id := rpc.NodeID(node.Id)
+		return saved.hasReplica(id) && !known.GetNode(id).HasRole(clusterpb.Role_ROLE_METADATA)
+	})
+	hasSameSites := slices.Equal(known.GetDataSites(), saved.GetDataSites()) && known.GetJoiningSite() == saved.GetJoiningSite()
+	if known.topologyVersion <= saved.topologyVersion || hasSameSites && !hasRemovedHost {
 		return nil
 	}
 	settings := proto.CloneOf(saved.settings)

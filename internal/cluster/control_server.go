@@ -74,6 +74,7 @@ func NewControlServer(host *consensus.Host, member *Member) (*ControlServer, err
 	reportMethod.Handle(transport, s.handleReport)
 	heartbeatMethod.HandleInline(transport, s.handleHeartbeat)
 	member.serveHost(host)
+	s.serveKnownMaps()
 	s.goroutines.Go(func() { s.runSealing(ctx) })
 	s.goroutines.Go(func() { member.RunReconciler(ctx, reconcile) })
 	return s, nil

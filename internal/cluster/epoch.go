@@ -6,6 +6,8 @@ package cluster
 
 import (
 	"encoding/binary"
+	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -15,6 +17,33 @@ import (
 
 // epochKey holds the first version of an epoch that began with an empty map.
 const epochKey = "e"
+
+// knownNodesKey holds what a restore knew of the nodes and the topology, until an empty map gets its initial rows.
+const knownNodesKey = "k"
+
+func saveKnownNodes(batch *pebble.Batch, known *clusterpb.MapDelta) error {
+	rows := slices.DeleteFunc(known.GetRows(), func(row *clusterpb.Row) bool { return row.GetNode() == nil && !isTopologyRow(row) })
+	encoded, err := (&clusterpb.MapDelta{Rows: rows}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	return batch.Set([]byte(knownNodesKey), encoded, nil)
+}
+
+// amendInitialRows does nothing unless saveKnownNodes has run.
+func (s *stateMachine) amendInitialRows(batch *pebble.Batch) error {
+	encoded, exists, err := getValue(batch, []byte(knownNodesKey))
+	if err != nil || !exists {
+		return err
+	}
+	delta := &clusterpb.MapDelta{}
+	if err := delta.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	known := new(Map).applyRows(0, delta.Rows)
+	rows := append(listSiteChanges(s.working, known), listLaterStorageNodes(s.working, known)...)
+	return errors.Join(batch.Delete([]byte(knownNodesKey), nil), s.writeRows(batch, s.working.version, rows))
+}
 
 // BeginEpoch implements consensus.EpochObserver.
 func (s *stateMachine) BeginEpoch(batch *pebble.Batch, version uint64) error {
@@ -41,6 +70,9 @@ func (s *stateMachine) installInitialRows(batch *pebble.Batch, rows []*clusterpb
 	value, exists, err := getValue(batch, []byte(epochKey))
 	if err != nil || !exists {
 		return 1, err
+	}
+	if err := s.amendInitialRows(batch); err != nil {
+		return 0, err
 	}
 	version = binary.BigEndian.Uint64(value)
 	return version, s.BeginEpoch(batch, version)

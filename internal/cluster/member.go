@@ -143,6 +143,7 @@ func (m *Member) Start() {
 	m.goroutines.Go(m.runRefreshes)
 	m.goroutines.Go(m.runDiscovery)
 	m.goroutines.Go(m.runKnownMapSaves)
+	m.goroutines.Go(m.runKnownMapOffers)
 	m.goroutines.Go(m.runCredentialRefreshes)
 	m.goroutines.Go(m.runRegistration)
 	m.goroutines.Go(m.runDuplicateDetection)

@@ -446,3 +446,38 @@ func TestRestoreRevivesNoRemovedStorageNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, clusterpb.NodeState_NODE_STATE_REMOVED, f.objects.Member.GetMap().GetNode(rpc.ComputeNodeID(removed)).State)
 }
+
+func TestKnownBugRestoreListsAnObjectWithoutBytes(t *testing.T) {
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{}), t.TempDir()
+	f.putObject("key", []byte("data"))
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	require.NoError(t, f.client.DeleteObject(f.ctx, bucketName, "key"))
+	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.countStoredCopies()) })
+	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	f.waitForVerdict(api.HealthUnavailable, "no intact copy")
+	var violation error
+	if f.getBlob("key") != nil && f.countStoredCopies() == 0 {
+		violation = errors.New("the key has a record and no copy")
+	}
+	testenv.ExpectBug(t, "K7", violation)
+	f.waitUntil(func(c *assert.CollectT) { assert.NoError(c, f.client.DeleteObject(f.ctx, bucketName, "key")) })
+	f.waitForVerdict(api.HealthHealthy, "")
+}
+
+func TestEmptiedControlGroupKeepsAStorageNodeThatIsDown(t *testing.T) {
+	const stopped = "west-storage-1"
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.putObjects("object", 20)
+	f.waitForMarks()
+	f.StopNode(stopped)
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(_, directory string) {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "consensus")))
+	})
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{Apply: true})
+		assert.NotZero(c, f.objects.Member.GetMap().GetVersion()>>32, "the map is of a new epoch; the restore returned %v", err)
+	})
+	require.NotNil(t, f.objects.Member.GetMap().GetNode(rpc.ComputeNodeID(stopped)))
+}

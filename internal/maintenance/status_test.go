@@ -176,3 +176,15 @@ func TestSiteRemovalNamesADeadStorageNodeOfTheSurvivor(t *testing.T) {
 		assert.Contains(c, strings.Join(plan.Warnings, "; "), `node "east-storage-1" is down or lacks copies`)
 	})
 }
+
+func TestSiteRemovalNamesARemovedNodeThatRecordsStillName(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.putObject("key", []byte("data"))
+	holder := f.getNodeName(f.getBlob("key").Copies[0])
+	otherSite := map[string]string{"east": "west", "west": "east"}[f.GetConfig(holder).Site]
+	f.StopNode(holder)
+	f.applyChange((*topology.Administrator).RemoveNode, holder, api.ChangeRequest{Force: true})
+	plan, err := f.client.RemoveSite(f.ctx, otherSite, api.ChangeRequest{})
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(plan.Warnings, "; "), fmt.Sprintf("node %q is down or lacks copies", holder))
+}

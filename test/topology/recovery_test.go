@@ -3,6 +3,7 @@ package topology
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -126,6 +127,31 @@ func TestRestoreAfterMostInitialMetadataNodesWereReplaced(t *testing.T) {
 	f.waitForRestorePlan(directory, "from the backup")
 	f.runAdmin("restore", directory, "--no-salvage")
 	f.waitForHealth()
+	f.requireObjects(f.West)
+}
+
+func TestRestoreOfABackupWhoseMetadataNodesWereAllReplaced(t *testing.T) {
+	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
+	f.runAdmin("backup", directory)
+	var retired []string
+	for _, node := range f.Status.Nodes {
+		if node.HasRole("metadata") {
+			retired = append(retired, node.Name)
+		}
+	}
+	successors := map[string]string{"east-metadata-4": east, "east-metadata-5": east, "west-metadata-4": west, "west-metadata-5": west, "witness-metadata-2": witness}
+	f.replaceMetadataNodes(successors, retired...)
+	f.waitForSavedTopology()
+
+	names := slices.Collect(maps.Keys(successors))
+	require.NoError(t, f.Kill(t.Context(), names...))
+	for _, name := range names {
+		require.NoError(t, os.RemoveAll(f.GetDataDirectory(name)))
+	}
+	require.NoError(t, f.Start(t.Context(), names...))
+	f.waitForRestorePlan(directory, "from the backup")
+	f.runAdmin("restore", directory, "--no-salvage")
+	harness.WaitUntil(t, func(c *assert.CollectT) { assert.NoError(c, f.putNewObject(t.Context(), f.West, 100)) })
 	f.requireObjects(f.West)
 }
 

@@ -108,6 +108,27 @@ func TestRestoreThroughARestartedGatewayRevivesNoKey(t *testing.T) {
 	require.ErrorContains(t, revokedErr, "InvalidAccessKeyId")
 }
 
+func TestRestoreThroughAnEmptiedGatewayUsesAnotherGatewaysMap(t *testing.T) {
+	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
+	f.runAdmin("backup", directory)
+	revokedErr, _ := f.restoreAfterKeyRotation(func() {
+		require.NoError(t, f.Kill(t.Context(), east, west, witness))
+		for _, node := range f.Status.Nodes {
+			if node.Site == east && node.HasRole("gateway") {
+				require.NoError(t, os.RemoveAll(node.DataDirectory))
+			}
+		}
+		f.destroyMetadata(true)
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			output, err := f.NewCommand(east, harness.Binary, "admin", "restore", directory, "--dry-run").CombinedOutput()
+			require.NoError(c, err)
+			assert.Contains(c, string(output), "continue control from the backup")
+			assert.NotContains(c, string(output), "copy of the cluster map")
+		})
+	})
+	require.ErrorContains(t, revokedErr, "InvalidAccessKeyId")
+}
+
 func TestRestoreOfTheControlGroupKeepsLaterBucketsAndVersioning(t *testing.T) {
 	f, ctx, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.Context(), t.TempDir()
 	f.runAdmin("backup", directory)
@@ -137,10 +158,11 @@ func TestRestoreOfTheControlGroupKeepsLaterBucketsAndVersioning(t *testing.T) {
 func TestKnownBugRestoreThroughAnEmptiedGatewayRevivesAKey(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
 	revokedErr, _ := f.restoreAfterKeyRotation(func() {
-		f.destroyMetadata(true)
+		require.NoError(t, f.Kill(t.Context(), east, west, witness))
 		for _, path := range f.listKnownMapPaths() {
 			require.NoError(t, os.Remove(path))
 		}
+		f.destroyMetadata(true)
 	})
 	var violation error
 	if revokedErr == nil {

@@ -49,6 +49,12 @@ func (v view) describeStop(group consensus.GroupID) (description string, isLost 
 			description, isLost = replica.Blocker, replica.IsBehindMark
 		}
 	}
+	// An empty replica of a shard probes only the initial voters. If those have been replaced, it never hears a majority.
+	if !isLost && len(v.listSilentHosts(group)) == 0 && len(replicas) >= len(v.GetReplicas(group)) &&
+		slices.ContainsFunc(replicas, func(s survivor) bool { return s.MarkTerm > 0 }) &&
+		!slices.ContainsFunc(replicas, func(s survivor) bool { return s.LastIndex > emptyLogIndex || s.Failure != "" }) {
+		return "metadata was lost or rolled back: every replica is empty, and a node has a mark; run 'mobula admin restore'", true
+	}
 	return description, isLost
 }
 
@@ -176,8 +182,8 @@ func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequ
 			appendFormatted(&plan.Actions, "continue %s from %s (index %d)", formatGroup(group), v.getName(source.node), source.LastIndex)
 		}
 	}
-	if len(r.uploads) > 0 && r.uploads[0].Group == uint32(cluster.ControlGroup) && a.member.GetKnownMap().GetVersion() == 0 {
-		appendFormatted(&plan.Warnings, "this gateway has lost its copy of the cluster map, so keys and grants that were revoked after the backup return, and lifecycle rules are disabled; use a gateway that has kept its data directory")
+	if len(r.uploads) > 0 && r.uploads[0].Group == uint32(cluster.ControlGroup) && a.member.CollectKnownMap(ctx).GetVersion() == 0 {
+		appendFormatted(&plan.Warnings, "no running gateway has a copy of the cluster map, so keys and grants that were revoked after the backup return, and lifecycle rules are disabled; start a gateway that has kept its data directory")
 	}
 	if len(undecided) > 0 && !isRollback {
 		appendFormatted(&plan.Warnings, "these groups have no leader and are not known to have lost metadata, so they stay as they are: %s", formatNames(undecided))
@@ -216,7 +222,7 @@ func (v view) chooseUploadTarget(group consensus.GroupID, fallback rpc.NodeID) r
 }
 
 func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backupID uint64) error {
-	amendment, err := r.EncodeBackupAmendment(a.member.GetKnownMap(), len(r.uploads) < len(r.ListGroups()))
+	amendment, err := r.EncodeBackupAmendment(a.member.CollectKnownMap(ctx), len(r.uploads) < len(r.ListGroups()))
 	if err != nil {
 		return err
 	}

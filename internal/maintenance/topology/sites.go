@@ -169,10 +169,8 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	if count := len(listStorageTargets(a.member, v.Map, survivingSite)); count < loneSiteCopyCount {
 		appendFormatted(&plan.Warnings, "site %q has %d live and active storage nodes, and writes need %d", survivingSite, count, loneSiteCopyCount)
 	}
-	for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
-		if id := rpc.NodeID(node.Id); node.Site == survivingSite && (!a.member.IsStoreLive(id) || a.member.GetNodeStatus(id).GetPendingRepairCount() > 0) {
-			appendFormatted(&plan.Warnings, "node %q is down or lacks copies, so some objects may exist in site %q only; keep that site's disks until 'mobula admin fsck' is clean", node.Name, site)
-		}
+	for _, id := range a.listIncompleteHolders(ctx, v, survivingSite) {
+		appendFormatted(&plan.Warnings, "node %q is down or lacks copies, so some objects may exist in site %q only; keep that site's disks until 'mobula admin fsck' is clean", v.getName(id), site)
 	}
 	appendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
 	plan.Actions = append(plan.Actions, v.describeChange(v.planSiteRemoval(survivingSite))...)
