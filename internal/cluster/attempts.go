@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +23,8 @@ import (
 const (
 	// attemptIDPrefix is not in the alphabet of the random command IDs.
 	attemptIDPrefix = "#"
+	// deletionIDPrefix and the invocation ID start the ID of a command that begins a bucket's deletion.
+	deletionIDPrefix = "%"
 	// signingTimePrefix starts the database keys of carrySigningTime.
 	signingTimePrefix = "t"
 )
@@ -32,6 +35,27 @@ func encodeInvocationID(invocationID uint64) []byte {
 
 func encodeAttemptID(invocationID uint64, number uint32) []byte {
 	return binary.BigEndian.AppendUint32(encodeInvocationID(invocationID), number)
+}
+
+func encodeDeletionPrefix(invocationID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(deletionIDPrefix), invocationID)
+}
+
+// hasDeletedBucket reports whether an invocation has begun the deletion of a bucket that m no longer has.
+// Any request may finish a deletion, and then retains no outcome for that invocation.
+func hasDeletedBucket(reader pebble.Reader, m *Map, invocationID uint64) (isDeleted bool, err error) {
+	prefix := encodeOutcomeKey(encodeDeletionPrefix(invocationID))
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: append(slices.Clip(prefix), 0xff)})
+	if err != nil {
+		return false, err
+	}
+	for valid := iterator.First(); valid && !isDeleted && err == nil; valid = iterator.Next() {
+		outcome := &clusterpb.Outcome{}
+		err = outcome.UnmarshalVT(iterator.Value())
+		bucket := outcome.Row.GetBucket()
+		isDeleted = bucket != nil && m.buckets[bucket.Id] == nil
+	}
+	return isDeleted, errors.Join(err, iterator.Close())
 }
 
 // isRequestedChange reports whether command is the last change of the map that a request with an invocation ID makes.
@@ -52,10 +76,16 @@ func isRequestedChange(command *clusterpb.Command) bool {
 }
 
 // findEarlierOutcome returns the outcome of another attempt's change, or of an earlier delivery of command.
-func findEarlierOutcome(reader pebble.Reader, command *clusterpb.Command) (outcome []byte, exists bool, err error) {
+func findEarlierOutcome(reader pebble.Reader, m *Map, command *clusterpb.Command) (outcome []byte, exists bool, err error) {
 	if isRequestedChange(command) || command.InvocationId != 0 && (command.Operation == nil || command.GetBeginBucketDeletion() != 0) {
 		if outcome, exists, err = getValue(reader, encodeOutcomeKey(encodeInvocationID(command.InvocationId))); exists || err != nil {
 			return outcome, exists, err
+		}
+		if isDeleted, err := hasDeletedBucket(reader, m, command.InvocationId); err != nil {
+			return nil, false, err
+		} else if isDeleted {
+			outcome, err = (&clusterpb.Outcome{IsApplied: true}).MarshalVT()
+			return outcome, true, err
 		}
 	}
 	return getValue(reader, encodeOutcomeKey(command.Id))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -69,7 +70,11 @@ func (m *Member) CreateBucket(ctx context.Context, name string, ownerID uint64) 
 
 // BeginBucketDeletion sets deleting and returns the bucket. It fails with Absent if id does not exist.
 func (m *Member) BeginBucketDeletion(ctx context.Context, id uint64) (*clusterpb.Bucket, error) {
-	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_BeginBucketDeletion{BeginBucketDeletion: id}})
+	command := &clusterpb.Command{Operation: &clusterpb.Command_BeginBucketDeletion{BeginBucketDeletion: id}}
+	if attempt := invocation.GetAttempt(ctx); attempt != nil && attempt.ID != 0 {
+		command.Id = append(encodeDeletionPrefix(attempt.ID), rand.Text()...)
+	}
+	row, err := m.propose(ctx, command)
 	if err == nil && row == nil {
 		return nil, rpc.Errorf(rpc.Absent, "another attempt of the request has deleted the bucket")
 	}

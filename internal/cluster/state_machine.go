@@ -151,7 +151,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 		// The version stays until the epoch begins.
 		return nil, s.amendMap(batch, amendment)
 	}
-	if outcome, exists, err := findEarlierOutcome(batch, command); err != nil || exists {
+	if outcome, exists, err := findEarlierOutcome(batch, s.working, command); err != nil || exists {
 		return outcome, err
 	}
 	if isVoid, err := hasLaterAttempt(batch, command); err != nil {

@@ -1,11 +1,16 @@
 package object_test
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -48,4 +53,30 @@ func TestWriteThatFitsIsNotRefusedPermanently(t *testing.T) {
 	f.east.ReleaseQuota(reservation)
 	_, err = f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 4)
 	require.NoError(t, err)
+}
+
+func TestRetryRecognizesADeletionThatAnotherRequestFinished(t *testing.T) {
+	f := newStagingFixture(t)
+	beginAttempt := func(invocationID, number string) context.Context {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
+		request.Header.Set("Amz-Sdk-Invocation-Id", invocationID)
+		request.Header.Set("Amz-Sdk-Request", "attempt="+number)
+		return new(invocation.Attempt).Begin(request, time.Now())
+	}
+	isApplied := func(invocationID, number string) bool {
+		isApplied, err := f.east.ConfirmEarlierChange(beginAttempt(invocationID, number))
+		require.NoError(t, err)
+		return isApplied
+	}
+	_, err := f.west.Member.BeginBucketDeletion(beginAttempt("first", "1"), f.bucket.Id)
+	require.NoError(t, err)
+	require.False(t, isApplied("first", "2"))
+	require.NoError(t, f.east.DeleteBucket(t.Context(), f.bucket))
+	successor, err := f.east.CreateBucket(t.Context(), f.bucket.Name, f.bucket.OwnerId)
+	require.NoError(t, err)
+
+	require.ErrorIs(t, f.east.DeleteBucket(beginAttempt("first", "3"), successor), object.ErrNoSuchBucket)
+	require.True(t, isApplied("first", "3"))
+	require.False(t, isApplied("second", "1"))
+	require.NoError(t, f.east.DeleteBucket(beginAttempt("second", "2"), successor))
 }
