@@ -224,12 +224,13 @@ func listSiteChanges(saved, known *Map) []*clusterpb.Row {
 		id := rpc.NodeID(node.Id)
 		return saved.hasReplica(id) && !known.GetNode(id).HasRole(clusterpb.Role_ROLE_METADATA)
 	})
-	hasSameSites := slices.Equal(known.GetDataSites(), saved.GetDataSites()) && known.GetJoiningSite() == saved.GetJoiningSite()
+	hasSameSites := slices.Equal(known.GetDataSites(), saved.GetDataSites()) && known.GetJoiningSite() == saved.GetJoiningSite() && known.GetLastJoiningSite() == saved.GetLastJoiningSite()
 	if known.topologyVersion <= saved.topologyVersion || hasSameSites && !hasRemovedHost {
 		return nil
 	}
 	settings := proto.CloneOf(saved.settings)
 	settings.DataSites, settings.JoiningSite = known.GetDataSites(), known.GetJoiningSite()
+	settings.LastJoiningSite = cmp.Or(known.GetLastJoiningSite(), saved.GetLastJoiningSite())
 	// A restored shard may have no copies in a site that has returned since, so that site is scanned again.
 	for _, site := range settings.DataSites {
 		if len(settings.DataSites) > 1 && settings.JoiningSite == "" && (site == saved.GetJoiningSite() || !slices.Contains(saved.GetDataSites(), site)) {

@@ -39,7 +39,7 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 	case *clusterpb.Command_SetDataSites:
 		return setDataSites(m, operation.SetDataSites.DataSites)
 	case *clusterpb.Command_ChangeTopology:
-		return changeTopology(m, operation.ChangeTopology)
+		return changeTopology(m, operation.ChangeTopology, command.FormatVersion)
 	case *clusterpb.Command_CreateBucket:
 		return createBucket(m, newID, operation.CreateBucket)
 	case *clusterpb.Command_BeginBucketDeletion:

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -26,6 +28,11 @@ func (m *Map) GetConfiguredDataSites() []string { return m.settings.GetConfigure
 
 // GetJoiningSite returns the site that is being restored, or "". It may already be a data site.
 func (m *Map) GetJoiningSite() string { return m.settings.GetJoiningSite() }
+
+// GetLastJoiningSite returns the site that is joining or has joined last, or "".
+func (m *Map) GetLastJoiningSite() string {
+	return cmp.Or(m.GetJoiningSite(), m.settings.GetLastJoiningSite())
+}
 
 // ListGroups returns the control group and the shards' groups.
 func (m *Map) ListGroups() []consensus.GroupID {
@@ -88,7 +95,7 @@ func advancePlacementEpoch(m *Map, version uint64, command *clusterpb.Command, r
 	return rows
 }
 
-func changeTopology(m *Map, change *clusterpb.TopologyChange) ([]*clusterpb.Row, error) {
+func changeTopology(m *Map, change *clusterpb.TopologyChange, formatVersion uint32) ([]*clusterpb.Row, error) {
 	if change.BaseTopologyVersion != m.topologyVersion {
 		return nil, rpc.Errorf(rpc.Stale, "the topology has version %d, and the change was planned for %d", m.topologyVersion, change.BaseTopologyVersion)
 	}
@@ -100,6 +107,9 @@ func changeTopology(m *Map, change *clusterpb.TopologyChange) ([]*clusterpb.Row,
 		return nil, err
 	}
 	settings := rows[0].GetSettings()
+	if formatVersion >= format.Version3 {
+		settings.LastJoiningSite = cmp.Or(change.JoiningSite, m.GetLastJoiningSite())
+	}
 	settings.JoiningSite = change.JoiningSite
 	if change.CompletesSiteReturn {
 		settings.SiteReturnRecoveryVersion, settings.SiteReturnPlacementEpoch = settings.RecoveryVersion, settings.PlacementEpoch

@@ -188,3 +188,22 @@ func TestSiteRemovalNamesARemovedNodeThatRecordsStillName(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, strings.Join(plan.Warnings, "; "), fmt.Sprintf("node %q is down or lacks copies", holder))
 }
+
+// The stopped node keeps the scan after the restore from ending.
+func TestSiteThatReturnedAfterTheBackupJoinsAgain(t *testing.T) {
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
+	f.putObject("key", []byte("data"))
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{})
+	f.applyChange((*topology.Administrator).AddSite, "west", api.ChangeRequest{})
+	f.waitUntil(func(c *assert.CollectT) { assert.True(c, f.readStatus().TwoSiteDurability) })
+	for _, stored := range f.getBlob("key").Copies {
+		if name := f.getNodeName(stored); f.GetConfig(name).Site == "west" {
+			f.StopNode(name)
+		}
+	}
+	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	require.Equal(t, "west", f.objects.Member.GetMap().GetJoiningSite())
+}

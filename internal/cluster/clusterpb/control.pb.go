@@ -39,6 +39,8 @@ type Settings struct {
 	PlacementEpoch uint64 `protobuf:"varint,7,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// The first map version of the current recovery epoch, or 0. Rows of earlier versions may have been lost.
 	RecoveryVersion uint64 `protobuf:"varint,10,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	// The latest nonempty joining_site. A restore makes it join again.
+	LastJoiningSite string `protobuf:"bytes,11,opt,name=last_joining_site,json=lastJoiningSite,proto3" json:"last_joining_site,omitempty"`
 	// recovery_version and placement_epoch at the last completed return of a site, or 0. See rpc.History.
 	SiteReturnRecoveryVersion uint64 `protobuf:"varint,12,opt,name=site_return_recovery_version,json=siteReturnRecoveryVersion,proto3" json:"site_return_recovery_version,omitempty"`
 	SiteReturnPlacementEpoch  uint64 `protobuf:"varint,13,opt,name=site_return_placement_epoch,json=siteReturnPlacementEpoch,proto3" json:"site_return_placement_epoch,omitempty"`
@@ -130,6 +132,13 @@ func (x *Settings) GetRecoveryVersion() uint64 {
 		return x.RecoveryVersion
 	}
 	return 0
+}
+
+func (x *Settings) GetLastJoiningSite() string {
+	if x != nil {
+		return x.LastJoiningSite
+	}
+	return ""
 }
 
 func (x *Settings) GetSiteReturnRecoveryVersion() uint64 {
@@ -1915,7 +1924,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xb7\x03\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xe3\x03\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1928,7 +1937,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\fjoining_site\x18\x06 \x01(\tR\vjoiningSite\x12'\n" +
 	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\x12)\n" +
 	"\x10recovery_version\x18\n" +
-	" \x01(\x04R\x0frecoveryVersion\x12?\n" +
+	" \x01(\x04R\x0frecoveryVersion\x12*\n" +
+	"\x11last_joining_site\x18\v \x01(\tR\x0flastJoiningSite\x12?\n" +
 	"\x1csite_return_recovery_version\x18\f \x01(\x04R\x19siteReturnRecoveryVersion\x12=\n" +
 	"\x1bsite_return_placement_epoch\x18\r \x01(\x04R\x18siteReturnPlacementEpoch\"Z\n" +
 	"\x05Group\x12\x0e\n" +

@@ -59,6 +59,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
+	if len(m.LastJoiningSite) > 0 {
+		i -= len(m.LastJoiningSite)
+		copy(dAtA[i:], m.LastJoiningSite)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastJoiningSite)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.RecoveryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
 		i--
@@ -2014,6 +2021,10 @@ func (m *Settings) SizeVT() (n int) {
 	if m.RecoveryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
 	}
+	l = len(m.LastJoiningSite)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.SiteReturnRecoveryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteReturnRecoveryVersion))
 	}
@@ -3100,6 +3111,38 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastJoiningSite", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastJoiningSite = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SiteReturnRecoveryVersion", wireType)

@@ -265,11 +265,27 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 	if err != nil {
 		return err
 	}
+	if clusterMap, err = a.restartSiteJoin(ctx, clusterMap); err != nil {
+		appendFormatted(&r.plan.Warnings, "site %q may lack copies until 'mobula admin fsck' is clean: %v", clusterMap.GetLastJoiningSite(), err)
+	}
 	// A restored shard has lost the later fences. The controller repeats them, and an error would make the client repeat the restore.
 	if err := fenceShards(ctx, a.objects.Metadata, clusterMap); err != nil {
 		appendFormatted(&r.plan.Warnings, "writes resume once the restored groups have been copied to their other replicas: %v", err)
 	}
 	return nil
+}
+
+// restartSiteJoin makes the site that was added last join again, because the restored records may precede its copies. It returns the latest map, also with an error.
+func (a *Administrator) restartSiteJoin(ctx context.Context, clusterMap *cluster.Map) (*cluster.Map, error) {
+	for ; len(clusterMap.GetDataSites()) > 1 && clusterMap.GetLastJoiningSite() != ""; clusterMap = a.member.GetMap() {
+		change := view{Map: clusterMap}.buildChange(nil)
+		// A forced change starts a placement epoch, which restarts a scan that is in progress.
+		change.JoiningSite, change.Forced = clusterMap.GetLastJoiningSite(), true
+		if err := applyChange(ctx, a.member, change); rpc.GetCode(err) != rpc.Stale {
+			return a.member.GetMap(), err
+		}
+	}
+	return clusterMap, nil
 }
 
 // waitForNewEpochs returns once each group has a leader in a later generation than in previous.
