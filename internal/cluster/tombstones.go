@@ -54,3 +54,9 @@ func (m *Member) HasBucketTombstone(ctx context.Context, id uint64) (bool, error
 	}
 	return err == nil, err
 }
+
+// IsBucketPresumedDeleted reports whether the map lacks a bucket whose ID its epoch has passed.
+// Unless the control group was rolled back, that bucket has been deleted, possibly by a version that wrote no tombstones.
+func (m *Map) IsBucketPresumedDeleted(id uint64) bool {
+	return m.GetBucketByID(id) == nil && id > m.settings.GetRecoveryVersion() && id <= computeID(m.version)
+}

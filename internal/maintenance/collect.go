@@ -60,7 +60,7 @@ func Collect(ctx context.Context, objects *object.Service, deleteKept bool) (*ap
 			ctx, cancel := context.WithTimeout(shardContext, passTimeout)
 			defer cancel()
 			writers := writerExpiry{objects: objects, shardID: shardID, requiresRefusal: true}
-			if err := cmp.Or(writers.expireDeadWriters(ctx), emptyDeletedBuckets(ctx, objects, shardID)); err != nil {
+			if err := cmp.Or(writers.expireDeadWriters(ctx), emptyDeletedBuckets(ctx, objects, shardID, deleteKept)); err != nil {
 				return err
 			}
 			count, err := drainGarbage(shardContext, objects, shardID)

@@ -139,7 +139,8 @@ func abortAbandonedUploads(ctx context.Context, objects *object.Service, shardID
 
 // emptyDeletedBuckets finishes the deletions whose gateway failed before it removed the bucket's uploads.
 // It also empties a deleted bucket that a restored shard has again, without its fence. Only the bucket's tombstone proves the deletion.
-func emptyDeletedBuckets(ctx context.Context, objects *object.Service, shardID uint32) error {
+// deleteKept, by which an operator declares that nothing is missing, waives that proof.
+func emptyDeletedBuckets(ctx context.Context, objects *object.Service, shardID uint32, deleteKept bool) error {
 	buckets, err := objects.Metadata.ListBucketStates(ctx, shardID)
 	if err != nil {
 		return err
@@ -151,7 +152,7 @@ func emptyDeletedBuckets(ctx context.Context, objects *object.Service, shardID u
 		readContext, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 		isDeleted, err := objects.Member.HasBucketTombstone(readContext, bucket.Id)
 		cancel()
-		if isDeleted {
+		if isDeleted || err == nil && deleteKept && objects.Member.GetMap().IsBucketPresumedDeleted(bucket.Id) {
 			err = objects.Metadata.DeletePrefix(ctx, bucket.Id, "")
 		}
 		if err != nil {

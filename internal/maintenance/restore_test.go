@@ -231,6 +231,12 @@ func TestShardsKeepTheBucketsOfARolledBackControlGroup(t *testing.T) {
 	f.collectGarbage()
 	_, err = f.objects.GetObject(f.ctx, lostBucket, "key")
 	require.NoError(t, err)
+
+	// A bucket that format version 2 deleted is in the same state.
+	_, err = f.client.DeleteKeptCopies(f.ctx)
+	require.NoError(t, err)
+	_, err = f.objects.GetObject(f.ctx, lostBucket, "key")
+	require.ErrorIs(t, err, metadata.ErrNoSuchKey)
 }
 
 // The gateway is told that it has confirmed an entry in a term that the shard lacks, as after a rollback across an election.

@@ -50,7 +50,7 @@ func (s *Service) startShardWorkers(isShardLeader func(shardID uint32) bool) {
 		})
 		writers := writerExpiry{objects: s.objects, shardID: shardID, downTimeout: s.config.RepairDelay}
 		w.runAsLeader("expiry", s.scaleInterval(expiryInterval), func(ctx context.Context) error {
-			return errors.Join(writers.expireDeadWriters(ctx), w.expireByClock(ctx), emptyDeletedBuckets(ctx, s.objects, shardID))
+			return errors.Join(writers.expireDeadWriters(ctx), w.expireByClock(ctx), emptyDeletedBuckets(ctx, s.objects, shardID, false))
 		})
 		w.startLifecycle()
 	}
