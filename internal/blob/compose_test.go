@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,7 @@ func TestComposeRefusesADamagedSource(t *testing.T) {
 	for _, path := range paths {
 		if inode := statInode(store.fs, path).Ino; !damagedInodes[inode] {
 			damagedInodes[inode] = true
+			require.NoError(t, os.Chmod(path, 0o644))
 			flipBit(t, store.fs, path, 100)
 		}
 	}
