@@ -7,8 +7,8 @@
 **Cause.** The restored map assigned the groups to removed nodes, and superseded every saved topology. The amendment kept the later topology only if the sites had changed.
 The shards' empty replicas also probed only the removed initial voters, so the restore left them out as undecided.
 
-**Fix.** It also keeps the later topology if a host of the backup's replicas has been removed. A group counts as lost if all its replicas answer, are empty, and have heard a mark.
-Keeping every later topology was tried, and changed a tested behavior: a later drain is undone.
+**Fix.** It keeps the later assignment of the replicas; see also [N224](n224-backup-named-only-drained-hosts.md). A group counts as lost if all its replicas answer, are empty, and have heard a mark.
+Keeping the nodes' later states too was tried, and changed a tested behavior: a later drain is undone.
 
 **Cost.** None. The removed metadata nodes still return as dead ones, until they are removed again.
 

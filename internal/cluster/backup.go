@@ -218,14 +218,11 @@ func listLaterBuckets(saved, known *Map) (rows []*clusterpb.Row) {
 	return rows
 }
 
-// listSiteChanges returns the topology of known if a site has been removed or added since saved, or a host of saved's replicas has been removed.
+// listSiteChanges returns the topology of known if that is later, because the hosts of saved's replicas may be gone.
+// A later drain is undone unless a site has been removed or added.
 func listSiteChanges(saved, known *Map) []*clusterpb.Row {
-	hasRemovedHost := slices.ContainsFunc(saved.ListNodes(clusterpb.Role_ROLE_METADATA), func(node *clusterpb.Node) bool {
-		id := rpc.NodeID(node.Id)
-		return saved.hasReplica(id) && !known.GetNode(id).HasRole(clusterpb.Role_ROLE_METADATA)
-	})
 	hasSameSites := slices.Equal(known.GetDataSites(), saved.GetDataSites()) && known.GetJoiningSite() == saved.GetJoiningSite() && known.GetLastJoiningSite() == saved.GetLastJoiningSite()
-	if known.topologyVersion <= saved.topologyVersion || hasSameSites && !hasRemovedHost {
+	if known.topologyVersion <= saved.topologyVersion {
 		return nil
 	}
 	settings := proto.CloneOf(saved.settings)
@@ -237,7 +234,15 @@ func listSiteChanges(saved, known *Map) []*clusterpb.Row {
 			settings.JoiningSite = site
 		}
 	}
-	return known.applyRows(known.version, []*clusterpb.Row{newSettingsRow(settings)}).buildTopologyDelta().Rows
+	rows := known.applyRows(known.version, []*clusterpb.Row{newSettingsRow(settings)}).buildTopologyDelta().Rows
+	for index, row := range rows {
+		if earlier := saved.GetNode(rpc.NodeID(row.GetNode().GetId())); hasSameSites && earlier != nil && earlier.State != clusterpb.NodeState_NODE_STATE_REMOVED {
+			node := proto.CloneOf(row.GetNode())
+			node.State = earlier.State
+			rows[index] = newNodeRow(node)
+		}
+	}
+	return rows
 }
 
 // listRevocations returns the rows that give the users of saved their keys in known, and no grant or group that known denies.

@@ -95,3 +95,20 @@ func TestAmendedBackupKeepsOnlyTheRevokedKeysThatAdministratorsNeed(t *testing.T
 		require.ElementsMatch(t, test.expectedKeys, slices.Collect(maps.Keys(amended.accessKeys)), name)
 	}
 }
+
+func TestAmendedBackupKeepsTheLaterHostsOfADrainedNodesReplicas(t *testing.T) {
+	buildMap := func(version uint64, host uint32, state clusterpb.NodeState) *Map {
+		roles := []clusterpb.Role{clusterpb.Role_ROLE_METADATA}
+		rows := []*clusterpb.Row{
+			newSettingsRow(&clusterpb.Settings{}), newGroupRow(&clusterpb.Group{Replicas: []uint32{host}}),
+			newNodeRow(&clusterpb.Node{Id: host, Roles: roles}), newNodeRow(&clusterpb.Node{Id: 1, Roles: roles, State: state}),
+		}
+		rows[0].Version = version
+		return new(Map).applyRows(version, rows)
+	}
+	saved, known := buildMap(20, 1, clusterpb.NodeState_NODE_STATE_ACTIVE), buildMap(30, 2, clusterpb.NodeState_NODE_STATE_DRAINING)
+	amended := saved.applyRows(saved.version, listSiteChanges(saved, known))
+	require.EqualValues(t, 2, amended.GetReplicas(ControlGroup)[0])
+	require.NotNil(t, amended.GetNode(2))
+	require.Equal(t, clusterpb.NodeState_NODE_STATE_ACTIVE, amended.GetNode(1).State)
+}
