@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestInputIsSeekableAndReadOnly(t *testing.T) {
@@ -210,6 +211,21 @@ func TestToolThatTasksCannotExecuteIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, errUnusableTools)
 	require.ErrorContains(t, err, "bin/wc")
 	newFixture(t, Config{ToolDirectories: []string{root + "/view", root + "/store"}}).newSandbox(Spec{}).requireOutput("wc", "tool\n")
+}
+
+func TestKnownBugLauncherSkipsAToolWithoutItsInterpreter(t *testing.T) {
+	t.Parallel()
+	root, err := os.MkdirTemp("/tmp", "mobula-tools")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(root) })
+	require.NoError(t, errors.Join(os.Chmod(root, 0o755), createDirectories(root, "tools/bin"), os.Symlink("/bin/sh", root+"/sh"),
+		os.WriteFile(root+"/tools/bin/wc", []byte("#!"+root+"/sh\necho tool\n"), 0o755)))
+	s := newFixture(t, Config{ToolDirectories: []string{root + "/tools"}}).newSandbox(Spec{})
+	var violation error
+	if stdout, failure := s.runTask(newTask("env wc -c", nil)); failure == nil && stdout == "0\n" {
+		violation = errors.New("the task ran the system's wc")
+	}
+	testenv.ExpectBug(t, "N225", violation)
 }
 
 func TestToolDirectoriesLeadPath(t *testing.T) {
