@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -16,8 +17,13 @@ import (
 
 var bugPattern = regexp.MustCompile(`\bBUG_[A-Z_]+\b`)
 
+// verifierSlots leaves half the cores to other packages' tests, whose tasks run only on an idle core.
+var verifierSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+
 // runVerifier searches the model's states for a failed assertion, and returns the report.
 func runVerifier(t *testing.T, source []byte, optimization string, spinOptions ...string) string {
+	verifierSlots <- struct{}{}
+	defer func() { <-verifierSlots }()
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.pml"), source, 0o600))
 	var output []byte
