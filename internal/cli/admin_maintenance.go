@@ -66,7 +66,7 @@ func printFsckProblem(output io.Writer, problem *api.FsckProblem) error {
 
 func newAdminGCCommand() *cobra.Command {
 	command := &cobra.Command{Use: "gc", Short: "Collect garbage and compact now, and return when done", Args: cobra.NoArgs}
-	deleteKept := command.Flags().Bool("delete-kept", false, "also delete, for good, the copies without a record that were kept at a restore, a forced recovery or a restart of the whole cluster, and the superseded metadata databases")
+	deleteKept := command.Flags().Bool("delete-kept", false, "also delete, for good, the copies without a record that were kept at a restore, a forced recovery or a restart of the whole cluster, the objects of buckets that the cluster map lacks, and the superseded metadata databases")
 	asJSON := addJSONFlag(command)
 	command.RunE = runWithClient(func(in *invocation) error {
 		collect := in.client.CollectGarbage
