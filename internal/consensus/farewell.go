@@ -12,12 +12,24 @@ package consensus
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
+
+const (
+	// defaultFarewellTimeout bounds a stop's wait for a silent recipient, and farewellAttemptCount that for one whose connections fail.
+	defaultFarewellTimeout = 2 * time.Second
+	farewellAttemptCount   = 3
+)
+
+// farewellMethod carries an envelope with a farewell. Unlike a packet it is acknowledged, because no later message makes up for its loss.
+var farewellMethod = rpc.NewMethod[consensuspb.Envelope, rpc.Empty]("consensus.farewell", rpc.Control).ForControlPlane()
 
 // peerFarewell is the farewell of a peer, and the incarnation that has followed it or 0.
 type peerFarewell struct {
@@ -29,8 +41,9 @@ func (r *replica) canSendFarewell() bool {
 	return r.status.Failure == nil && !r.isRecovering() && r.isVerified && r.isVoter(r.self)
 }
 
-// sendFarewell directly precedes the stop. Its recipients are the voters that outlast the loss of the other data site.
-func (r *replica) sendFarewell() {
+// sendFarewell directly precedes the stop, and adds one call for each recipient to deliveries.
+// The recipients are the voters that outlast the loss of the other data site.
+func (r *replica) sendFarewell(deliveries *sync.WaitGroup) {
 	if !r.canSendFarewell() {
 		return
 	}
@@ -44,9 +57,33 @@ func (r *replica) sendFarewell() {
 	}
 	if len(farewell.Recipients) >= len(r.status.Voters)/2 {
 		for _, id := range farewell.Recipients {
-			r.getPeer(rpc.NodeID(id)).getEnvelope().Farewell = farewell
+			envelope := &consensuspb.Envelope{Farewell: farewell}
+			r.getPeer(rpc.NodeID(id)).sealEnvelope(envelope)
+			deliveries.Go(func() { r.group.deliverFarewell(rpc.NodeID(id), envelope) })
 		}
 	}
+}
+
+// deliverFarewell returns once recipient has acknowledged envelope, or counts as unreachable.
+func (g *Group) deliverFarewell(recipient rpc.NodeID, envelope *consensuspb.Envelope) {
+	ctx, cancel := context.WithTimeout(context.Background(), g.host.farewellTimeout)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		_, err := farewellMethod.Call(ctx, g.host.config.Transport, recipient, envelope)
+		if err == nil {
+			return
+		}
+		if attempt == farewellAttemptCount || wait.Sleep(ctx, heartbeatInterval) != nil {
+			g.logger.Info("a voter has not acknowledged this replica's final state", "error", err)
+			return
+		}
+	}
+}
+
+// receiveFarewell replies once envelope is queued, and so precedes every packet of the sender's next incarnation.
+func (l *eventLoop) receiveFarewell(from rpc.NodeID, envelope *consensuspb.Envelope, reply func(*rpc.Empty, error)) {
+	l.pacedEvents.Push(func() { l.dispatchEnvelope(from, envelope) })
+	reply(&rpc.Empty{}, nil)
 }
 
 // isChoosingFarewellSite reports whether the replica is a stopping witness to which the first data site has not answered.

@@ -1,23 +1,31 @@
 package consensus
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// stopGracefully returns once each of recipients has the node's farewell.
-func (c *testCluster) stopGracefully(name string, recipients ...string) {
-	node := c.nodes[name]
-	c.waitForVerification(name)
+func (c *testCluster) waitForLiveIncarnation(node *testNode, recipients ...string) {
 	for _, recipient := range recipients {
 		c.waitUntil(recipient+" knows the live incarnation", func() (isKnown bool) {
 			c.nodes[recipient].inspect(func(r *replica) { isKnown = len(r.getPeer(node.id).possibleIncarnations) <= 1 })
 			return isKnown
 		})
 	}
+}
+
+// stopGracefully returns once each of recipients has the node's farewell.
+func (c *testCluster) stopGracefully(name string, recipients ...string) {
+	node := c.nodes[name]
+	c.waitForVerification(name)
+	c.waitForLiveIncarnation(node, recipients...)
 	require.NoError(c.t, node.host.Close())
 	for _, recipient := range recipients {
 		c.waitUntil(recipient+" has the farewell", func() (hasFarewell bool) {
@@ -128,4 +136,25 @@ func TestFarewellServesOnlyTheNextIncarnation(t *testing.T) {
 	c.crash("east-1", "west-1", "west-2")
 	c.start("east-1")
 	require.Never(t, func() bool { return !c.isIsolated("east-1") }, 2*time.Second, heartbeatInterval)
+}
+
+// The transport closes directly after the host, and drops the messages that it has not written.
+func TestStopWaitsForTheDeliveryOfItsFarewell(t *testing.T) {
+	c, count := startClusterWithLeader(t, "east-2")
+	c.crash("west-1", "west-2")
+	node, witness := c.nodes["east-1"], c.nodes["witness-1"]
+	c.waitForLiveIncarnation(node, "east-2", "witness-1")
+	var attemptCount atomic.Int32
+	farewellMethod.HandleInline(witness.transport, func(from rpc.NodeID, envelope *consensuspb.Envelope, reply func(*rpc.Empty, error)) {
+		if attemptCount.Add(1) == 1 {
+			reply(nil, rpc.Errorf(rpc.Unreachable, "injected connection failure"))
+		} else {
+			witness.host.loop.receiveFarewell(from, envelope, reply)
+		}
+	})
+	node.host.farewellTimeout = testTimeout
+	require.NoError(t, node.host.Close())
+	node.transport.Close()
+	c.start(node.name)
+	require.GreaterOrEqual(t, c.read(node.name, "key"), count)
 }

@@ -76,7 +76,8 @@ type Host struct {
 	// backups maps a backupKey to its *backupSource.
 	backups sync.Map
 
-	computeTag func(message []byte) []byte
+	computeTag      func(message []byte) []byte
+	farewellTimeout time.Duration
 
 	// lifecycle serializes starting and stopping groups, and the flushes of a checkpoint.
 	lifecycle wait.Mutex
@@ -109,7 +110,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
 	h := &Host{config: config, computeTag: config.Transport.NewTagFunction(), self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, backgroundSlots: newSlots(), groups: map[GroupID]*Group{}}
-	h.loop = newEventLoop(h)
+	h.loop, h.farewellTimeout = newEventLoop(h), defaultFarewellTimeout
 	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open Raft log: %w", err), directoryLock.Close())
@@ -121,6 +122,7 @@ func OpenHost(config Config) (*Host, error) {
 	h.snapshots = newSnapshotService(h)
 	h.loop.start(log)
 	packetMethod.HandleInline(config.Transport, h.loop.receivePacket)
+	farewellMethod.HandleInline(config.Transport, h.loop.receiveFarewell)
 	snapshotMethod.Handle(config.Transport, h.snapshots.serveChunk)
 	MarksMethod.Handle(config.Transport, h.serveMarks)
 	confirmAppliedMethod.Handle(config.Transport, h.confirmApplied)

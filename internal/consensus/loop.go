@@ -21,7 +21,7 @@ const (
 
 var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packet", rpc.Control).ForControlPlane().Duplex()
 
-// eventLoop drives all replicas of a host. Other goroutines use only post, call and receivePacket.
+// eventLoop drives all replicas of a host. Other goroutines use only post, call, receivePacket and receiveFarewell.
 type eventLoop struct {
 	host          *Host
 	events        *wait.Queue[func()]
@@ -199,11 +199,15 @@ func (l *eventLoop) receivePacket(from rpc.NodeID, packet *consensuspb.Packet, _
 		l.queuedPackets.Add(-1)
 		l.receiveHealth(from, packet)
 		for _, envelope := range packet.Envelopes {
-			if r := l.replicas[GroupID(envelope.Group)]; r != nil && r.admitEnvelope(from, envelope) {
-				r.receiveEnvelope(from, envelope)
-			}
+			l.dispatchEnvelope(from, envelope)
 		}
 	})
+}
+
+func (l *eventLoop) dispatchEnvelope(from rpc.NodeID, envelope *consensuspb.Envelope) {
+	if r := l.replicas[GroupID(envelope.Group)]; r != nil && r.admitEnvelope(from, envelope) {
+		r.receiveEnvelope(from, envelope)
+	}
 }
 
 // reserveEnvelope returns the envelope for p in the next packet, with room for byteCount more bytes.
@@ -230,8 +234,8 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		return
 	}
 	for _, p := range box.peers {
-		p.envelope.RecoveryEpoch = p.replica.getEpoch()
-		p.sealEnvelope()
+		p.sealEnvelope(p.envelope)
+		p.envelope = nil
 	}
 	box.packet.SpareCreditRate = l.host.config.Budget.GetSpareRate()
 	box.packet.LateTickCount, box.packet.IsSlow = l.countLateTicks(), l.isHostSlow(l.host.self.ID)

@@ -93,9 +93,10 @@ func (p *peer) getEnvelope() *consensuspb.Envelope {
 	return p.replica.loop.reserveEnvelope(p, 0, sendNow)
 }
 
-// sealEnvelope adds the replica's current state to the envelope, just before it is sent.
-func (p *peer) sealEnvelope() {
-	r, envelope := p.replica, p.envelope
+// sealEnvelope adds the replica's current state to envelope, just before it is sent.
+func (p *peer) sealEnvelope(envelope *consensuspb.Envelope) {
+	r := p.replica
+	envelope.RecoveryEpoch = r.getEpoch()
 	envelope.Group, envelope.Incarnation, envelope.KnownIncarnations = uint32(r.log.group), r.group.incarnation, r.knownIncarnations
 	envelope.Epoch, envelope.EchoedEpoch = p.epoch, p.echoedEpoch
 	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
@@ -106,7 +107,6 @@ func (p *peer) sealEnvelope() {
 		envelope.DefersReceiver = p.isDeferred && !r.isSiteLagging
 		p.sentCommit, p.sentSiteIndex = r.log.commit, r.siteIndex
 	}
-	p.envelope = nil
 }
 
 func (r *replica) sendMessage(message *raftpb.Message) {

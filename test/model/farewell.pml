@@ -3,7 +3,7 @@
  *
  * Five voters: 0 and 1 in one data site, 2 and 3 in the other, and SUBJECT. The leader of term 1 has sent one entry, which any replica
  * may sync at any later time. A replica without it may instead vote in term 2 for a candidate without it. SUBJECT stops or crashes
- * twice, and its disk loses everything each time. Its farewell names either pair, and may be lost or delayed.
+ * twice, and its disk loses everything each time. Its farewell names either pair, and may be lost, delayed or repeated.
  * A data site's replica is the same case: its pair is its site's other voter and the witness. A recipient may forget the farewell.
  * Responses in flight and the restart of a probed peer are in restarts.pml.
  *
@@ -43,7 +43,7 @@ byte i;
 
 inline receive_farewell(node, sender) {
 	HAS(undelivered[sender], node) ->
-	undelivered[sender] = undelivered[sender] & ~BIT(node);
+	if :: undelivered[sender] = undelivered[sender] & ~BIT(node) :: skip fi;
 	if
 #ifndef BUG_LATE_FAREWELL_IS_KEPT
 	:: known[node] > sender
