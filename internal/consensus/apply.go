@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/format"
@@ -216,9 +215,9 @@ func (a *applier) announceReport(tasks []applyTask) {
 }
 
 func (a *applier) applyEntry(batch *pebble.Batch, entry *raftpb.Entry, report *applyReport) (isHashDue bool, err error) {
-	if entry.GetType() == raftpb.EntryConfChange {
-		change := &raftpb.ConfChange{}
-		if err := proto.Unmarshal(entry.Data, change); err != nil {
+	if entry.GetType() != raftpb.EntryNormal {
+		change, err := decodeMembershipChange(report.membership, entry)
+		if err != nil {
 			return false, err
 		}
 		report.changes = append(report.changes, change)

@@ -182,9 +182,9 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 func (r *replica) buildPromotionEntries(term uint64) ([]*raftpb.Entry, error) {
 	membership := r.membership
 	for _, entry := range r.log.entries[r.log.appliedIndex-r.log.base.index:] {
-		if entry.GetType() == raftpb.EntryConfChange {
-			change := &raftpb.ConfChange{}
-			if err := proto.Unmarshal(entry.Data, change); err != nil {
+		if entry.GetType() != raftpb.EntryNormal {
+			change, err := decodeMembershipChange(membership, entry)
+			if err != nil {
 				return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 			}
 			membership = applyMembershipChange(membership, change, entry.GetIndex())

@@ -195,10 +195,12 @@ func (r *replica) advanceSiteIndex() {
 // rankVoters orders the voters by preference as leader. Those in data sites come first, and those about to be removed last.
 // The preferred leader's successor is its lease holder, whose log is current and whose site still has the two replicas that commit notices need.
 func (r *replica) rankVoters() []rpc.NodeID {
-	var preferred, others, leaving []rpc.NodeID
+	var preferred, others, leaving, outgoing []rpc.NodeID
 	desired := r.group.getDesiredVoters()
 	for _, id := range r.status.Voters {
 		switch {
+		case uint64(id) == r.membership.OutgoingVoter:
+			outgoing = append(outgoing, id)
 		case len(desired) > 0 && !slices.Contains(desired, uint64(id)):
 			leaving = append(leaving, id)
 		case slices.Contains(r.loop.dataSites, r.getSite(id)):
@@ -208,7 +210,7 @@ func (r *replica) rankVoters() []rpc.NodeID {
 		}
 	}
 	if len(preferred) == 0 {
-		return slices.Concat(others, leaving)
+		return slices.Concat(others, leaving, outgoing)
 	}
 	first := int(r.log.group) % len(preferred)
 	if getLeader := r.group.config.GetPreferredLeader; getLeader != nil {
@@ -228,7 +230,7 @@ func (r *replica) rankVoters() []rpc.NodeID {
 	holder := position % max(len(otherSite), 1)
 	preferred = slices.Concat(sameSite[position:position+1], otherSite[holder:], otherSite[:holder], sameSite[position+1:], sameSite[:position])
 	r.demoteSlowHosts(preferred)
-	return slices.Concat(preferred, others, leaving)
+	return slices.Concat(preferred, others, leaving, outgoing)
 }
 
 // isSuitableLeader reports whether a transfer would only spread the leaders.

@@ -96,7 +96,7 @@ func (l *memoryLog) replaceAfter(previousIndex uint64, entries []*raftpb.Entry) 
 	l.entries = append(l.entries, entries...)
 	l.lastChangeIndex = min(l.lastChangeIndex, previousIndex)
 	for _, entry := range entries {
-		if entry.GetType() == raftpb.EntryConfChange {
+		if entry.GetType() != raftpb.EntryNormal {
 			l.lastChangeIndex = entry.GetIndex()
 		}
 		l.offsets = append(l.offsets, l.offsets[len(l.offsets)-1]+int64(len(entry.Data))+entryOverheadBytes)
@@ -148,8 +148,7 @@ type raftStorage struct {
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)},
-		raftpb.EnsureConfState(&raftpb.ConfState{Voters: slices.Clone(s.membership.Voters), Learners: slices.Clone(s.membership.Learners)}), nil
+	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)}, buildConfState(s.membership), nil
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {

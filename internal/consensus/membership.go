@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ func newConfChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChan
 }
 
 // planMembershipChange returns the next single change toward desired, or nil. A new replica
-// catches up as a learner, and no voter is removed before all desired ones are voters.
+// catches up as a learner, and no voter is removed before all desired ones are voters, unless a learner replaces it; see joint.go.
 func planMembershipChange(current *consensuspb.Membership, desired []uint64, leader rpc.NodeID, isCaughtUp func(rpc.NodeID) bool) *raftpb.ConfChange {
 	for _, id := range current.Learners {
 		if !slices.Contains(desired, id) {
@@ -64,18 +65,22 @@ func planMembershipChange(current *consensuspb.Membership, desired []uint64, lea
 func applyMembershipChange(current *consensuspb.Membership, change *raftpb.ConfChange, index uint64) *consensuspb.Membership {
 	id := change.GetNodeId()
 	update := func(ids []uint64, addedBy raftpb.ConfChangeType) []uint64 {
-		ids = slices.DeleteFunc(slices.Clone(ids), func(other uint64) bool { return other == id })
+		ids = slices.DeleteFunc(slices.Clone(ids), func(other uint64) bool { return other == id || other == current.OutgoingVoter })
 		if change.GetType() == addedBy {
 			ids = append(ids, id)
 			slices.Sort(ids)
 		}
 		return ids
 	}
-	return &consensuspb.Membership{
+	next := &consensuspb.Membership{
 		Index:    index,
 		Voters:   update(current.Voters, raftpb.ConfChangeAddNode),
 		Learners: update(current.Learners, raftpb.ConfChangeAddLearnerNode),
 	}
+	if next.OutgoingVoter = getReplacedVoter(change); next.OutgoingVoter != 0 {
+		next.IncomingVoter = id
+	}
+	return next
 }
 
 func (r *replica) reconcileMembership(isCaughtUp func(rpc.NodeID) bool) {
@@ -85,8 +90,15 @@ func (r *replica) reconcileMembership(isCaughtUp func(rpc.NodeID) bool) {
 	if len(r.desiredVoters) == 0 || r.loop.now-r.desiredSince < membershipDelay {
 		return
 	}
-	if change := planMembershipChange(r.membership, r.desiredVoters, r.self, isCaughtUp); change != nil {
-		// The library refuses a change while another is unapplied. The next tick plans again.
+	// The library refuses a change while another is unapplied. The next tick plans again.
+	if outgoing := rpc.NodeID(r.membership.OutgoingVoter); outgoing != 0 {
+		if outgoing != r.self {
+			_ = r.node.ProposeConfChange(&raftpb.ConfChangeV2{})
+		}
+	} else if change := planMembershipChange(r.membership, r.desiredVoters, r.self, isCaughtUp); change != nil {
+		if replaced := r.findReplacedVoter(change.GetNodeId(), isCaughtUp); replaced != 0 && change.GetType() == raftpb.ConfChangeAddNode {
+			change.Context = binary.AppendUvarint(nil, replaced)
+		}
 		_ = r.node.ProposeConfChange(change)
 	}
 }

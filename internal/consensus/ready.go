@@ -110,10 +110,8 @@ func isAcknowledgement(message *raftpb.Message) bool {
 
 // finishApply handles the applier's report on consecutive entries.
 func (r *replica) finishApply(report applyReport) {
-	for _, change := range report.changes {
-		r.node.ApplyConfChange(change)
-	}
 	if len(report.changes) > 0 {
+		r.applyChangesToNode(report.changes)
 		r.setMembership(report.membership)
 		// Leases rely on the delay until the next change; see lease.go.
 		r.desiredSince = r.loop.now

@@ -89,18 +89,18 @@ func (s recoveryProbe) evaluate(self rpc.NodeID, own *consensuspb.ProbeReply, de
 	}
 	if best == initialEntry {
 		// Any member that has not replied may hold the group. The initial voters may since have been replaced.
-		if min(s.evaluateVoters(self, membership.Voters, true), s.evaluateVoters(self, desiredVoters, true)) != probeComplete {
+		if min(s.evaluateVoters(self, membership, true), s.evaluateVoters(self, &consensuspb.Membership{Voters: desiredVoters}, true)) != probeComplete {
 			return probeInsufficient
 		}
 		return probeComplete
 	}
 	// Two replicas that both lost their disks cannot vouch for each other.
-	return s.evaluateVoters(self, membership.Voters, getLastEntry(own) != initialEntry)
+	return s.evaluateVoters(self, membership, getLastEntry(own) != initialEntry)
 }
 
-func (s recoveryProbe) evaluateVoters(self rpc.NodeID, voters []uint64, countEmptyLogs bool) probeProgress {
+func (s recoveryProbe) evaluateVoters(self rpc.NodeID, membership *consensuspb.Membership, countEmptyLogs bool) probeProgress {
 	peerCount, replyCount, countedReplyCount := 0, 0, 0
-	for _, voter := range voters {
+	for _, voter := range membership.Voters {
 		if rpc.NodeID(voter) == self {
 			continue
 		}
@@ -113,7 +113,7 @@ func (s recoveryProbe) evaluateVoters(self rpc.NodeID, voters []uint64, countEmp
 		}
 	}
 	// A majority that included self had this many other members. One of them must have replied.
-	otherMemberCount := (peerCount + 1) / 2
+	otherMemberCount := countMajorityPeers(membership, peerCount)
 	switch {
 	case replyCount == peerCount:
 		return probeComplete
@@ -361,6 +361,10 @@ func (r *replica) resetProgress(id uint64) {
 		r.node.ApplyConfChange(newConfChange(changeType, id))
 	}
 	switch {
+	case r.membership.OutgoingVoter != 0 && slices.Contains(slices.Concat(r.membership.Voters, r.membership.Learners), id):
+		// The library refuses such changes in a joint configuration, so the leader ends its term instead.
+		r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(r.status.Term + 1)})
+		r.observeLeader()
 	case slices.Contains(r.membership.Voters, id):
 		apply(raftpb.ConfChangeAddNode, placeholderVoter)
 		apply(raftpb.ConfChangeRemoveNode, id)

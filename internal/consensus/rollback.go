@@ -52,7 +52,7 @@ func (r *replica) isVouchedFor() bool {
 			}
 		}
 	}
-	return otherCount < (peerCount+1)/2
+	return otherCount < countMajorityPeers(membership, peerCount)
 }
 
 func (r *replica) tickRollbackEvidence() {

@@ -1379,9 +1379,12 @@ func (x *StateHash) GetHash() []byte {
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry that made the last change.
-	Index         uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Voters        []uint64 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint64 `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Index    uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Voters   []uint64 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint64 `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// In a joint configuration, incoming_voter replaces outgoing_voter, and voters has both. Otherwise they are 0. See joint.go.
+	IncomingVoter uint64 `protobuf:"varint,4,opt,name=incoming_voter,json=incomingVoter,proto3" json:"incoming_voter,omitempty"`
+	OutgoingVoter uint64 `protobuf:"varint,5,opt,name=outgoing_voter,json=outgoingVoter,proto3" json:"outgoing_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1438,20 @@ func (x *Membership) GetLearners() []uint64 {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *Membership) GetIncomingVoter() uint64 {
+	if x != nil {
+		return x.IncomingVoter
+	}
+	return 0
+}
+
+func (x *Membership) GetOutgoingVoter() uint64 {
+	if x != nil {
+		return x.OutgoingVoter
+	}
+	return 0
 }
 
 // AppliedState is stored in a group's database by the batch that it describes.
@@ -2290,12 +2307,14 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05marks\x18\x01 \x03(\v2\x16.mobula.consensus.MarkR\x05marks\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"V\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xa4\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\x04R\blearners\"\xa8\x02\n" +
+	"\blearners\x18\x03 \x03(\x04R\blearners\x12%\n" +
+	"\x0eincoming_voter\x18\x04 \x01(\x04R\rincomingVoter\x12%\n" +
+	"\x0eoutgoing_voter\x18\x05 \x01(\x04R\routgoingVoter\"\xa8\x02\n" +
 	"\fAppliedState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
