@@ -55,7 +55,7 @@ func (r *replica) sendFarewell(deliveries *sync.WaitGroup) {
 			farewell.Recipients = append(farewell.Recipients, uint32(id))
 		}
 	}
-	if len(farewell.Recipients) >= len(r.status.Voters)/2 {
+	if len(farewell.Recipients) >= len(r.status.Voters)/2 || isJointQuorum(r.membership, append(rpc.ConvertIDs[uint64](farewell.Recipients), uint64(r.self))) {
 		for _, id := range farewell.Recipients {
 			envelope := &consensuspb.Envelope{Farewell: farewell}
 			r.getPeer(rpc.NodeID(id)).sealEnvelope(envelope)

@@ -31,6 +31,16 @@ func countMajorityPeers(membership *consensuspb.Membership, peerCount int) int {
 	return (peerCount + 1) / 2
 }
 
+// isJointQuorum reports whether membership is a joint configuration, and ids include a majority of both its old and its new voters.
+func isJointQuorum(membership *consensuspb.Membership, ids []uint64) bool {
+	hasMajority := func(voters []uint64) bool {
+		voterCount := len(voters)
+		return 2*len(slices.DeleteFunc(voters, func(id uint64) bool { return !slices.Contains(ids, id) })) > voterCount
+	}
+	state := buildConfState(membership)
+	return hasMajority(state.Voters) && hasMajority(state.VotersOutgoing)
+}
+
 // findReplacedVoter returns an undesired voter in the site of learner, preferably a lagging one, or 0 if there is none or the number of voters is even or 1.
 func (r *replica) findReplacedVoter(learner uint64, isCaughtUp func(rpc.NodeID) bool) (replaced uint64) {
 	if count := len(r.membership.Voters); count%2 == 0 || count == 1 {

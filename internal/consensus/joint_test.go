@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 var (
@@ -93,4 +95,45 @@ func TestProbeCoversTheSmallestJointQuorum(t *testing.T) {
 	assert.Equal(t, probeInsufficient, replies.evaluate(1, reply, nil))
 	replies[3] = reply
 	assert.Equal(t, probeSufficient, replies.evaluate(1, reply, nil))
+}
+
+func TestGracefulRestartDuringAReplacementAndASiteLoss(t *testing.T) {
+	c, count := startReplacement(t)
+	c.crash("west-1", "west-2", "west-3")
+	c.stopGracefully("east-1", "east-2", "witness-1")
+	c.start("east-1")
+	require.GreaterOrEqual(t, c.read("east-1", "key"), count)
+}
+
+// The Spin models have a fixed membership. Their arguments rest on these intersections, which are checked for all subsets of six voters.
+func TestJointQuorumsIntersectProbesAndLeaseMajorities(t *testing.T) {
+	const voterCount = 6
+	joint := &consensuspb.Membership{Index: 1, Voters: []uint64{1, 2, 3, 4, 5, 6}, OutgoingVoter: 5, IncomingVoter: 6}
+	listMembers := func(mask uint) []uint64 {
+		return slices.DeleteFunc(slices.Clone(joint.Voters), func(id uint64) bool { return mask&(1<<(id-1)) == 0 })
+	}
+	reply := &consensuspb.ProbeReply{LastTerm: 1, LastIndex: 9, Membership: joint}
+	for quorum := range uint(1 << voterCount) {
+		isOldMajority, isNewMajority := bits.OnesCount(quorum&0b011111) >= 3, bits.OnesCount(quorum&0b101111) >= 3
+		require.Equal(t, isOldMajority && isNewMajority, isJointQuorum(joint, listMembers(quorum)))
+		acknowledgements := make([]uint64, voterCount)
+		copy(acknowledgements, listMembers(quorum))
+		if getQuorumValue(acknowledgements) > 0 {
+			require.True(t, isOldMajority && isNewMajority, "voters %06b suffice for a lease or a notice", quorum)
+		}
+		if !isOldMajority && !isNewMajority {
+			continue
+		}
+		for _, self := range listMembers(quorum) {
+			for mask := range uint(1 << voterCount) {
+				probed, replies := mask&^(1<<(self-1)), recoveryProbe{}
+				for _, id := range listMembers(probed) {
+					replies[rpc.NodeID(id)] = reply
+				}
+				if replies.evaluate(rpc.NodeID(self), reply, nil) != probeInsufficient {
+					require.NotZero(t, probed&quorum, "voter %d has probed %06b, and misses quorum %06b", self, probed, quorum)
+				}
+			}
+		}
+	}
 }
