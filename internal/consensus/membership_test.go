@@ -106,3 +106,21 @@ func TestStoppedGroupDoesNotBlockTruncation(t *testing.T) {
 	c.start(node.name)
 	require.Equal(t, count+1, c.writeOnce(node.name, "key", Majority))
 }
+
+// A forced site removal skips each group in which a replica names a leader.
+func TestLearnerForgetsASilentLeader(t *testing.T) {
+	c := startTestCluster(t, threeVoters, false)
+	c.setReplicas()
+	c.start("east-2")
+	learner := c.nodes["east-2"]
+	c.waitUntil("the learner follows a leader", func() bool {
+		c.waitForLeader(threeVoters...).inspect(func(r *replica) {
+			if len(r.status.Learners) == 0 {
+				_ = r.node.ProposeConfChange(newConfChange(raftpb.ConfChangeAddLearnerNode, uint64(learner.id)))
+			}
+		})
+		return learner.getStatus().Leader != 0 && len(learner.getStatus().Learners) == 1
+	})
+	c.crash(threeVoters...)
+	c.waitUntil("the learner names no leader", func() bool { return learner.getStatus().Leader == 0 })
+}

@@ -194,6 +194,10 @@ func (r *replica) tick() {
 		r.node.Tick()
 		r.campaignByRank()
 		r.retrySplitElection()
+		// A replica that does not campaign, such as a learner, would otherwise name a dead leader for ever.
+		if r.status.Leader != 0 && r.loop.now > r.leaderDeadline {
+			_ = r.node.ForgetLeader()
+		}
 	case isHeartbeatTick:
 		// All leaders of the host tick together, so that their heartbeats share packets.
 		for range heartbeatTicks {
