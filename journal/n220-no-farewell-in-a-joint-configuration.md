@@ -9,3 +9,5 @@
 **Fix.** It also suffices that the sender and its recipients are a joint quorum. Every probe, and every quorum without the sender, then includes a recipient.
 
 **Test.** `TestGracefulRestartDuringAReplacementAndASiteLoss`.
+
+**Still open.** A membership change that the stopped replica has not applied voids its farewell. That includes any replica move while it is stopped. `TestKnownBugMembershipChangeInvalidatesAFarewell` shows it.

@@ -79,3 +79,23 @@ func (c *testCluster) retryRead(name string) error {
 	}
 	return err
 }
+
+// The witness acknowledges the end of a replacement and stops before it applies it, so its farewell names the previous membership.
+func TestKnownBugMembershipChangeInvalidatesAFarewell(t *testing.T) {
+	c, _ := startReplacement(t)
+	witness := c.nodes["witness-1"]
+	c.preferredLeader.Store(uint32(c.nodes["east-1"].id))
+	c.crash("west-1", "west-2", "west-3")
+	c.waitForPreferredLeader("east-1", "east-2", witness.name)
+	witness.applyDelay.Store(int64(time.Hour))
+	go func(group *Group) {
+		_ = group.waitForStatus(t.Context(), func(*Status) bool { return false }) // It returns at the stop.
+		witness.applyDelay.Store(0)
+	}(witness.group.Load())
+	c.write("east-1", "key", Majority)
+	c.setReplicas(replacingVoters...)
+	c.waitUntil("west-1 is removed", func() bool { return len(c.nodes["east-1"].getStatus().Voters) == len(replacingVoters) })
+	c.stopWitness("east")
+	c.start(witness.name)
+	testenv.ExpectBug(t, "N220", c.retryRead(witness.name))
+}
