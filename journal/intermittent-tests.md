@@ -76,3 +76,11 @@ A cluster without tasks now counts as half, and the documented command has `-tim
 
 `TestInterpreterLeavesNoMemoryToTheNextTask` failed in a CI run on an overloaded machine. The interpreter is tried only after bash has run the command in under 100 ms of
 CPU time, and there its six monitored `zcat` calls took 146 to 169 ms. `startsBash` now first runs the command on an empty input, at which it ends at once.
+
+## Too many clusters at once
+
+While the hypervisor withheld about 60% of the CPU time, 30 tests of `internal/object` failed together, with clusters that did not start or stop in time. Go runs one parallel test for each core
+in each of six packages, and each of those tests starts a cluster. `.ci/run` now allows 10 in a package on 32 cores. No test's limit changed, so a slow enough machine still fails them.
+
+`TestJobSurvivesFullRestart` timed out once on two cores, beside `test/model`. Tasks run only on an idle core, which is the probable cause: the test took 26 s alone and 60 s beside Spin,
+and passed 21 of 21 further runs. Spin now uses half the cores, and the test takes 41 s beside it.
