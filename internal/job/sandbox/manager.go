@@ -159,7 +159,8 @@ func (m *Manager) runTrialTask() (err error) {
 	return m.checkToolPrograms(ctx, sandbox)
 }
 
-// checkToolPrograms refuses a program that tasks cannot execute, as a link to an unmounted directory, if their PATH would find another of its name.
+// checkToolPrograms refuses a program that tasks cannot execute, as when its link target or its interpreter is not mounted,
+// if their PATH would find another of its name.
 func (m *Manager) checkToolPrograms(ctx context.Context, sandbox *Sandbox) error {
 	var paths []byte
 	isListed := map[string]bool{}
@@ -167,22 +168,27 @@ func (m *Manager) checkToolPrograms(ctx context.Context, sandbox *Sandbox) error
 		names, _ := listPath(string(directory) + "/bin")
 		for _, name := range names {
 			if path := string(directory) + "/bin/" + name; !isListed[name] && isExecutable(path) {
-				isListed[name], paths = true, append(paths, path+"\x00"...)
+				isListed[name] = true
+				for _, required := range listExecutedFiles(path) {
+					paths = append(paths, path+"\x00"+required+"\x00"...)
+				}
 			}
 		}
 	}
 	if len(paths) == 0 {
 		return nil
 	}
-	const command = `while IFS= read -rd '' path; do if [[ ! -x $path ]] && type -P -- "${path##*/}" >/dev/null; then printf %s "$path"; break; fi; done`
-	var path strings.Builder
-	failure, err := sandbox.RunTask(ctx, Task{Command: command, Input: &File{Name: "paths", Data: paths}, Stdout: &path})
+	const command = `while IFS= read -rd '' path && IFS= read -rd '' required; do
+		if [[ ! -x $required ]] && found=$(type -aP -- "${path##*/}") && [[ ${found//"$path"} == */* ]]; then printf '%s\0%s' "$path" "$required"; break; fi
+	done`
+	var output strings.Builder
+	failure, err := sandbox.RunTask(ctx, Task{Command: command, Input: &File{Name: "paths", Data: paths}, Stdout: &output})
 	if failure != nil {
 		return fmt.Errorf("check the tool directories: %s: %s", failure.Message, failure.Stderr)
 	}
-	if path.Len() > 0 {
-		return fmt.Errorf("%w %s: they cannot execute %s, and would run another program of that name; make it executable for all users, and give a link's target as a tool directory too",
-			errUnusableTools, filepath.Dir(filepath.Dir(path.String())), &path)
+	if path, required, isFound := strings.Cut(output.String(), "\x00"); isFound {
+		return fmt.Errorf("%w %s: they cannot execute %s, and would run another program of that name; make %s executable for all users, and give the directories of it and of its link targets as tool directories",
+			errUnusableTools, filepath.Dir(filepath.Dir(path)), path, required)
 	}
 	return err
 }

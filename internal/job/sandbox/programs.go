@@ -2,9 +2,15 @@ package sandbox
 
 import (
 	"cmp"
+	"debug/elf"
+	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // ScanPrograms returns the size of each program on the tasks' PATH by name, and refreshes HasGawk.
@@ -57,4 +63,33 @@ func (m *Manager) LocateProgram(word string) string {
 		return cmp.Or(findProgram(m.getToolPath(), name), findProgram(systemPathValue, "gawk"), findProgram(systemPathValue, name))
 	}
 	return findProgram(m.getToolPath()+systemPathValue, name)
+}
+
+// listExecutedFiles returns path and the chain of its interpreters, as far as the node itself can execute them.
+func listExecutedFiles(path string) (paths []string) {
+	for ; filepath.IsAbs(path) && isExecutable(path) && !slices.Contains(paths, path); path = readInterpreter(path) {
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+var shebangPattern = regexp.MustCompile(`^#![ \t]*([^ \t\n]+)`)
+
+// readInterpreter returns the program of a script's #! line, a binary's loader, or "".
+func readInterpreter(path string) string {
+	if match := shebangPattern.FindStringSubmatch(readHeader(path, unix.PathMax)); match != nil {
+		return match[1]
+	}
+	file, err := elf.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	for _, segment := range file.Progs {
+		if segment.Type == elf.PT_INTERP {
+			loader, _ := io.ReadAll(io.LimitReader(segment.Open(), unix.PathMax))
+			return unix.ByteSliceToString(loader)
+		}
+	}
+	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestInputIsSeekableAndReadOnly(t *testing.T) {
@@ -213,19 +213,38 @@ func TestToolThatTasksCannotExecuteIsRefused(t *testing.T) {
 	newFixture(t, Config{ToolDirectories: []string{root + "/view", root + "/store"}}).newSandbox(Spec{}).requireOutput("wc", "tool\n")
 }
 
-func TestKnownBugLauncherSkipsAToolWithoutItsInterpreter(t *testing.T) {
+func TestToolWithoutItsInterpreterIsRefused(t *testing.T) {
 	t.Parallel()
-	root, err := os.MkdirTemp("/tmp", "mobula-tools")
+	root, err := os.MkdirTemp("/tmp", "") // A short path fits in place of a binary's loader.
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(root) })
-	require.NoError(t, errors.Join(os.Chmod(root, 0o755), createDirectories(root, "tools/bin"), os.Symlink("/bin/sh", root+"/sh"),
-		os.WriteFile(root+"/tools/bin/wc", []byte("#!"+root+"/sh\necho tool\n"), 0o755)))
-	s := newFixture(t, Config{ToolDirectories: []string{root + "/tools"}}).newSandbox(Spec{})
-	var violation error
-	if stdout, failure := s.runTask(newTask("env wc -c", nil)); failure == nil && stdout == "0\n" {
-		violation = errors.New("the task ran the system's wc")
+	binary, err := os.ReadFile("/bin/echo")
+	require.NoError(t, err)
+	loader := regexp.MustCompile(`/lib[\w/-]*/ld-[\w.-]+\x00`).Find(binary)
+	require.Greater(t, len(loader), len(root+"/lib/ld"))
+	require.NoError(t, errors.Join(os.Chmod(root, 0o755), createDirectories(root, "lib"), os.Symlink("/bin/sh", root+"/lib/sh"), os.Symlink(string(loader[:len(loader)-1]), root+"/lib/ld")))
+	copy(loader, root+"/lib/ld\x00")
+	createTool := func(name, content string) string {
+		directory := root + "/" + name
+		syscall.ForkLock.RLock() // A child with a copy of the descriptor would cause ETXTBSY.
+		defer syscall.ForkLock.RUnlock()
+		require.NoError(t, errors.Join(createDirectories(root, name+"/bin"), os.WriteFile(directory+"/bin/wc", []byte(content), 0o755),
+			os.WriteFile(directory+"/wrapper", []byte("#!"+root+"/lib/sh\necho tool\n"), 0o755)))
+		return directory
 	}
-	testenv.ExpectBug(t, "N225", violation)
+	for name, content := range map[string]string{
+		"script": "#!" + root + "/lib/sh\necho tool\n", "option": "#! " + root + "/lib/sh\t-e\necho tool\n", "nested": "#!" + root + "/nested/wrapper\n", "binary": string(binary),
+	} {
+		directory := createTool(name, content)
+		_, err = NewManager(Config{Directory: t.TempDir(), ToolDirectories: []string{directory}})
+		require.ErrorIs(t, err, errUnusableTools, name)
+		require.ErrorContains(t, err, root+"/lib/", name)
+		newFixture(t, Config{ToolDirectories: []string{directory, root + "/lib"}}).newSandbox(Spec{}).requireOutput("env wc tool", "tool\n")
+	}
+	// These cannot run on the node either, and must not stop its other tools.
+	for name, content := range map[string]string{"stale": "#!" + root + "/absent\n", "cycle": "#!" + root + "/cycle/bin/wc\n"} {
+		newFixture(t, Config{ToolDirectories: []string{createTool(name, content)}}).newSandbox(Spec{}).requireFailure("wc", api.NonZeroExit, "status 12")
+	}
 }
 
 func TestToolDirectoriesLeadPath(t *testing.T) {
