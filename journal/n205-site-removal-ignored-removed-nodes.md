@@ -1,4 +1,4 @@
-# N205: `site remove` did not warn of the copies of a removed node
+# N205: `site remove` ignored the copies of a removed node
 
 **Found by** a model tester of the operator's tools.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The check of [N146](n146-site-removal-hid-missing-copies.md) skipped removed nodes, and live ones that had not yet compared their disks with the records.
 
-**Fix.** It names those too, if a record names them or a shard does not answer.
+**Fix.** It checks those too, and refuses the removal without `--accept-data-loss`.
 
-**Cost.** Up to 2 s for a plan without a quorum.
+**Cost.** That of N146.
 
 **Test.** `TestSiteRemovalNamesARemovedNodeThatRecordsStillName`.

@@ -169,11 +169,35 @@ func TestStatusFindsAnUnreadableObjectBehindManyReadableOnes(t *testing.T) {
 
 func TestSiteRemovalNamesADeadStorageNodeOfTheSurvivor(t *testing.T) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
-	f.StopNode("east-storage-1")
+	f.putObject("key", []byte("data"))
+	copies := f.getBlob("key").Copies
+	holder := min(f.getNodeName(copies[0]), f.getNodeName(copies[1])) // "east" sorts first.
+	f.StopNode(holder)
+	finding := fmt.Sprintf("node %q is down or lacks copies", holder)
 	f.waitUntil(func(c *assert.CollectT) {
 		plan, err := f.client.RemoveSite(f.ctx, "west", api.ChangeRequest{})
 		require.NoError(c, err)
-		assert.Contains(c, strings.Join(plan.Warnings, "; "), `node "east-storage-1" is down or lacks copies`)
+		assert.Contains(c, strings.Join(plan.Problems, "; "), finding)
+	})
+	_, err := f.client.RemoveSite(f.ctx, "west", api.ChangeRequest{Apply: true, Force: true})
+	require.ErrorContains(t, err, "--accept-data-loss")
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{AcceptDataLoss: true})
+	repeated, err := f.client.RemoveSite(f.ctx, "west", api.ChangeRequest{})
+	require.NoError(t, err)
+	require.NotContains(t, strings.Join(repeated.Problems, "; "), holder)
+	require.Contains(t, strings.Join(repeated.Warnings, "; "), holder)
+}
+
+func TestSiteRemovalAcceptsADeadNodeWhoseObjectsHaveASecondCopy(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	require.NoError(t, f.client.SetBucketSettings(f.ctx, bucketName, api.BucketSettings{CopiesPerSite: 2}))
+	f.putObjects("object", 20)
+	f.StopNode("east-storage-1")
+	f.waitUntil(func(c *assert.CollectT) {
+		require.Contains(c, strings.Join(f.readStatus().Problems, "; "), "east-storage-1")
+		plan, err := f.client.RemoveSite(f.ctx, "west", api.ChangeRequest{})
+		require.NoError(c, err)
+		assert.Empty(c, plan.Problems)
 	})
 }
 
@@ -186,7 +210,7 @@ func TestSiteRemovalNamesARemovedNodeThatRecordsStillName(t *testing.T) {
 	f.applyChange((*topology.Administrator).RemoveNode, holder, api.ChangeRequest{Force: true})
 	plan, err := f.client.RemoveSite(f.ctx, otherSite, api.ChangeRequest{})
 	require.NoError(t, err)
-	require.Contains(t, strings.Join(plan.Warnings, "; "), fmt.Sprintf("node %q is down or lacks copies", holder))
+	require.Contains(t, strings.Join(plan.Problems, "; "), fmt.Sprintf("node %q is down or lacks copies", holder))
 }
 
 // The stopped node keeps the scan after the restore from ending.

@@ -36,11 +36,26 @@ func (c *Client) ScanCopies(ctx context.Context, shardID uint32, node rpc.NodeID
 
 // ListCopies returns one page of ScanCopies, of at most limit records besides staged ones. An empty page is the end.
 func (c *Client) ListCopies(ctx context.Context, shardID uint32, node rpc.NodeID, after *blobpb.WriteID, limit int) ([]*metadatapb.BlobRecord, error) {
-	answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{
+	answer, err := c.runQuery(ctx, scanMethod, newCopiesQuery(shardID, node, after, limit))
+	return answer.GetBlobs(), err
+}
+
+// ListCopiesOnReplica is ListCopies on the database of one replica, as of appliedIndex or later. It needs no quorum, and is not linearizable.
+func (c *Client) ListCopiesOnReplica(ctx context.Context, replica rpc.NodeID, appliedIndex uint64, shardID uint32, node rpc.NodeID, after *blobpb.WriteID, limit int) ([]*metadatapb.BlobRecord, error) {
+	query := newCopiesQuery(shardID, node, after, limit)
+	query.MinimumIndex = appliedIndex
+	answer, err := scanMethod.Call(ctx, c.transport, replica, query)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Blobs, convertCode(answer.Code, answer.Message)
+}
+
+func newCopiesQuery(shardID uint32, node rpc.NodeID, after *blobpb.WriteID, limit int) *metadatapb.Query {
+	return &metadatapb.Query{
 		Shard: shardID, Cursor: shard.MakeCopyCursor(uint32(node), after), Limit: uint32(limit),
 		Operation: &metadatapb.Query_ScanCopies{ScanCopies: uint32(node)},
-	})
-	return answer.GetBlobs(), err
+	}
 }
 
 // GetCopyRecord returns the record that references a copy, or nil if none does.

@@ -58,6 +58,35 @@ func TestRemovalOfTheLastHolderNeedsConsent(t *testing.T) {
 	}
 }
 
+func TestRemovalOfTheOnlySiteWithCopiesNeedsConsent(t *testing.T) {
+	const retired, dead = "east-storage-1", "east-storage-2"
+	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
+	f.runAdmin("node", "drain", retired, "--yes")
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		_, err := f.East.RemoveNode(ctx, retired, api.ChangeRequest{Apply: true})
+		assert.NoError(t, err)
+	})
+	f.waitForHealth()
+	require.NoError(t, f.Kill(ctx, west, witness))
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		for _, group := range status.Groups {
+			assert.Empty(t, group.Leader)
+		}
+	})
+	require.Empty(t, f.previewChange("site", "remove", west, "--force").Problems, "no record names the retired node")
+
+	require.NoError(t, f.Kill(ctx, dead))
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) { assert.False(t, findNode(status, dead).Live) })
+	f.requireRefusal(`some objects exist in site "west" only`, "site", "remove", west, "--force", "--yes")
+	f.runAdmin("site", "remove", west, "--force", "--accept-data-loss", "--yes")
+
+	require.NoError(t, os.RemoveAll(f.GetDataDirectory(dead)))
+	require.NoError(t, f.Start(ctx, dead, "west-storage-1", "west-storage-2"))
+	f.waitForCopies(east, west)
+	require.NoError(t, f.Kill(ctx, west))
+	f.requireObjects(f.East)
+}
+
 func TestDivergedHalvesKeepTheirData(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		cuts         []string

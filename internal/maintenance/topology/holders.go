@@ -89,18 +89,3 @@ func (h unconfirmedHolders) annotateNode(id rpc.NodeID, node *api.NodeStatus) {
 		node.Problem = "the copies have not been checked since a start or a recovery on"
 	}
 }
-
-// listIncompleteHolders returns the storage nodes of site that may not serve every copy which the records name on them.
-func (a *Administrator) listIncompleteHolders(ctx context.Context, v view, site string) []rpc.NodeID {
-	generationSum := v.sumShardGenerations()
-	isUnconfirmed := func(node *clusterpb.Node) bool {
-		return node.Site == site && (isRemoved(node) || isReconciling(a.member.GetNodeStatus(rpc.NodeID(node.Id)), generationSum))
-	}
-	// A shard without a quorum may name any of them.
-	counts, err := countReferencedCopies(ctx, a.objects.Metadata, listStorageNodes(v.Map, isUnconfirmed), 1)
-	return listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
-		id := rpc.NodeID(node.Id)
-		return isUnconfirmed(node) && (err != nil || counts[id] > 0) ||
-			node.Site == site && !isRemoved(node) && (!a.member.IsStoreLive(id) || a.member.GetNodeStatus(id).GetPendingRepairCount() > 0)
-	})
-}

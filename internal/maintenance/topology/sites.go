@@ -169,8 +169,12 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	if count := len(listStorageTargets(a.member, v.Map, survivingSite)); count < loneSiteCopyCount {
 		appendFormatted(&plan.Warnings, "site %q has %d live and active storage nodes, and writes need %d", survivingSite, count, loneSiteCopyCount)
 	}
-	for _, id := range a.listIncompleteHolders(ctx, v, survivingSite) {
-		appendFormatted(&plan.Warnings, "node %q is down or lacks copies, so some objects may exist in site %q only; keep that site's disks until 'mobula admin fsck' is clean", v.getName(id), site)
+	for _, finding := range a.describeIncompleteHolders(ctx, v, survivingSite, site) {
+		if v.isDataSite(site) {
+			addDataLossRisk(plan, request, "%s; start the node or wait for the repair", finding)
+		} else {
+			plan.Warnings = append(plan.Warnings, finding) // The survivor already confirms writes alone.
+		}
 	}
 	appendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
 	plan.Actions = append(plan.Actions, v.describeChange(v.planSiteRemoval(survivingSite))...)
