@@ -1,7 +1,7 @@
 package consensus
 
 // A replica that the log cannot bring up to date pulls a copy of a peer's database, from its own
-// site if it can. Any replica is a valid source, because applied state is committed. The copy is
+// site if it can. Any replica of its epoch is a valid source, because applied state is committed. The copy is
 // built in a separate directory, flushed, and renamed into place.
 
 import (
@@ -153,13 +153,13 @@ func (r *replica) startFetch(minimumIndex uint64) {
 		return
 	}
 	r.fetchIndex = minimumIndex
-	g := r.group
+	g, epoch := r.group, r.getEpoch()
 	sources := slices.Collect(maps.Keys(r.peers))
 	slices.SortFunc(sources, func(a, b rpc.NodeID) int {
 		return cmp.Compare(computeDistance(g.host.config.Transport, a), computeDistance(g.host.config.Transport, b))
 	})
 	g.goroutines.Go(func() {
-		if err := g.fetchSnapshot(sources, minimumIndex); err != nil && g.ctx.Err() == nil {
+		if err := g.fetchSnapshot(sources, epoch, minimumIndex); err != nil && g.ctx.Err() == nil {
 			g.logger.Warn("fetching a snapshot failed", "minimum_index", minimumIndex, "error", err)
 			select {
 			case <-time.After(fetchRetryDelay):
@@ -170,7 +170,7 @@ func (r *replica) startFetch(minimumIndex uint64) {
 	})
 }
 
-func (g *Group) fetchSnapshot(sources []rpc.NodeID, minimumIndex uint64) error {
+func (g *Group) fetchSnapshot(sources []rpc.NodeID, epoch, minimumIndex uint64) error {
 	select {
 	case g.host.snapshots.fetchSlots <- struct{}{}:
 		defer func() { <-g.host.snapshots.fetchSlots }()
@@ -180,7 +180,7 @@ func (g *Group) fetchSnapshot(sources []rpc.NodeID, minimumIndex uint64) error {
 	s := g.store
 	errs := []error{errors.New("no peer supplied a snapshot")}
 	for _, source := range sources {
-		index, err := g.downloadSnapshot(source, minimumIndex)
+		index, err := g.downloadSnapshot(source, epoch, minimumIndex)
 		if err != nil {
 			errs = append(errs, fmt.Errorf("node %d: %w", source, err), s.fs.RemoveAll(s.getPath(incomingDirectory)))
 			continue
@@ -202,7 +202,7 @@ func (g *Group) fetchSnapshot(sources []rpc.NodeID, minimumIndex uint64) error {
 }
 
 // downloadSnapshot builds the incoming database and returns its applied index.
-func (g *Group) downloadSnapshot(source rpc.NodeID, minimumIndex uint64) (index uint64, err error) {
+func (g *Group) downloadSnapshot(source rpc.NodeID, epoch, minimumIndex uint64) (index uint64, err error) {
 	request := &consensuspb.SnapshotRequest{Group: uint32(g.config.ID), TransferId: rand.Uint64(), MinimumIndex: minimumIndex}
 	chunk, err := g.requestChunk(source, request)
 	if err != nil {
@@ -235,6 +235,10 @@ func (g *Group) downloadSnapshot(source rpc.NodeID, minimumIndex uint64) (index 
 	state, err := g.store.readAppliedState(d)
 	if err != nil {
 		return 0, err
+	}
+	// The source may not have been reset since a forced recovery, and then has entries that the group has discarded.
+	if GetEpoch(state.term) != epoch {
+		return 0, fmt.Errorf("the snapshot at index %d is of recovery epoch %d, expected %d", state.index, GetEpoch(state.term), epoch)
 	}
 	return state.index, g.checkSnapshotHistory(d, state)
 }
