@@ -205,6 +205,24 @@ func TestControlReplicaMovesToANewNode(t *testing.T) {
 	waitEverywhere(ctx, t, c, func(member *cluster.Member) bool { return member.GetMap().GetBucket("runs") != nil })
 }
 
+func TestRemovedReplicaStaysUntilItsSiteHasItsEntries(t *testing.T) {
+	ctx, c := startCluster(t)
+	gateway, removed := c.GetNode("east-gateway-1").Member, c.GetNode("west-metadata-1")
+	c.KillNode("west-metadata-2")
+	_, err := gateway.CreateBucket(ctx, "runs", cluster.AdministratorID)
+	require.NoError(t, err)
+	replicas := slices.DeleteFunc(slices.Clone(gateway.GetMap().GetReplicas(cluster.ControlGroup)), func(id rpc.NodeID) bool { return id == removed.ID })
+	require.NoError(t, gateway.SetReplicas(ctx, cluster.ControlGroup, replicas))
+	require.Eventually(t, func() bool {
+		return !slices.Contains(c.GetNode("east-metadata-1").Host.GetGroupStatuses()[cluster.ControlGroup].Voters, removed.ID)
+	}, clustertest.Timeout, 10*time.Millisecond)
+
+	isDeleted := func() bool { return !removed.Host.HasGroup(cluster.ControlGroup) }
+	require.Never(t, isDeleted, 3*time.Second, 10*time.Millisecond, "west has deleted its only replica with the bucket")
+	c.RestartNode("west-metadata-2")
+	require.Eventually(t, isDeleted, clustertest.Timeout, 10*time.Millisecond)
+}
+
 // BenchmarkJoinAndDetection starts 1,200 storage members in one process. It reports the time until all of them
 // see each other as live, and the time until all of them see a killed storage node or control replica as not live.
 func BenchmarkJoinAndDetection(b *testing.B) {

@@ -79,11 +79,22 @@ func (m *Member) RunReconciler(ctx context.Context, reconcile func() error) {
 	}
 }
 
+// isExcludedByLeader reports whether the leader has removed this node's replica, and its site no longer needs it.
 func (m *Member) isExcludedByLeader(ctx context.Context, id consensus.GroupID) bool {
-	nodes := slices.DeleteFunc(slices.Clone(m.GetTopology().GetReplicas(id)), m.transport.IsSuspect)
-	for node, report := range m.InspectHosts(ctx, nodes, nil) {
-		if replica := report.FindReplica(uint32(id)); rpc.NodeID(replica.GetLeader()) == node {
-			return !slices.Contains(slices.Concat(replica.Voters, replica.Learners), uint32(m.id))
+	topology := m.GetTopology()
+	reports := m.InspectHosts(ctx, append(slices.DeleteFunc(slices.Clone(topology.GetReplicas(id)), m.transport.IsSuspect), m.id), nil)
+	own := reports[m.id].FindReplica(uint32(id))
+	siteNodes := slices.DeleteFunc(slices.Clone(topology.GetReplicas(id)), func(node rpc.NodeID) bool { return topology.GetNode(node).GetSite() != m.self.Site })
+	excludesSelf := func(replica *clusterpb.ReplicaReport) bool {
+		return !slices.Contains(slices.Concat(replica.Voters, replica.Learners), uint32(m.id))
+	}
+	for node, report := range reports {
+		if leader := report.FindReplica(uint32(id)); own != nil && rpc.NodeID(leader.GetLeader()) == node {
+			// The other sites can commit the removal alone. This replica may then have its site's only copy of confirmed entries.
+			return excludesSelf(leader) && (len(siteNodes) == 0 || slices.ContainsFunc(siteNodes, func(siteNode rpc.NodeID) bool {
+				replica := reports[siteNode].FindReplica(uint32(id))
+				return replica.GetLeader() == leader.Leader && excludesSelf(replica) && replica.AppliedIndex >= min(own.LastIndex, leader.LastIndex)
+			}))
 		}
 	}
 	return false

@@ -180,15 +180,9 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 
 // buildPromotionEntries returns the changes that leave this replica as the only member after its last entry.
 func (r *replica) buildPromotionEntries(term uint64) ([]*raftpb.Entry, error) {
-	membership := r.membership
-	for _, entry := range r.log.entries[r.log.appliedIndex-r.log.base.index:] {
-		if entry.GetType() != raftpb.EntryNormal {
-			change, err := decodeMembershipChange(membership, entry)
-			if err != nil {
-				return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
-			}
-			membership = applyMembershipChange(membership, change, entry.GetIndex())
-		}
+	membership, err := r.computeMembership(r.log.getLastIndex())
+	if err != nil {
+		return nil, err
 	}
 	changes := []*raftpb.ConfChange{newConfChange(raftpb.ConfChangeAddNode, uint64(r.self))}
 	for _, id := range slices.Concat(membership.Voters, membership.Learners) {

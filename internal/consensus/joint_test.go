@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -105,7 +106,24 @@ func TestGracefulRestartDuringAReplacementAndASiteLoss(t *testing.T) {
 	require.GreaterOrEqual(t, c.read("east-1", "key"), count)
 }
 
-// The Spin models have a fixed membership. Their arguments rest on these intersections, which are checked for all subsets of six voters.
+func TestProbeReplyNamesACommittedReplacementBeforeItIsApplied(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.waitForLeader(fiveVoters...)
+	witness := c.nodes["witness-1"]
+	witness.applyDelay.Store(int64(time.Hour))
+	defer witness.applyDelay.Store(0)
+	c.write("east-1", "key", AllSites)
+	c.setReplicas(replacingVoters...)
+	c.start("west-3")
+	expectedVoters := witness.group.Load().getDesiredVoters()
+	c.waitUntil("the witness reports the new voters", func() (isReported bool) {
+		witness.inspect(func(r *replica) { isReported = slices.Equal(expectedVoters, r.buildProbeReply().Membership.Voters) })
+		return isReported
+	})
+	require.ElementsMatch(t, computeIDs(fiveVoters), witness.getStatus().Voters)
+}
+
+// The Spin models of leases and notices have a fixed membership. Their arguments rest on these intersections, which are checked for all subsets of six voters.
 func TestJointQuorumsIntersectProbesAndLeaseMajorities(t *testing.T) {
 	const voterCount = 6
 	joint := &consensuspb.Membership{Index: 1, Voters: []uint64{1, 2, 3, 4, 5, 6}, OutgoingVoter: 5, IncomingVoter: 6}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -81,6 +82,21 @@ func applyMembershipChange(current *consensuspb.Membership, change *raftpb.ConfC
 		next.IncomingVoter = id
 	}
 	return next
+}
+
+// computeMembership returns the membership after the entries up to lastIndex. If the database is behind the log, that is the applied one.
+func (r *replica) computeMembership(lastIndex uint64) (*consensuspb.Membership, error) {
+	membership := r.membership
+	for index := r.log.appliedIndex + 1; index <= min(lastIndex, r.log.lastChangeIndex) && !r.needsSnapshot(); index++ {
+		if entry := r.log.getEntry(index); entry.GetType() != raftpb.EntryNormal {
+			change, err := decodeMembershipChange(membership, entry)
+			if err != nil {
+				return membership, fmt.Errorf("decode entry %d: %w", index, err)
+			}
+			membership = applyMembershipChange(membership, change, index)
+		}
+	}
+	return membership, nil
 }
 
 func (r *replica) reconcileMembership(isCaughtUp func(rpc.NodeID) bool) {

@@ -190,7 +190,9 @@ func (r *replica) sendProbeRequests() {
 
 func (r *replica) buildProbeReply() *consensuspb.ProbeReply {
 	last := r.log.getLastID()
-	reply := &consensuspb.ProbeReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: r.membership, Participating: !r.isIsolated}
+	// The applied membership may be two changes old, and its majorities need not intersect those of the current one.
+	membership, _ := r.computeMembership(r.log.commit) // The applier reports a malformed entry.
+	reply := &consensuspb.ProbeReply{Term: r.log.term, LastTerm: last.term, LastIndex: last.index, Membership: membership, Participating: !r.isIsolated}
 	reply.HasLeader, reply.BehindProbe = r.status.Leader != 0, last.isBehind(r.probeEntry)
 	if !r.hasSeenLeader {
 		reply.Mark, reply.MarkHolder = &consensuspb.Mark{Term: r.markEntry.term, Index: r.markEntry.index}, r.markHolder
