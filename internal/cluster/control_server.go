@@ -46,6 +46,7 @@ type ControlServer struct {
 	trackerMutex sync.Mutex
 	tracker      *tracker
 
+	closed     <-chan struct{}
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -53,7 +54,9 @@ type ControlServer struct {
 // NewControlServer starts the server of a metadata node. It does not wait for peers.
 func NewControlServer(host *consensus.Host, member *Member) (*ControlServer, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &ControlServer{member: member, tracker: newTracker(member.self.Site), cancel: cancel}
+	s := &ControlServer{member: member, tracker: newTracker(member.self.Site), closed: ctx.Done(), cancel: cancel}
+	// A new host may lack what its predecessor has acknowledged.
+	member.onceUnassigned.Clear()
 	s.machine = newStateMachine(s.changed.broadcast)
 	startTracker := sync.OnceFunc(func() { s.goroutines.Go(func() { s.runTracker(ctx) }) })
 	reconcile := func() error {
@@ -111,6 +114,14 @@ func (s *ControlServer) startReplica(host *consensus.Host) error {
 		return fmt.Errorf("start the control group: %w", err)
 	}
 	s.group.Store(group)
+	return nil
+}
+
+// checkRunning fails after Close, which leaves the handlers registered and the liveness tables frozen.
+func (s *ControlServer) checkRunning() error {
+	if wait.IsClosed(s.closed) {
+		return rpc.Errorf(rpc.NotReady, "the metadata role of node %s is stopped", s.member.self.Name)
+	}
 	return nil
 }
 
@@ -198,12 +209,12 @@ func (s *ControlServer) handleWatch(ctx context.Context, _ rpc.NodeID, request *
 	delta := s.waitForDelta(ctx, timeout, s.tracker.merged, request.Liveness, request.UrgentOnly, func() bool {
 		return s.machine.getVersion() > request.Map.GetVersion() && len(s.machine.buildDelta(request.Map).Rows) > 0
 	})
-	return &clusterpb.WatchResponse{Map: s.machine.buildDelta(request.Map), Liveness: delta}, nil
+	return &clusterpb.WatchResponse{Map: s.machine.buildDelta(request.Map), Liveness: delta}, s.checkRunning()
 }
 
 // handleReport is another tracker's long poll.
 func (s *ControlServer) handleReport(ctx context.Context, _ rpc.NodeID, cursor *clusterpb.LivenessCursor) (*clusterpb.LivenessDelta, error) {
-	return s.waitForDelta(ctx, reportInterval, s.tracker.direct, cursor, false, func() bool { return false }), nil
+	return s.waitForDelta(ctx, reportInterval, s.tracker.direct, cursor, false, func() bool { return false }), s.checkRunning()
 }
 
 // waitForDelta returns the changes of table after an urgent one, after timeout, or when isMapChanged holds.
@@ -222,7 +233,8 @@ func (s *ControlServer) waitForDelta(ctx context.Context, timeout time.Duration,
 }
 
 func (s *ControlServer) handleHeartbeat(from rpc.NodeID, heartbeat *clusterpb.Heartbeat, reply func(*clusterpb.HeartbeatResponse, error)) {
-	if _, err := s.getGroup(); err != nil {
+	_, err := s.getGroup()
+	if err = cmp.Or(err, s.checkRunning()); err != nil {
 		reply(nil, err)
 		return
 	}

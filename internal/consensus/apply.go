@@ -75,9 +75,12 @@ func (a *applier) run() {
 		release := a.waitForBackgroundSlot(&tasks)
 		err := a.handleTasks(tasks, isCommitForced)
 		if release(); err != nil {
-			a.group.logger.Error("replica is out of service until the node restarts", "error", err)
+			a.group.logger.Error("replica is out of service", "error", err)
 			failure := rpc.Errorf(rpc.NotReady, "database of group %d on node %s failed: %w", a.group.config.ID, a.group.host.self.Name, err)
 			a.group.post(func(r *replica) { r.stop(failure) })
+			if IsDiskError(err) {
+				wait.Notify(a.group.host.diskFailed)
+			}
 			return
 		}
 	}

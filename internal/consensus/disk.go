@@ -107,6 +107,15 @@ func (f *spaceWaitingFile) Write(data []byte) (written int, err error) {
 // IsOutOfSpace reports whether a write of this host waits for disk space.
 func (h *Host) IsOutOfSpace() bool { return h.disk.waiterCount.Load() > 0 }
 
+// WatchDiskFailure returns a channel that receives once an error of the disk has stopped a replica. Only a new Host starts it again.
+func (h *Host) WatchDiskFailure() <-chan struct{} { return h.diskFailed }
+
+// IsDiskError reports whether err is the failure of a system call that may succeed later without an operator.
+func IsDiskError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && !errors.Is(err, os.ErrPermission)
+}
+
 // databaseLogger is Pebble's logger.
 type databaseLogger struct {
 	libraryLogger
@@ -117,5 +126,8 @@ type databaseLogger struct {
 func (l databaseLogger) Fatalf(format string, values ...any) {
 	err := fmt.Errorf("fatal database error: "+format, values...)
 	l.host.loop.post(func() { l.host.loop.failDisk(err) })
+	if report := l.host.config.OnFatalError; report != nil {
+		report(err)
+	}
 	select {}
 }

@@ -114,6 +114,8 @@ func (h *Host) runOnLoop(ctx context.Context, event func(done chan<- error)) err
 	select {
 	case err := <-done:
 		return err
+	case <-h.loop.stopping:
+		return errStopped
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// RequireMarks makes a group whose replicas have all restarted wait for a storage node. See marks.go.
 	RequireMarks bool
+	// OnFatalError, if set, receives an error after which only a new process can open the directory. It may block.
+	OnFatalError func(error)
 
 	// Budget exchanges its spare rate with the peers. The default measures no CPU.
 	Budget *credit.Budget
@@ -75,6 +77,8 @@ type Host struct {
 	backgroundSlots chan struct{}
 	// backups maps a backupKey to its *backupSource.
 	backups sync.Map
+	// diskFailed is notified when an error of the disk has stopped a replica.
+	diskFailed chan struct{}
 
 	computeTag      func(message []byte) []byte
 	farewellTimeout time.Duration
@@ -110,7 +114,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
 	h := &Host{config: config, computeTag: config.Transport.NewTagFunction(), self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, backgroundSlots: newSlots(), groups: map[GroupID]*Group{}}
-	h.loop, h.farewellTimeout = newEventLoop(h), defaultFarewellTimeout
+	h.loop, h.farewellTimeout, h.diskFailed = newEventLoop(h), defaultFarewellTimeout, make(chan struct{}, 1)
 	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open Raft log: %w", err), directoryLock.Close())

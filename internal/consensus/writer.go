@@ -123,6 +123,7 @@ func (l *eventLoop) completeWrites(callbacks []writeCallback, segment uint64, er
 	l.lastWriteProgress = l.now
 	if err != nil {
 		l.failDisk(err)
+		wait.Notify(l.host.diskFailed)
 	}
 	for _, callback := range callbacks {
 		callback(segment, l.diskFailure)
@@ -133,7 +134,7 @@ func (l *eventLoop) failDisk(err error) {
 	if l.diskFailure != nil {
 		return
 	}
-	l.host.config.Logger.Error("a metadata write failed; all replicas of this node are out of service until it restarts", "error", err)
+	l.host.config.Logger.Error("a metadata write failed; all replicas of this node are out of service until the disk works again", "error", err)
 	l.diskFailure = rpc.Errorf(rpc.NotReady, "metadata disk of node %s failed: %w", l.host.self.Name, err)
 	for _, r := range l.replicas {
 		r.stop(l.diskFailure)

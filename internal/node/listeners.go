@@ -14,12 +14,17 @@ import (
 func (n *Node) runListener(name string, serve func() error) {
 	go func() {
 		if err := serve(); err != nil {
-			select {
-			case n.failure <- fmt.Errorf("%s listener: %w", name, err):
-			default:
-			}
+			n.reportFailure(fmt.Errorf("%s listener: %w", name, err))
 		}
 	}()
+}
+
+// reportFailure makes Run stop the node and return the first such error.
+func (n *Node) reportFailure(err error) {
+	select {
+	case n.failure <- err:
+	default:
+	}
 }
 
 // openListeners binds the ports before the slow steps, so that a port conflict is reported at once.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,9 +13,11 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -30,6 +30,15 @@ const (
 	maxMetadataCacheBytes = 3 << 30
 	// metadataStopTimeout bounds a shutdown's wait for a full or failed disk. The log makes the final flush optional.
 	metadataStopTimeout = 8 * time.Second
+
+	// A failed disk must pass every check for a probation period before the replicas restart. The period doubles with each failure.
+	minDiskProbationPeriod = 5 * time.Second
+	maxDiskProbationPeriod = 160 * time.Second
+	// exitProbationPeriod replaces it after a fatal error of a database, which requires a new process.
+	exitProbationPeriod = 15 * time.Second
+	diskCheckInterval   = time.Second
+	diskCheckBytes      = 4096
+	diskCheckFileName   = "disk-check"
 )
 
 // metadataRole is a running metadata role.
@@ -75,21 +84,37 @@ func (n *Node) startMetadata() error {
 	}
 }
 
-// runMetadataRole repeats the start after an error of the disk. After each attempt, report receives the error that must stop the node, or nil.
+// runMetadataRole starts the role again after an error of the disk. After each attempt, report receives the error that must stop the node, or nil.
 func (n *Node) runMetadataRole(ctx context.Context, report func(error)) error {
-	disk := n.newTimedFS("raft")
+	disk, probationPeriod := n.newTimedFS("raft"), minDiskProbationPeriod
+	// The other roles continue for as long as a restart would not help.
+	stopNode := func(cause error) {
+		if n.waitForMetadataDisk(ctx, disk, exitProbationPeriod) {
+			n.reportFailure(fmt.Errorf("the metadata disk works again, and its replicas require a restart of the process: %w", cause))
+		}
+	}
 	for {
-		role, err := n.openMetadataRole(disk)
+		role, err := n.openMetadataRole(disk, stopNode)
 		if err == nil {
 			n.metadataRole.Store(role)
 			report(nil)
-			<-ctx.Done()
+			select {
+			case <-ctx.Done():
+			case <-role.host.WatchDiskFailure():
+				// Meanwhile the role reports the failure in the cluster's status.
+				n.waitForMetadataDisk(ctx, disk, probationPeriod)
+				probationPeriod = min(2*probationPeriod, maxDiskProbationPeriod)
+			}
 			role.controller.Close()
 			role.shards.Close()
 			role.control.Close()
-			return role.host.Close()
+			if err = role.host.Close(); ctx.Err() != nil {
+				return err
+			}
+			n.logger.Warn("the metadata disk works again, and the replicas restart", "close_error", err)
+			continue
 		}
-		if _, isDiskError := errors.AsType[syscall.Errno](err); !isDiskError || errors.Is(err, fs.ErrPermission) {
+		if !consensus.IsDiskError(err) {
 			report(err)
 			return nil
 		}
@@ -101,6 +126,19 @@ func (n *Node) runMetadataRole(ctx context.Context, report func(error)) error {
 		case <-time.After(metadataRetryInterval):
 		}
 	}
+}
+
+// waitForMetadataDisk returns true once synced writes have succeeded throughout period, and false if ctx ends first.
+func (n *Node) waitForMetadataDisk(ctx context.Context, disk vfs.FS, period time.Duration) bool {
+	path := disk.PathJoin(n.getDataPath(consensusDirectoryName), diskCheckFileName)
+	for lastFailureTime := time.Now(); wait.Sleep(ctx, diskCheckInterval) == nil; {
+		if durable.ReplaceFile(disk, path, make([]byte, diskCheckBytes)) != nil || disk.Remove(path) != nil {
+			lastFailureTime = time.Now()
+		} else if time.Since(lastFailureTime) >= period {
+			return true
+		}
+	}
+	return false
 }
 
 // computeMetadataCacheBytes leaves most memory to the page cache, because the heap grows to three times the block cache.
@@ -122,11 +160,11 @@ func (c *Config) getMinLateTickCount() uint32 {
 	}
 }
 
-func (n *Node) openMetadataRole(disk vfs.FS) (role *metadataRole, err error) {
+func (n *Node) openMetadataRole(disk vfs.FS, onFatalError func(error)) (role *metadataRole, err error) {
 	role = &metadataRole{}
 	role.host, err = consensus.OpenHost(consensus.Config{
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
-		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true,
+		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true, OnFatalError: onFatalError,
 		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, MinLateTickCount: n.config.getMinLateTickCount(),
 		CheckpointBytes: n.config.CheckpointBytes, RetainedLogBytes: n.config.RetainedLogBytes, PacedByteRate: n.config.PacedByteRate,
 		CacheBytes: int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),

@@ -66,7 +66,7 @@ type Node struct {
 	// isStopping is set when Close begins.
 	isStopping atomic.Bool
 
-	// failure receives the first error that ends a listener.
+	// failure receives the first error that ends the node.
 	failure   chan error
 	closers   []func() error
 	closeOnce sync.Once

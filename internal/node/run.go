@@ -28,7 +28,7 @@ const (
 	joinWarningInterval = 10 * time.Second
 )
 
-// Run runs a node as the main work of its process, until ctx ends, a listener fails or the cluster refuses the node.
+// Run runs a node as the main work of its process, until ctx ends, a listener or a database fails, or the cluster refuses the node.
 func Run(ctx context.Context, config Config) error {
 	defer runtime.KeepAlive(configureGarbageCollector(config))
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) // The runtime's default observes a cgroup's quota.
