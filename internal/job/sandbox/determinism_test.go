@@ -3,11 +3,15 @@ package sandbox
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/testenv"
 )
@@ -115,25 +119,53 @@ func TestInterpreterKeepsTheShellLevel(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnotherTaskChangesTheCtimeOfAFile(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, Config{})
-	other := f.newSandbox(Spec{})
-	file := File{Name: "shared", Path: other.writeBlob([]byte("a"))}
-	s := f.newSandbox(Spec{Assets: []File{file}})
-	readCtime := func() string {
-		stdout, failure := s.runTask(Task{Command: "stat -L -c %z shared"})
-		require.Nil(t, failure)
-		return stdout
+// findCtimeChange returns an error if a task sees the ctime of its files change while another task links them.
+func findCtimeChange(f *fixture) error {
+	path := f.writeBlob([]byte("a"))
+	file := File{Name: "shared", Path: path}
+	s, other := f.newSandbox(Spec{Assets: []File{{Name: "d/asset", Path: path}}}), f.newSandbox(Spec{})
+	readCtime := func() unix.Timespec {
+		var stat unix.Stat_t
+		require.NoError(f, unix.Stat(path, &stat))
+		return stat.Ctim
 	}
-	expected := readCtime()
-	var violation error
-	// The file system's clock may be as coarse as 1 s.
-	for attempt := 0; attempt < 100 && violation == nil; attempt++ {
-		other.requireTaskOutput(Task{Command: "sleep 0.02", Input: &file}, "")
-		if actual := readCtime(); actual != expected {
-			violation = fmt.Errorf("the ctime of a read-only file changed from %q to %q", expected, actual)
+	for _, task := range []Task{{Input: &file}, {Input: &file, Sidecars: []File{{Name: "index", Path: path}}}, {InputTree: []File{file}}} {
+		reader, writer := io.Pipe()
+		var stdout strings.Builder
+		task.Command, task.Stdin = `first=$(stat -c %z /input/* d/asset); cat d/asset -; echo "$first"; cat /input/shared; stat -c %z /input/* d/asset`, reader
+		task.Stdout = writerFunc(func(data []byte) (int, error) {
+			// The file system's clock may be as coarse as 1 s.
+			for previous := readCtime(); stdout.Len() == 0 && readCtime() == previous; {
+				other.requireTaskOutput(Task{Command: "cat", Input: &file}, "a")
+			}
+			writer.Close()
+			return stdout.Write(data)
+		})
+		failure, err := s.RunTask(f.Context(), task)
+		require.NoError(f, err)
+		require.Nil(f, failure)
+		times := strings.Split(stdout.String(), "a")
+		if require.Len(f, times, 3); times[1] != times[2] {
+			return fmt.Errorf("the ctimes of read-only files changed from %q to %q", times[1], times[2])
 		}
 	}
-	testenv.ExpectBug(t, "N188", violation)
+	return nil
+}
+
+func TestAnotherTaskKeepsTheCtimeOfAFile(t *testing.T) {
+	t.Parallel()
+	var system unix.Utsname
+	require.NoError(t, unix.Uname(&system))
+	release := make([]int, 2)
+	_, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &release[0], &release[1])
+	require.NoError(t, err)
+	f := newFixture(t, Config{})
+	err = findCtimeChange(f)
+	supportsMetacopy := f.manager.usesMetacopy || slices.Compare(release, []int{6, 16}) >= 0
+	require.Equal(t, supportsMetacopy, err == nil, "Linux %v: %v", release, err)
+}
+
+func TestKnownBugAnotherTaskChangesTheCtimeOfAFile(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectBug(t, "N188", findCtimeChange(newFixture(t, Config{disableMetacopy: true})))
 }

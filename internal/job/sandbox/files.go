@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -23,6 +24,10 @@ const (
 	maxInlineBytes = 1 << 20
 
 	replacementCharacter = "\uFFFD"
+
+	// The subdirectories that placeTree creates. dataLayer exists only with Manager.usesMetacopy.
+	visibleLayer = "visible"
+	dataLayer    = "data"
 )
 
 // sidecarTime is the modification time of files on disk that have sidecars. It is the same for
@@ -75,18 +80,11 @@ func inlineFiles(files []File) []*sandboxpb.File {
 	return inline
 }
 
-func placeInputs(directory string, files []File) error {
-	for _, file := range files {
-		if err := placeFile(directory, file, 0o444); err != nil {
-			return err
-		}
-		if len(files) > 1 {
-			if err := os.Chtimes(filepath.Join(directory, file.Name), time.Time{}, sidecarTime); err != nil {
-				return err
-			}
-		}
+func (m *Manager) placeInputs(directory string, files []File) error {
+	if len(files) > 1 {
+		return m.placeTree(directory, files, 0o444, sidecarTime)
 	}
-	return nil
+	return m.placeTree(directory, files, 0o444, time.Time{})
 }
 
 // checkTreeNames returns a failure with clashCode if two of the files' paths clash, or another one if the kernel would refuse a path.
@@ -128,16 +126,55 @@ func createDirectories(root, relativePath string) error {
 	return nil
 }
 
-// placeTree places files that have passed checkTreeNames. All get one time, so no index is older than its data.
-func placeTree(directory string, files []File, mode os.FileMode) error {
-	for _, file := range files {
-		err := errors.Join(createDirectories(directory, path.Dir(file.Name)), placeFile(directory, file, mode),
-			os.Chtimes(filepath.Join(directory, file.Name), time.Time{}, sidecarTime))
+// placeTree fills an empty directory for mountPrivateView. files have passed checkTreeNames. All get modificationTime, unless that is zero.
+func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, modificationTime time.Time) error {
+	err := createDirectories(directory, visibleLayer)
+	if m.usesMetacopy && err == nil {
+		err = createDirectories(directory, dataLayer)
+	}
+	if err != nil {
+		return err
+	}
+	visibleDirectory, dataDirectory := filepath.Join(directory, visibleLayer), filepath.Join(directory, dataLayer)
+	for index, file := range files {
+		if parent := path.Dir(file.Name); parent != "." {
+			if err := createDirectories(visibleDirectory, parent); err != nil {
+				return err
+			}
+		}
+		visiblePath, data := filepath.Join(visibleDirectory, file.Name), File{Name: strconv.Itoa(index), Path: file.Path}
+		if file.Path == "" || !m.usesMetacopy {
+			err = placeFile(visibleDirectory, file, mode)
+		} else if err = placeFile(dataDirectory, data, mode); err == nil {
+			err = createMetacopy(filepath.Join(dataDirectory, data.Name), visiblePath)
+		}
+		if err == nil && !modificationTime.IsZero() {
+			err = os.Chtimes(visiblePath, time.Time{}, modificationTime)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// createMetacopy creates a sparse file with the attributes of dataPath, an entry of dataLayer from which the overlay reads its content.
+// Tasks thus see an inode of their own. The ctime of the store's changes with each link, and GNU tar fails at that.
+func createMetacopy(dataPath, path string) error {
+	info, err := os.Stat(dataPath)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if os.Geteuid() == 0 {
+		err = file.Chown(-1, int(info.Sys().(*syscall.Stat_t).Gid))
+	}
+	return errors.Join(err, os.Truncate(path, info.Size()),
+		unix.Setxattr(path, "user.overlay.metacopy", nil, 0), unix.Setxattr(path, "user.overlay.redirect", []byte("/"+info.Name()), 0),
+		file.Chmod(info.Mode().Perm()), os.Chtimes(path, time.Time{}, info.ModTime()), file.Close())
 }
 
 // placeFile creates or links a file so that tasks have the permissions in mode.

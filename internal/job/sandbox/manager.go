@@ -46,6 +46,8 @@ type Config struct {
 	// SpareCount runners are kept prepared, which shortens the next calls of NewSandbox.
 	SpareCount int
 	Logger     *slog.Logger
+	// disableMetacopy selects the behavior of a kernel before Linux 6.16.
+	disableMetacopy bool
 }
 
 // Manager creates a node's sandboxes. They all die with the node's process.
@@ -60,6 +62,8 @@ type Manager struct {
 	spares       spareStock
 	runnerNumber atomic.Uint64
 	hasGawk      atomic.Bool
+	// usesMetacopy is set if the trial task could read a file of createMetacopy.
+	usesMetacopy bool
 
 	mutex sync.Mutex
 	// sandboxes is nil after Close.
@@ -87,6 +91,7 @@ func NewManager(config Config) (*Manager, error) {
 	if !config.DisableCgroups {
 		m.cgroups, cgroupErr = newCgroupTree()
 	}
+	m.usesMetacopy = !config.disableMetacopy
 	if err := m.runTrialTask(); err != nil {
 		if m.Close(); errors.Is(err, errUnusableTools) {
 			return nil, err
@@ -149,14 +154,30 @@ func (m *Manager) runTrialTask() (err error) {
 		return err
 	}
 	defer sandbox.Close()
-	failure, err := sandbox.RunTask(ctx, Task{Command: "true", Input: &File{Name: "input", Data: make([]byte, maxInlineBytes+1)}, Stdout: io.Discard})
-	if failure != nil {
-		return fmt.Errorf("trial task: %s: %s", failure.Message, failure.Stderr)
+	if err = m.checkLinkedInput(ctx, sandbox); err != nil && m.usesMetacopy {
+		m.config.Logger.Info("overlayfs gives tasks no private inodes, which needs Linux 6.16, so the ctime of their inputs can change", "cause", err)
+		m.usesMetacopy = false
+		err = m.checkLinkedInput(ctx, sandbox)
 	}
 	if err != nil {
 		return err
 	}
 	return m.checkToolPrograms(ctx, sandbox)
+}
+
+// checkLinkedInput returns nil if a task reads the content of a File.Path.
+func (m *Manager) checkLinkedInput(ctx context.Context, sandbox *Sandbox) error {
+	const content = "content"
+	input := File{Name: "input", Path: filepath.Join(m.config.Directory, "trial-input")}
+	defer os.Remove(input.Path)
+	if err := os.WriteFile(input.Path, []byte(content), 0o600); err != nil {
+		return err
+	}
+	failure, err := sandbox.RunTask(ctx, Task{Command: `[[ $(<"$MOBULA_INPUT_FILE") == ` + content + ` ]]`, Input: &input, Stdout: io.Discard})
+	if failure != nil {
+		return fmt.Errorf("trial task: %s: %s", failure.Message, failure.Stderr)
+	}
+	return err
 }
 
 // checkToolPrograms refuses a program that tasks cannot execute, as when its link target or its interpreter is not mounted,

@@ -112,11 +112,15 @@ func bindMount(source, target string, attributes uint64) error {
 	return unix.MountSetattr(unix.AT_FDCWD, target, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: attributes})
 }
 
-// mountPrivateView mounts a read-only overlay of source, which must not change while it is mounted. A bind mount would
+// mountPrivateView mounts a read-only overlay of what placeTree has put in source, which must not change meanwhile. A bind mount would
 // expose the store's own inodes. An overlay shares their page cache, but locks, leases and watches attach to its own
-// inodes, and it passes no ioctl on. Without an upper layer it needs a second lower one: emptyDirectory.
+// inodes, and it passes no ioctl on. Without an upper layer it needs a second lower one: dataLayer or emptyDirectory.
 func mountPrivateView(source, emptyDirectory, target string) error {
-	if err := unix.Mount("overlay", target, "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "userxattr,lowerdir="+source+":"+emptyDirectory); err != nil {
+	lastLayer := "::" + source + "/" + dataLayer
+	if _, err := os.Stat(source + "/" + dataLayer); errors.Is(err, fs.ErrNotExist) {
+		lastLayer = ":" + emptyDirectory
+	}
+	if err := unix.Mount("overlay", target, "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "userxattr,lowerdir="+source+"/"+visibleLayer+lastLayer); err != nil {
 		return fmt.Errorf("mount an overlay at %s: %w", target, err)
 	}
 	return nil

@@ -145,7 +145,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		}
 		directory := filepath.Join(s.directory, inputDirectory)
 		defer func() { err = errors.Join(err, removeContents(directory)) }()
-		if err := placeTree(directory, task.InputTree, 0o444); err != nil {
+		if err := s.manager.placeTree(directory, task.InputTree, 0o444, sidecarTime); err != nil {
 			return nil, err
 		}
 	}
@@ -158,7 +158,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		if request.Files = inlineFiles(files); request.Files == nil {
 			directory := filepath.Join(s.directory, inputDirectory)
 			defer func() { err = errors.Join(err, removeContents(directory)) }()
-			if err := placeInputs(directory, files); err != nil {
+			if err := s.manager.placeInputs(directory, files); err != nil {
 				return nil, err
 			}
 		}

@@ -43,7 +43,13 @@ func TestInputIsSeekableAndReadOnly(t *testing.T) {
 	stat := info.Sys().(*syscall.Stat_t)
 	require.EqualValues(t, 1, stat.Nlink)
 	require.Zero(t, info.Mode()&0o007)
-	s.requireTaskOutput(Task{Command: `stat -c %i "$MOBULA_INPUT_FILE"`, Input: &File{Name: "a", Path: blob}}, formatLine(stat.Ino))
+	// The task reads the file itself and no copy, so it sees a write that follows its start.
+	reader, writer := io.Pipe()
+	go func() {
+		_, err := io.WriteString(writer, "stdin ")
+		writer.CloseWithError(errors.Join(err, os.WriteFile(blob, bytes.ToLower(large), 0)))
+	}()
+	s.requireTaskOutput(Task{Command: `cat - "$MOBULA_INPUT_FILE"`, Input: &File{Name: "a", Path: blob}, Stdin: reader}, "stdin "+strings.ToLower(string(large)))
 
 	_, err = s.RunTask(t.Context(), Task{Command: "cat", Input: &File{Name: "a", Path: blob + ".missing"}})
 	require.ErrorIs(t, err, os.ErrNotExist)
