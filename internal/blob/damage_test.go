@@ -264,3 +264,29 @@ func TestComposeVerifiesSourcesPastThePageCache(t *testing.T) {
 	require.NoError(t, m.composeCopy(store, 2, 1))
 	require.LessOrEqual(t, cachedReadCount.Load(), int32(1), "only the label may be read from the cache")
 }
+
+func TestRestartKeepsTheCorruptionOfALargeCopyUntilItVerifies(t *testing.T) {
+	t.Parallel()
+	config := Config{FS: vfs.NewMem()}
+	store := openTestStore(t, config, manualTuning)
+	require.NoError(t, storeData(store, 1, makeData(1, 2*chunkSize)))
+	path := findFile(t, store, dataSuffix)
+	damageCopy := func() {
+		flipBit(t, config.FS, path, chunkSize)
+		requireCode(t, rpc.Corrupt, store.CheckCopy(t.Context(), makeID(1), true))
+	}
+	damageCopy()
+	require.NoError(t, store.Close())
+	store = openTestStore(t, config, manualTuning)
+	requireCode(t, rpc.Corrupt, store.CheckCopy(t.Context(), makeID(1), false))
+
+	require.NoError(t, store.Close())
+	flipBit(t, config.FS, path, chunkSize)
+	store = openTestStore(t, config, manualTuning)
+	waitUntil(t, "the copy counts as intact", func() bool { return store.CheckCopy(t.Context(), makeID(1), false) == nil })
+	require.Empty(t, listFiles(config.FS, store.largeDirectory, ".corrupt"))
+
+	damageCopy()
+	require.NoError(t, store.DeleteCopies(makeIDs(1)))
+	waitUntil(t, "the copy's files are removed", func() bool { return len(listFiles(config.FS, store.largeDirectory, "")) == 0 })
+}

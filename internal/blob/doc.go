@@ -16,6 +16,7 @@
 //	segments/NUMBER-SALT.index         a cache of the segment's live records (segment_index.go)
 //	large/ID-SIZE-NUMBER.data, .crc    a block file (block_file.go)
 //	large/ID-SIZE-NUMBER.label         the label of either kind of large copy (label.go)
+//	large/ID-SIZE-NUMBER.corrupt       empty; the copy was found damaged (corruption_marker.go)
 //	large/ID-SIZE-NUMBER.parts/        a composed copy: a manifest (manifest.go) and hard links to block files
 //	ballast                            preallocated; removed when compaction finds the disk full (reclaim.go)
 //	health                             one block that the check of the disk rewrites (health.go)

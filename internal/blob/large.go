@@ -152,7 +152,7 @@ func (s *Store) removeLargeFiles(path string) {
 	if renamed := s.makeIncomingPath(); s.fs.Rename(path+partsSuffix, renamed) == nil {
 		s.removePaths(renamed)
 	}
-	s.removePaths(path + labelSuffix)
+	s.removePaths(path+labelSuffix, path+corruptSuffix)
 }
 
 // getExtentPath returns the block file of e. The caller holds layoutMutex.

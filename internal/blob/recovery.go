@@ -232,6 +232,10 @@ func (s *Store) recoverLargeCopies() error {
 			s.removeLargeFiles(path) // These files hold no bytes of the copy.
 			continue
 		}
+		if group.hasSuffix(corruptSuffix) {
+			e.location |= corruptFlag
+			s.markedCopies = append(s.markedCopies, e)
+		}
 		s.space.addUsage(size)
 		s.recoverLargeEntry(e)
 	}

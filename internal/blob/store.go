@@ -87,6 +87,8 @@ type Store struct {
 	health     diskHealth
 	// duplicates belongs to resolveNextDuplicate once the store is open.
 	duplicates []entry
+	// markedCopies had a corruption marker when the store was opened.
+	markedCopies []entry
 
 	mutex    sync.RWMutex
 	closed   bool
@@ -129,6 +131,7 @@ func openTunedStore(config Config, tuning tuning) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.appender = newAppender(s)
 	s.operations.Go(s.appender.run)
+	s.operations.Go(s.verifyMarkedCopies)
 	for _, pass := range []func() bool{s.maintainSegments, s.consolidateNextCopy, s.monitorDisk} {
 		s.operations.Go(func() { s.runPeriodically(pass) })
 	}
@@ -258,6 +261,9 @@ func (s *Store) recordCorruption(e entry, err error) error {
 	s.mutex.Unlock()
 	if isNew {
 		s.logger.Error("copy is corrupt", "copy", e.getKey().String(), "error", err)
+		if e.isLarge() {
+			s.createCorruptionMarker(e)
+		}
 		if handler := s.corruptionHandler.Load(); handler != nil {
 			(*handler)(e.getKey().toWriteID())
 		}

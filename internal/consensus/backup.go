@@ -8,6 +8,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -165,7 +166,10 @@ func (h *Host) readBackup(_ context.Context, _ rpc.NodeID, request *consensuspb.
 		return nil, h.newBackupExpiredError(request)
 	}
 	rows, nextKey, err := readRows(source.snapshot, request.StartKey)
-	if err != nil {
+	if g := h.getGroup(GroupID(request.Group)); g != nil && IsDiskError(err) {
+		g.post((*replica).proposeStateHash)
+		return nil, fmt.Errorf("node %s cannot read its replica of group %d, and will rebuild it; repeat the backup: %w", h.self.Name, request.Group, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return &consensuspb.BackupChunk{Data: encoder.EncodeAll(rows, nil), NextKey: nextKey}, nil

@@ -60,6 +60,8 @@ type replica struct {
 	fetchIndex uint64
 	// hashedDatabase is the database that status.StateHash describes.
 	hashedDatabase *database
+	// hashReadError is set if an error of the disk has prevented that hash.
+	hashReadError error
 
 	peerSet
 	applyLag

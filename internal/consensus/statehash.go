@@ -2,7 +2,8 @@ package consensus
 
 // At a kindStateHash entry every replica hashes its whole database and sends the result to its
 // peers. A replica discards its database if a majority of the voters agree on another hash.
-// The scan also verifies every block checksum.
+// The scan also verifies every block checksum. If the disk fails a read instead, the replica discards its
+// database once one voter has read all of its own: a fault that every replica shares must discard none.
 
 import (
 	"bytes"
@@ -64,12 +65,18 @@ func (g *Group) startStateHash(index uint64) {
 			g.post(func(r *replica) { r.finishStateHash(d, index, hash.Sum(nil)) })
 		} else if d.ctx.Err() == nil {
 			g.logger.Error("hashing the database failed", "error", err)
+			if IsDiskError(err) && !isEnvironmentError(err) {
+				g.post(func(r *replica) {
+					r.status.StateHashIndex, r.status.StateHash, r.hashedDatabase, r.hashReadError = index, nil, d, err
+					r.compareStateHashes()
+				})
+			}
 		}
 	}()
 }
 
 func (r *replica) finishStateHash(d *database, index uint64, hash []byte) {
-	r.status.StateHashIndex, r.status.StateHash, r.hashedDatabase = index, hash, d
+	r.status.StateHashIndex, r.status.StateHash, r.hashedDatabase, r.hashReadError = index, hash, d, nil
 	for _, id := range slices.Concat(r.status.Voters, r.status.Learners) {
 		if id != r.self {
 			r.getPeer(id).getEnvelope().StateHash = &consensuspb.StateHash{Index: index, Hash: hash}
@@ -84,6 +91,10 @@ func (r *replica) compareStateHashes() {
 		other := p.stateHash
 		if other == nil || other.Index != r.status.StateHashIndex || !r.isVoter(p.id) || bytes.Equal(other.Hash, r.status.StateHash) {
 			continue
+		}
+		if r.hashReadError != nil {
+			r.hashedDatabase.reportDamage(r.hashReadError)
+			return
 		}
 		if r.status.HashMismatchIndex != other.Index {
 			// The status forgets it at the next comparison, and without a majority for one hash no database is discarded.

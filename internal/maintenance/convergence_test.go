@@ -1,6 +1,8 @@
 package maintenance_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,6 +87,25 @@ func TestDrainedNodeIsEmptiedAndLaterRefilled(t *testing.T) {
 		assert.Greater(c, f.GetNode(name).Store.GetStoredBytes(), uint64(2*largeSize))
 	})
 	f.waitForCopies(oneCopyPerSite)
+}
+
+func TestRebalancingWaitsForALostSite(t *testing.T) {
+	const name = "east-storage-1"
+	f := newFixture(t, nodetest.Options{}, maintenance.Config{RebalanceThreshold: 1 << 20, RepairDelay: time.Hour})
+	f.StopNode(name)
+	f.putObjects("key", 200)
+	westNodes := slices.DeleteFunc(f.ListNodeNames(), func(name string) bool { return !strings.HasPrefix(name, "west") })
+	for _, westNode := range westNodes {
+		f.KillNode(westNode)
+	}
+	f.waitUntil(func(c *assert.CollectT) { assert.False(c, f.GetNode("east-storage-2").Member.IsSiteReachable("west")) })
+	f.StartNode(name)
+	hasCopies := func() bool { return f.GetNode(name).Store.GetUsage().CopyCount > 0 }
+	require.Never(t, hasCopies, 10*time.Second, 10*time.Millisecond)
+	for _, westNode := range westNodes {
+		f.StartNode(westNode)
+	}
+	require.Eventually(t, hasCopies, recoveryTimeout, 10*time.Millisecond)
 }
 
 func TestExistingObjectsFollowCopiesPerSite(t *testing.T) {

@@ -93,7 +93,9 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 	roundBytes := rebalanceRate * w.scaleInterval(rebalanceInterval)().Seconds()
 	site := w.listSiteSpace()
 	receivers, byteCount := planRebalance(w.self, site, float64(w.config.RebalanceThreshold), roundBytes)
-	if len(receivers) == 0 {
+	// Without both sites, no move could be confirmed, and its copy would stay as an orphan.
+	member := w.objects.Member
+	if len(receivers) == 0 || slices.ContainsFunc(member.GetMap().GetDataSites(), func(site string) bool { return !member.IsSiteReachable(site) }) {
 		return nil
 	}
 	// The size of the last copy may exceed the round's budget, and later rounds pay for it.
