@@ -33,7 +33,10 @@ var (
 	// attachedHashPattern matches a # that follows a quote or a parameter, and so starts no comment.
 	attachedHashPattern = regexp.MustCompile(`(["'}]|\$\w+)#`)
 	// constructPattern matches the start of what a repair can mask.
-	constructPattern = regexp.MustCompile(`\$\{|\$?\(\(|\$?\[\[?|\b(let|declare|export|local|readonly|typeset|nameref)\b|! +!`)
+	constructPattern = regexp.MustCompile(`\$\{|\$?\(\(|\$?\[\[?|\b(let|declare|export|local|readonly|typeset|nameref)\b`)
+	// pipelinePrefixPattern matches the keywords before a pipeline. The parser accepts one ! there, as the first.
+	pipelinePrefixPattern = regexp.MustCompile(`((!|\btime([ \t]+-p)?\b)[ \t]*)+`)
+	negationErrorPattern  = regexp.MustCompile("cannot negate|`!` can")
 )
 
 func parseFile(text string) (*syntax.File, error) {
@@ -163,7 +166,16 @@ func (p parsedCommand) listRepairs(err error) (repairs []func() parsedCommand) {
 	}
 	errorOffset := getErrorOffset(err)
 	base := max(0, errorOffset-maxRepairDistance)
-	for _, match := range slices.Backward(constructPattern.FindAllStringIndex(p.masked[base:min(len(p.masked), errorOffset+maxRepairDistance)], -1)) {
+	window := p.masked[base:min(len(p.masked), errorOffset+maxRepairDistance)]
+	if strings.HasPrefix(p.masked[min(errorOffset, len(p.masked)):], "]]`") {
+		addInsertion(errorOffset+len("]]"), " ")
+	}
+	for _, match := range pipelinePrefixPattern.FindAllStringIndex(window, -1) {
+		if start, end := base+match[0], base+match[1]; start <= errorOffset && errorOffset < end && negationErrorPattern.MatchString(err.Error()) {
+			repairs = append(repairs, func() parsedCommand { return p.normalizePipelinePrefix(start, end) })
+		}
+	}
+	for _, match := range slices.Backward(constructPattern.FindAllStringIndex(window, -1)) {
 		start, bodyStart := base+match[0], base+match[1]
 		// The parser reports a[b] at the start of the name.
 		if start > errorOffset && strings.ContainsAny(p.masked[errorOffset:start], " \t\n;") {
@@ -172,8 +184,6 @@ func (p parsedCommand) listRepairs(err error) (repairs []func() parsedCommand) {
 		opener := p.masked[start:bodyStart]
 		end := findCloser(p.masked, bodyStart-1)
 		switch {
-		case opener[0] == '!':
-			addMask(start, bodyStart, ' ')
 		case !strings.ContainsAny(opener, "{(["):
 			addMask(start, start+1, '_')
 		case end < 0:
@@ -192,6 +202,16 @@ func (p parsedCommand) listRepairs(err error) (repairs []func() parsedCommand) {
 		repairs = append(repairs, func() parsedCommand { return parsedCommand{source: p.source, masked: masked} })
 	}
 	return repairs
+}
+
+// normalizePipelinePrefix rewrites a match of pipelinePrefixPattern. For bash, each ! toggles one flag, and an absent pipeline has status 0.
+func (p parsedCommand) normalizePipelinePrefix(start, end int) parsedCommand {
+	prefix := p.source[start:end]
+	prefix = strings.Repeat("! ", strings.Count(prefix, "!")%2) + strings.ReplaceAll(prefix, "!", " ")
+	if end == len(p.source) || strings.Contains(";\n", p.source[end:end+1]) {
+		prefix += "[[ _ ]]"
+	}
+	return parsedCommand{source: p.source[:start] + prefix + p.source[end:], masked: p.masked[:start] + prefix + p.masked[end:]}
 }
 
 func (p parsedCommand) insert(offset int, text string) parsedCommand {

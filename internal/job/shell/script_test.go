@@ -80,6 +80,14 @@ func TestPassingCommandsBehaveAsInBash(t *testing.T) {
 	}, func(t *testing.T, text string) { requireSameAsBash(t, text, largeInput) })
 }
 
+func TestSyntaxThatOnlyBashAcceptsIsRepaired(t *testing.T) {
+	runEach(t, []string{
+		"x=`[[ x =~ y ]]` || echo $? \"`echo a; [[ ( a ) ]]`\" `echo b]]` ']]`'",
+		"time ! false; echo $?; time -p ! echo a | { cat; }; echo $? 'time ! a'; ! time ! true; echo $?",
+		"!\t! echo a; ! ! ! true; echo $?; ! ! (exit 3) || echo $?", "true && !\necho $?; ! !; echo $?; time !; echo $?",
+	}, func(t *testing.T, text string) { requireSameAsBash(t, text, smallInput) })
+}
+
 func TestFailingCommands(t *testing.T) {
 	type testCase struct{ command, expected string }
 	const truncated = "zcat (stage 1 of 2) exited with status 1"
