@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -198,14 +199,17 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	truncated, withoutMarker := bam[:len(bam)-100], bam[:len(bam)-eofMarkerBytes]
 	for command, damaged := range map[string]string{
 		"samtools view -c": withoutMarker,
-		`ls "$MOBULA_INPUT_FILE" >/dev/null || exit 1; samtools view -c`:                        withoutMarker,
-		`if ls absent &>/dev/null || gzip -t <"$MOBULA_INPUT_FILE"; then samtools view -c; fi`:  withoutMarker,
-		"mkdir d || exit 1; samtools view -c || exit 1":                                         withoutMarker,
-		"{ yes || true; } | head -1 >f; samtools view -c":                                       withoutMarker,
-		"G=grep C=cmp; $G X /dev/null || $C -s /dev/null /etc/passwd || true; samtools view -c": withoutMarker,
-		"sh -c 'cat | samtools view | wc -l'":                                                   truncated,
-		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                                         truncated,
-		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`:                  truncated,
+		`ls "$MOBULA_INPUT_FILE" >/dev/null || exit 1; samtools view -c`:                                                   withoutMarker,
+		`if ls absent &>/dev/null || gzip -t <"$MOBULA_INPUT_FILE"; then samtools view -c; fi`:                             withoutMarker,
+		"mkdir d || exit 1; samtools view -c || exit 1":                                                                    withoutMarker,
+		"{ yes || true; } | head -1 >f; samtools view -c":                                                                  withoutMarker,
+		"G=grep C=cmp; $G X /dev/null || $C -s /dev/null /etc/passwd || true; samtools view -c":                            withoutMarker,
+		"rm absent || true; mkdir . || x=$(cat absent) || true; samtools view -c":                                          withoutMarker,
+		"module load samtools || true; samtools view -c":                                                                   withoutMarker,
+		"f() { V=false G=grep; $V || $G X /dev/null || absent || rm absent || samtools view -c; }; export -f f; bash -c f": withoutMarker,
+		"sh -c 'cat | samtools view | wc -l'":                                                                              truncated,
+		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                                                                    truncated,
+		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`:                                             truncated,
 	} {
 		for range 3 { // Later runs may take shortcuts.
 			s.requireTaskOutput(newBAMTask(command, bam), "5000\n")
@@ -217,6 +221,7 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	for _, command := range []string{
 		"f() { samtools view >out; }; f || echo damaged", "x=$(cat | samtools view) || echo damaged", "x=$(samtools view) || echo damaged", "S=samtools; cat | $S view >f || echo damaged",
 		"f() { samtools view >out || echo damaged; }; export -f f; bash -c f", `gzip -t || { samtools view -H "$MOBULA_INPUT_FILE" >f; echo damaged; }`,
+		"f() { samtools view -o grep.sam || echo damaged; }; export -f f; bash -c f", "f() { S=samtools; $S view >grep || echo damaged; }; export -f f; bash -uc f",
 		"samtools view >f || echo damaged", "set +e; sh -c 'samtools view | wc -l' >f; echo damaged", "bgzip -t && echo intact; echo damaged",
 		`sh -c 'samtools quickcheck "$MOBULA_INPUT_FILE" || echo damaged'`, "sh -c 'bgzip -t || echo damaged'",
 	} {
@@ -244,9 +249,60 @@ func TestCRAMWithoutItsEndFailsTheTask(t *testing.T) {
 	require.NotNil(t, failure)
 }
 
+func TestDamagedCRAMFailsInAScript(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
+	s.requirePrograms("samtools")
+	newCRAMTask := func(script, data string) Task {
+		return Task{Command: "sh -c '" + script + "'", Input: &File{Name: "a.cram", Data: []byte(data)}}
+	}
+	cram, failure := s.runTask(newTask(`seq 15000 | awk '{print "r" $1 "\t4\t*\t0\t0\t*\t*\t0\t0\tA\tF"}' | samtools view -C`, nil))
+	require.Nil(t, failure)
+	middle := len(cram) / 2
+	for _, subcommand := range []string{"view", "stats", "fastq", "sort", "mpileup"} {
+		script := "samtools " + subcommand + " /input/a.cram | wc -c >count"
+		s.requireTaskOutput(newCRAMTask(script, cram), "")
+		for _, damaged := range []string{cram[:middle], cram[:middle] + "XXXX" + cram[middle+4:]} {
+			_, failure := s.runTask(newCRAMTask(script, damaged))
+			require.NotNil(t, failure, script)
+			require.Contains(t, failure.Message, damageMessage, script)
+		}
+	}
+	// A missing reference ends in the same message as a truncation.
+	cram, failure = s.runTask(newTask(`printf '>c\nACGT\n' >c.fa; printf '@SQ\tSN:c\tLN:4\nr\t0\tc\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' | samtools view -C -T c.fa`, nil))
+	require.Nil(t, failure)
+	s.requireTaskOutput(newCRAMTask("samtools view || echo no reference", cram), "no reference\n")
+}
+
+func TestReducerOfTextMayQuoteALibraryMessage(t *testing.T) {
+	t.Parallel()
+	const log, command = "[E::bgzf_read] a line of a log\n", `tee /dev/stderr "$MOBULA_OUTPUT_DIR/copy" | wc -l`
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{Assets: []File{{Name: "script.sh"}}})
+	for _, tree := range [][]File{nil, {{Name: "a.log", Path: f.writeBlob([]byte(log))}}} {
+		task := Task{Command: command, Stdin: strings.NewReader(log), InputTree: tree, Stderr: &bytes.Buffer{}, Report: &Report{}, FileDirectory: f.directory}
+		s.requireTaskOutput(task, "1\n")
+		require.Equal(t, log, task.Stderr.String())
+		require.Len(t, task.Report.Files, 1)
+	}
+	requireFailure := func(s testSandbox, task Task, message string) {
+		_, failure := s.runTask(task)
+		require.NotNil(t, failure, "%+v", task)
+		require.Contains(t, failure.Message, message)
+	}
+	compressed := compressBytes(nil)
+	requireFailure(s, Task{Command: command + "; exit 3", Stdin: strings.NewReader(log)}, "status 3")
+	requireFailure(s, Task{Command: command + "; seq 999 | gzip | head -c 99 | sh -c 'zcat | wc'", Stdin: strings.NewReader(log)}, damageMessage)
+	requireFailure(s, Task{Command: command, Stdin: strings.NewReader(log + string(compressed))}, damageMessage)
+	for _, file := range []File{{Name: "a.bam"}, {Name: "a", Data: compressed}, {Name: "a", Path: f.writeBlob(compressed)}} {
+		requireFailure(s, Task{Command: command, Stdin: strings.NewReader(log), InputTree: []File{file}}, damageMessage)
+	}
+	requireFailure(f.newSandbox(Spec{Assets: []File{{Name: "d/a.vcf.gz"}}}), Task{Command: command, Stdin: strings.NewReader(log)}, damageMessage)
+}
+
 func TestKnownBugReducerFailsForAQuotedLibraryMessage(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "a.gz", Data: compressBytes(nil)}}})
 	var violation error
 	_, failure := s.runTask(Task{Command: "cat >&2", Stdin: strings.NewReader("[E::bgzf_read] a line of a log\n")})
 	if failure != nil && strings.Contains(failure.Message, damageMessage) {
@@ -260,9 +316,11 @@ func TestKnownBugLibraryDamageWithoutAMessagePasses(t *testing.T) {
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	s.requirePrograms("python3")
 	input := &File{Name: "a.gz", Data: compressBytes(generateReads(1, 100))[:500]}
-	var violation error
-	if _, failure := s.runTask(Task{Command: "sh -c 'python3 -m gzip -d 2>/dev/null | wc -l'", Input: input}); failure == nil {
-		violation = errors.New("the task succeeded on a truncated input")
+	for _, command := range []string{"sh -c 'python3 -m gzip -d 2>/dev/null | wc -l'", "python3 -c 'import absent' || sh -c 'python3 -m gzip -d | wc -l'"} {
+		var violation error
+		if _, failure := s.runTask(Task{Command: command, Input: input}); failure == nil {
+			violation = errors.New("the task succeeded on a truncated input")
+		}
+		testenv.ExpectBug(t, "K11", violation)
 	}
-	testenv.ExpectBug(t, "K11", violation)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -195,6 +196,11 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
 	}
+	var stdin nulDetector
+	isReducer := task.Input == nil && !request.IsInit
+	if isReducer && task.Stdin != nil {
+		task.Stdin = io.TeeReader(task.Stdin, &stdin)
+	}
 	var killBaseline int64
 	if runner.cgroup == nil {
 		killBaseline = s.manager.kills.getCount(maxKillCountAge)
@@ -211,6 +217,10 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		return s.handleError(err)
 	}
 	reply := runner.lastReply
+	// As in a map, a library's message is a quotation if no input is compressed. The runner reports it only if all else has passed.
+	if isReducer && shell.IsLibraryDamage(string(result.GetMessage())) && !stdin.hasNUL && !s.spec.JobFiles.hasCompressedAsset && !slices.ContainsFunc(task.InputTree, mayBeCompressed) {
+		result, reply.Stderr = nil, result.Stderr
+	}
 	if task.Report != nil {
 		*task.Report = newReport(reply, runner.lastCPUMicroseconds)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // The subdirectories of JobFiles.directory, which lies in the manager's sharedDirectory.
@@ -30,7 +31,8 @@ type JobFiles struct {
 	lock       chan struct{}
 	isPrepared bool
 	// assetNames are the entries that the assets have in the working directory.
-	assetNames [][]byte
+	assetNames         [][]byte
+	hasCompressedAsset bool
 	// failure fails every task: Init failed, or the assets' names clash.
 	failure *api.TaskError
 }
@@ -112,6 +114,7 @@ func (f *JobFiles) placeAssets(assets []File) error {
 	}
 	isListed := map[string]bool{}
 	for _, asset := range assets {
+		f.hasCompressedAsset = f.hasCompressedAsset || shell.HasCompressedSuffix(asset.Name)
 		if name, _, _ := strings.Cut(asset.Name, "/"); !isListed[name] {
 			isListed[name], f.assetNames = true, append(f.assetNames, []byte(name))
 		}

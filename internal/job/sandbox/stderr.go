@@ -7,8 +7,6 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 const (
@@ -27,7 +25,7 @@ func (e *execution) readStderr() bool {
 	e.stderr = readPipe(e.stderrPipe[0], e.stderr)
 	e.stderrSize += int64(len(e.stderr) - previousLength)
 	if e.libraryDamage == nil && e.request.Shell == nil {
-		e.libraryDamage = e.planner.current.command.FindLibraryDamage(e.variables.InputFile, e.stderr[max(0, previousLength-shell.MaxLibraryMessageBytes):])
+		e.libraryDamage = e.planner.current.command.FindLibraryDamage(e.variables.InputFile, e.stderr, previousLength)
 	}
 	return len(e.stderr) == cap(e.stderr)
 }

@@ -48,7 +48,7 @@ func (e *execution) classifyDamage() *sandboxpb.Failure {
 	}
 	records, isComplete := readRecords(shell.DamagePath)
 	failed := shell.FindDamage(records)
-	if e.libraryDamage != nil && records == "" && unix.Access(shell.CheckMarkerPath, unix.F_OK) != nil {
+	if e.libraryDamage != nil && records == "" && isComplete && unix.Access(shell.CheckMarkerPath, unix.F_OK) != nil {
 		failed = e.libraryDamage
 	}
 	if failed != nil {

@@ -13,7 +13,7 @@ import (
 // DamagePath is the file in which decompressors record a truncated or corrupt input, at any depth. See FindDamage.
 const DamagePath = "/dev/shm/.mobula-damaged-input"
 
-// CheckMarkerPath exists once bgzip has been called only to check a file, or a tested program other than a predicate has failed.
+// CheckMarkerPath exists once bgzip has been called only to check a file, or a tested program has run and failed that is neither a predicate nor a plain utility.
 const CheckMarkerPath = DamagePath + "-check"
 
 // MonitorVariable holds the process ID of the monitor in the environment of a decompressor that runs as its child.
@@ -77,28 +77,68 @@ func FindDamage(records string) *StageFailure {
 var libraryMessages = []struct{ library, message string }{
 	{"htslib", "[E::bgzf_read"}, {"htslib", "[E::bgzf_uncompress]"}, {"htslib", "] No BGZF EOF marker"},
 	{"htslib", "[W::bam_hdr_read] EOF marker is absent"}, {"htslib", "[W::bgzf_read_block] EOF marker is absent"},
-	{"htslib", "[W::hts_close] EOF marker is absent"}, {"bwa", "[gzclose] buffer error"},
+	{"htslib", "[W::hts_close] EOF marker is absent"}, {"htslib", "] Block CRC32 failure"}, {"htslib", "] Container header CRC32 failure"},
+	{"bwa", "[gzclose] buffer error"},
 	{"Python", "\nEOFError: Compressed file ended"}, {"Python", "BadGzipFile: CRC check failed"}, {"Python", "\nzlib.error: Error -3 while decompressing data: invalid"},
 	{"Java", "EOFException: Unexpected end of ZLIB input stream"}, {"Java", "ZipException: Corrupt GZIP trailer"},
 }
 
-// MaxLibraryMessageBytes bounds the length of a message that FindLibraryDamage finds.
-const MaxLibraryMessageBytes = 128
+// cramReadMessages are all that samtools prints for a CRAM that ends inside a container. With any other cause, such as a missing reference, htslib's message precedes them.
+var cramReadMessages = []string{
+	"samtools view: error reading file", "samtools flagstat: error reading from", "samtools mpileup: error reading from", "samtools bam2fq: Failed to read bam record",
+	"samtools sort: truncated file", "Failure while decoding file",
+}
+
+// maxLibraryMessageBytes bounds the length of a message that FindLibraryDamage finds.
+const maxLibraryMessageBytes = 128
 
 // compressedSuffixes end the names of the inputs for which libraryMessages count. Another input may be a log that quotes them.
 var compressedSuffixes = strings.Fields(".gz .bgz .tgz .bam .bcf .cram .bz2 .xz")
 
-// FindLibraryDamage returns the library that reports damage in stderr, a part of a task's, or nil. The runner cannot tell which process
+// HasCompressedSuffix reports whether name ends in one of compressedSuffixes.
+func HasCompressedSuffix(name string) bool {
+	return slices.Contains(compressedSuffixes, path.Ext(name))
+}
+
+// fileUtilities neither decompress nor check a file.
+var fileUtilities = strings.Fields("cat head tail cut wc cp mv ln rm rmdir chmod stat readlink realpath")
+
+// isPlainUtility reports whether a failure of program says nothing about damage.
+func isPlainUtility(program string) bool {
+	return slices.Contains(fileUtilities, program) || slices.Contains(nonReaders, program)
+}
+
+// IsLibraryDamage reports whether message is that of a result of FindLibraryDamage.
+func IsLibraryDamage(message string) bool {
+	for _, known := range libraryMessages {
+		if message == newLibraryFailure(known.library).String() {
+			return true
+		}
+	}
+	return false
+}
+
+func newLibraryFailure(library string) *StageFailure {
+	return &StageFailure{Program: library, StageCount: 1, Status: 1, HasDamagedInput: true}
+}
+
+// FindLibraryDamage returns the library that reports damage in the end of a task's stderr, which is new from newOffset on, or nil. The runner cannot tell which process
 // has printed it, so it counts only if the command has no set +e, and neither DamagePath nor CheckMarkerPath exists.
 // inputName is empty for a reducer and for the init command, any of whose inputs may be compressed.
-func (c *Command) FindLibraryDamage(inputName string, stderr []byte) *StageFailure {
-	if c.testsDamage || inputName != "" && !slices.Contains(compressedSuffixes, path.Ext(inputName)) {
+func (c *Command) FindLibraryDamage(inputName string, stderr []byte, newOffset int) *StageFailure {
+	if c.testsDamage || inputName != "" && !HasCompressedSuffix(inputName) {
 		return nil
 	}
+	isNew := func(message string) bool {
+		return bytes.Contains(stderr[max(0, newOffset-maxLibraryMessageBytes):], []byte(message))
+	}
 	for _, known := range libraryMessages {
-		if bytes.Contains(stderr, []byte(known.message)) {
-			return &StageFailure{Program: known.library, StageCount: 1, Status: 1, HasDamagedInput: true}
+		if isNew(known.message) {
+			return newLibraryFailure(known.library)
 		}
+	}
+	if path.Ext(inputName) == ".cram" && slices.ContainsFunc(cramReadMessages, isNew) && !bytes.Contains(stderr, []byte("[E::")) && !bytes.Contains(stderr, []byte("[W::sam_read")) {
+		return newLibraryFailure("htslib")
 	}
 	return nil
 }

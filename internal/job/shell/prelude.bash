@@ -61,9 +61,9 @@ _mb_is_binary() {
 # _mb_judge SITE TESTED KINDS [MARKER WORD...]... "$_" judges the pipeline that just ended. KINDS has one stageKind for
 # each stage, then "." if only the end of this shell follows. The markers refine a stage's kind: _mb_name by the
 # program's name, _mb_output by its stdout, _mb_binary by its file, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
-# _mb_marked takes that bit from the file of addRunMarker. _mb_library records a tested failure for FindLibraryDamage.
+# _mb_marked takes that bit from the file of addRunMarker. _mb_library, which comes first and has the last stage's name for foreignPrelude, records a tested failure for FindLibraryDamage.
 _mb_judge() {
-  local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
+  local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage _mb_first=${4-};
   ((${#_mb_kinds} > 1)) || _mb_last=("$_mb_result");
   _mb_status=$_mb_result; ((_mb_entered)) || _mb_statuses=("${_mb_last[@]}");
   if ((_mb_suspended)); then _mb_suspended=0; builtin set -e; fi;
@@ -77,13 +77,16 @@ _mb_judge() {
           (/dev/stdout) _mb_has_no_reader;; (/dev/stderr) _mb_has_no_reader 2;; (/dev/fd/*) _mb_has_no_reader "${5##*/}";; (*) [[ -p $5 ]];;
         esac; then _mb_kind[_mb_index]=p; fi;;
       (_mb_binary=*) _mb_index=${4#*=}; if [[ ${_mb_last[_mb_index]} == 141 ]] && _mb_is_binary "$5"; then _mb_kind[_mb_index]=p; fi;;
-      (_mb_library) if ((_mb_is_tested & 1 && _mb_last[-1] && _mb_last[-1] != 141)) && [[ ${_mb_kind[${#_mb_kinds}-1]-} != [cgq] && ! -e @CHECK_MARKER_PATH@ ]]; then builtin true >>@CHECK_MARKER_PATH@; fi;;
       (_mb_marked) if IFS= builtin read -r '_mb_marker[2]' 2>/dev/null <@RUN_MARKER_PATH@"$BASHPID"; then builtin command -p rm -f @RUN_MARKER_PATH@"$BASHPID"; fi;
         [[ ${_mb_marker[2]-} != "${_mb_marker[1]}" ]] || _mb_called[${#BASH_LINENO[@]}]=1;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;
     esac;
     shift;
   done;
+  case $_mb_first:$_mb_is_tested:${_mb_kind[${#_mb_kinds}-1]-}:${_mb_last[-1]} in
+    (*:0|*:12[67]|*:141|*:[cgq]:*) ;;
+    (_mb_library:[13]:*) [[ -e @CHECK_MARKER_PATH@ ]] || builtin true >>@CHECK_MARKER_PATH@;;
+  esac;
   for ((_mb_index = 0; _mb_index < ${#_mb_kinds}; _mb_index++)); do
     _mb_stage=${_mb_kind[_mb_index]-${_mb_kinds:_mb_index:1}}:${_mb_last[_mb_index]-0};
     case $_mb_stage:$_mb_entered in

@@ -11,9 +11,12 @@ import (
 //go:embed prelude.bash
 var preludeSource string
 
+var predicatePatterns = "'" + strings.Join(predicates, "'|'") + "'"
+
 // foreignPrelude starts a function body. Another bash, which got the function from export -f or
 // declare -f, lacks the prelude and follows its own rules, so there the calls only keep $? and record a tested failure.
-const foreignPrelude = `_mb_judge() { case $((_mb_status=$?)):${2-}:$* in (0:*|141:*|*grep*) ;; (*:[13]:*_mb_library*) true >>` + CheckMarkerPath + `;; esac; return "$_mb_status"; }; ` +
+var foreignPrelude = `_mb_judge() { case $((_mb_status=$?)):${2-}:${4-} in (0:*|12[67]:*|141:*) ;; (*:[13]:_mb_library) ` +
+	`case ${5##*/} in (*grep|rg|` + predicatePatterns + `) ;; (*) true >>` + CheckMarkerPath + `;; esac;; esac; return "$_mb_status"; }; ` +
 	`_mb_mark() { return; }; _mb_enter() { _mb_judge; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
 	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; "$@"; }; ` +
 	`_mb_run() { "$@"; }; _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
@@ -58,7 +61,7 @@ func buildPrelude(script string, functions []string) string {
 		"@JOB_SITE@", strconv.Itoa(jobSite),
 		"@JOB_END_SITE@", strconv.Itoa(jobEndSite),
 		"@JOB_STATUS_SITE@", strconv.Itoa(jobStatusSite),
-		"@PREDICATES@", "'"+strings.Join(predicates, "'|'")+"'",
+		"@PREDICATES@", predicatePatterns,
 		"@DECOMPRESSORS@", strings.Join(Decompressors, "|"),
 		"@SEARCH_PROGRAMS@", strings.Join(searchPrograms, "|"),
 		"@SCRIPT_RUNNERS@", strings.Join(slices.Concat(shellPrograms, scriptWrappers), "|"),

@@ -465,7 +465,7 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })
 	mayTestDamage := mayBeOff || last.mayDecompress && last.kind != searchStage && at.tested != untested && at.tested != testedIfPredicate
 	b.testsDamage = b.testsDamage || mayBeOff
-	plans[len(plans)-1].mayTestLibrary = mayTestDamage && last.kind != predicateStage && (last.kind != checkStage || IsDecompressor(last.name))
+	plans[len(plans)-1].mayTestLibrary = mayTestDamage && last.kind != predicateStage && (last.kind != checkStage || IsDecompressor(last.name)) && !isPlainUtility(last.name)
 	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || mayTestDamage) {
 		check.judge, check.quietJudge = b.formatJudge(stages, plans, at)
 		if mayTestDamage {
@@ -581,7 +581,7 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 			markers += fmt.Sprintf(" _mb_binary=%d %s", index, plan.binaryWord)
 		}
 		if plan.mayTestLibrary {
-			markers += " _mb_library"
+			markers = " _mb_library " + cmp.Or(plan.nameWord, "''") + markers
 		}
 		if plan.hasRunMarker {
 			markers += " _mb_marked"
