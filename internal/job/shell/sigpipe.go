@@ -146,7 +146,8 @@ func (b *scriptBuilder) planScript(plan stagePlan, stage *syntax.Stmt) stagePlan
 	}
 	words := stage.Cmd.(*syntax.CallExpr).Args
 	isOutput := func(substitution *syntax.ProcSubst) bool { return substitution.Op == syntax.CmdOut }
-	if slices.ContainsFunc(findNodes[*syntax.ProcSubst](&syntax.Stmt{Cmd: stage.Cmd}), isOutput) && b.isPure(words[0]) && !slices.ContainsFunc(b.listLiterals(words), hasScriptSuffix) {
+	mayOpenPipe := strings.Contains(b.source, "mkfifo") || slices.ContainsFunc(findNodes[*syntax.ProcSubst](&syntax.Stmt{Cmd: stage.Cmd}), isOutput)
+	if mayOpenPipe && b.isPure(words[0]) && !slices.ContainsFunc(b.listLiterals(words), hasScriptSuffix) {
 		plan.binaryWord = cmp.Or(plan.nameWord, getSource(b.source, words[0]))
 	}
 	return plan

@@ -43,7 +43,7 @@ type stagePlan struct {
 	nameWord string
 	// outputWord expands to the file to which a scriptStage redirects its stdout.
 	outputWord string
-	// binaryWord expands to the program of a scriptStage whose SIGPIPE may come from a >(...) argument. That passes if it is a binary.
+	// binaryWord expands to the program of a scriptStage whose SIGPIPE may come from a FIFO or a >(...) argument. That passes if it is a binary.
 	binaryWord string
 	// functionBit is set if the name is that of a function of the command. See _mb_called.
 	functionBit int

@@ -292,3 +292,23 @@ func TestBinaryPassesWithSIGPIPEFromASubstitution(t *testing.T) {
 		{script + "PATH=.:$PATH S=stopped; $S >(head -1)", "status 141"},
 	})
 }
+
+func TestBinaryPassesWithSIGPIPEFromAFIFO(t *testing.T) {
+	const script = `printf '#!/bin/bash\nset -eo pipefail\nyes | head -1\necho end\n' >stopped; chmod +x stopped; mkfifo p; `
+	runRuleCases(t, []ruleCase{
+		{"seq 200000 >f; mkfifo p; head -1 p & SORT='sort -n'; $SORT -o p f; wait", ""},
+		{"mkdir bin; cp $(type -P tee) bin; mkfifo p; head -1 p & yes | bin/tee p | cat >/dev/null; wait", ""},
+		{script + "./stopped p", "status 141"},
+		{script + "S=bash; $S stopped p | cat", "status 141"},
+		{script + "S='timeout 100'; $S ./stopped p", "status 141"},
+	})
+}
+
+func TestKnownBugScriptFailsWithSIGPIPEFromAFIFO(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if _, failure := runJudged(t, "mkfifo p; head -1 p & sh -c 'yes >p'; wait", smallInput); failure != nil && failure.Status == sigpipeStatus {
+		violation = fmt.Errorf("a complete script failed: %s", failure)
+	}
+	testenv.ExpectBug(t, "N172", violation)
+}
