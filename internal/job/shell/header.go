@@ -30,6 +30,7 @@ var (
 	subtrahendPattern = regexp.MustCompile(`^["')\s]*-\s*[1-9]`)
 	// subtractionPattern matches the ways in which awk subtracts a header from a count.
 	subtractionPattern = regexp.MustCompile(`(\bF?NR|\)|\$1)\s*-\s*[1-9]`)
+	fieldLengthPattern = regexp.MustCompile(`\blength\((\\?\$\w+)?\)`)
 	// firstLineSkipPattern matches the common ways to skip or select the first line of stdin.
 	firstLineSkipPattern = regexp.MustCompile(`^\s*(cat\s*\|\s*)?(tail\s+(-n\s*|--lines[= ])?\+[2-9]|sed\s+['"]?1(,\d+)?d|\w?awk\s[^|]*\bF?NR\s*(>|>=|!=|==)\s*[12]\b)`)
 )
@@ -71,14 +72,14 @@ func subtractsFromCount(command string, file *syntax.File) bool {
 		isCount := false
 		switch node := node.(type) {
 		case *syntax.Stmt:
-			text := getCallText(command, node.Cmd)
+			followsCounter = followsCounter || slices.ContainsFunc(node.Redirs, func(redirect *syntax.Redirect) bool { return hasCounter(redirect) })
+		case *syntax.CallExpr:
+			text := getCallText(command, node)
 			afterCount := awkEndPattern.FindString(text)
-			if followsCounter || slices.ContainsFunc(findMatches(node, isSubstitution), hasCounter) {
+			if followsCounter || text != "" && slices.ContainsFunc(node.Args[1:], func(word *syntax.Word) bool { return hasCounter(word) }) {
 				afterCount = text
 			}
-			if text != "" && strings.HasSuffix(node.Cmd.(*syntax.CallExpr).Args[0].Lit(), "awk") && subtractionPattern.MatchString(afterCount) {
-				return true
-			}
+			isCount = subtractionPattern.MatchString(fieldLengthPattern.ReplaceAllString(afterCount, "")) && strings.HasSuffix(node.Args[0].Lit(), "awk")
 			followsCounter = followsCounter || counterPattern.MatchString(text)
 		case *syntax.Assign:
 			if node.Name != nil && hasCounter(node) {
@@ -92,14 +93,6 @@ func subtractsFromCount(command string, file *syntax.File) bool {
 		if isCount {
 			return true
 		}
-	}
-	return false
-}
-
-func isSubstitution(node syntax.Node) bool {
-	switch node.(type) {
-	case *syntax.CmdSubst, *syntax.ProcSubst:
-		return true
 	}
 	return false
 }

@@ -14,6 +14,7 @@ func TestIgnoresHeader(t *testing.T) {
 		`sed 's/^chr//; /^#/d'`, "sed -n -e '/PASS/p' -e 's|a|b|g'", `cat > "$(mktemp "$MOBULA_OUTPUT_DIR/partXXXXXX")"`,
 		"awk '{print $2+length($4)-1}'", "grep -E '(IL|PD)-1'", "grep -cE '(IL|PD)-1'", "grep NR-1 | wc -l", "sed -E 's/(PD)-1/x/'", "cut -f2 | awk '{print $1-1}'",
 		"grep -cf <(echo a | sort -n)", "cat <(sort -n)", "grep 'a -strand'", "grep -e '-strand'", "grep -- '-1'",
+		"cut -f2 | uniq -c | awk '{print length($2)-1}'", "awk '{print $1-1}' | sort | uniq -c", "echo $(awk '{print $1-1}' | wc -l)",
 		"awk '{n += length($4)-1} END {print n}'", "k=5; cut -c1-$((k - 1)) | wc -l", `echo "$(basename "$MOBULA_INPUT")-1 $(wc -l)"`,
 	} {
 		assert.True(t, IgnoresHeader(command), command)
@@ -29,6 +30,7 @@ func TestIgnoresHeader(t *testing.T) {
 		"awk 'seen++ {n += $3}'": false, `awk '$1 == "id" {for (i = 1; i <= NF; i++) column[$i] = i} {n += $(column["depth"])}'`: false,
 		"awk '!seen {seen = 1; next} 1'": false, "awk -f program": false, `awk "$PROGRAM"`: false, "sed -n '2,$p'": false, "sed '0,/a/d'": false, "grep -A1 '>'": false,
 		"grep -n rs1": false, "grep -ob rs1": false, "grep --line-number rs1": false, "cat -n": false, "cat --number-nonblank": false, `grep "-n" a`: false,
+		"{ awk '{print $1-1}'; } < <(wc -l)": false, `(cat | awk '{print $1-1}') <<<"$(wc -l)"`: false, "awk '{print $1-1}' <<E\n$(wc -l)\nE": false,
 		"awk '{print $1-1}' <(wc -l)": false, `awk '{print $1-1}' <<<"$(wc -l)"`: false, "cut -c1 | uniq -c | awk '{print $1-1}'": false,
 	} {
 		assert.False(t, IgnoresHeader(command), command)
