@@ -90,7 +90,7 @@ func New(config Config) (*Client, error) {
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         config.Dial,
 			TLSClientConfig:     config.TLS,
-			TLSHandshakeTimeout: dialTimeout,
+			TLSHandshakeTimeout: progressTimeout,
 			MaxIdleConnsPerHost: maxIdleConnections,
 			IdleConnTimeout:     idleConnectionTimeout,
 			WriteBufferSize:     connectionBufferBytes,

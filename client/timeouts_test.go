@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"syscall"
 	"testing"
@@ -87,6 +88,38 @@ func TestSmallUploadsThatShareASlowLinkSucceed(t *testing.T) {
 			})
 		}
 		uploads.Wait()
+	})
+}
+
+// delayedConnection delays its first write, as a link does that many handshakes share.
+type delayedConnection struct {
+	net.Conn
+	delay time.Duration
+	once  sync.Once
+}
+
+func (c *delayedConnection) Write(data []byte) (int, error) {
+	c.once.Do(func() { time.Sleep(c.delay) })
+	return c.Conn.Write(data)
+}
+
+func TestHandshakeOnASlowLinkSucceeds(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	require.NoError(t, server.Listener.Close())
+	synctest.Test(t, func(t *testing.T) {
+		listener := make(pipeListener)
+		server.Listener = listener
+		server.StartTLS()
+		t.Cleanup(func() { synctest.Wait(); server.Config.Close() })
+		c := newClient(t, client.Config{
+			TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+			Dial: func(context.Context, string, string) (net.Conn, error) {
+				local, remote := net.Pipe()
+				listener <- remote
+				return &delayedConnection{Conn: local, delay: 15 * time.Second}, nil
+			},
+		}, "https://127.0.0.1:1")
+		require.NoError(t, c.DeleteObject(t.Context(), "runs", "key"))
 	})
 }
 
