@@ -19,6 +19,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -31,6 +32,8 @@ const (
 	claimTimeout = 2 * time.Second
 	// dryRunTimeout bounds the listing of a dry run's inputs.
 	dryRunTimeout = 5 * time.Minute
+	// placeholderInvocationID records the rejection of a request without an invocation ID. It voids no later request.
+	placeholderInvocationID = 1
 )
 
 var errSubmissionVoided = rpc.Errorf(rpc.Conflict, "the submission with this token has expired, or another one that publishes the same files has superseded it; use a new token")
@@ -139,7 +142,10 @@ func (s *Service) rejectUnlessStarted(ctx context.Context, id string, requestDig
 
 // rejectPinnedJob returns rejection unless the job has started. It always leaves a record, because a slow scheduler may still claim the job.
 func (s *Service) rejectPinnedJob(ctx context.Context, user *clusterpb.User, token string, requestDigest []byte, plan *jobpb.Plan, rejection error) (id string, err error) {
-	if token != "" && getAttempt(ctx).ID != 0 {
+	if token != "" {
+		if getAttempt(ctx).ID == 0 {
+			ctx = WithAttempt(ctx, &invocation.Attempt{ID: placeholderInvocationID})
+		}
 		id, err = s.rejectUnlessResent(ctx, user, token, requestDigest, rejection)
 	} else {
 		id, err = s.rejectUnlessStarted(ctx, plan.Id, requestDigest, rejection)
