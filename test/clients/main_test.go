@@ -45,6 +45,7 @@ func checkClients(t *testing.T, useTLS bool) {
 		}
 	})
 	t.Run("election", func(t *testing.T) { checkSamtoolsDuringElection(newSession(t, c)) })
+	t.Run("site-loss", func(t *testing.T) { checkSamtoolsReportsAFailedUpload(newSession(t, c)) })
 	t.Run("no-majority", func(t *testing.T) { checkSyncWithoutMajority(newSession(t, c)) })
 }
 

@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/devcluster"
@@ -77,5 +79,27 @@ func checkSamtoolsDuringElection(s *session) {
 	require.NoError(s, firstErr)
 	require.NoError(s, secondErr)
 	s.runScript(west, `for key in `+keys+`; do $MOBULA cat s3://$BUCKET/$key.bam | cmp - local.bam; done`)
+	s.cluster.Restart(devcluster.Options{})
+}
+
+// checkSamtoolsReportsAFailedUpload loses a site after an upload has begun, so that its last part gets 503.
+func checkSamtoolsReportsAFailedUpload(s *session) {
+	s.requireTools("aws", "samtools")
+	command := s.newCommand(east, `samtools view -o $HTS_URL/a.bam -`)
+	var output strings.Builder
+	command.Stdout, command.Stderr = &output, &output
+	input, err := command.StdinPipe()
+	require.NoError(s, err)
+	require.NoError(s, command.Start())
+	_, err = fmt.Fprint(input, "@SQ\tSN:chr1\tLN:1000\n", strings.Repeat("read\t0\tchr1\t1\t60\t4M\t*\t0\t0\tACGT\tIIII\n", 10_000))
+	require.NoError(s, err)
+	require.Eventually(s, func() bool {
+		uploads, _ := s.newCommand(east, `aws --endpoint-url $AWS_ENDPOINT_URL s3api list-multipart-uploads --bucket $BUCKET`).Output()
+		return bytes.Contains(uploads, []byte("a.bam"))
+	}, recoveryTimeout, time.Millisecond)
+	require.NoError(s, s.cluster.Kill(s.Context(), west))
+	require.NoError(s, input.Close())
+	assert.Error(s, command.Wait(), "%s", &output)
+	assert.Contains(s, output.String(), "error closing")
 	s.cluster.Restart(devcluster.Options{})
 }

@@ -162,7 +162,14 @@ func (e *exchange) writeDocument(status int, d *document) {
 		text = text[len(xml.Header):]
 	} else {
 		e.setHeader("Content-Type", "application/xml")
-		e.setHeader("Content-Length", strconv.Itoa(len(text)))
+		if status >= http.StatusBadRequest && e.request.Method != http.MethodGet && strings.HasPrefix(e.request.UserAgent(), "htslib/") {
+			// htslib notices a failed upload only if the reply has no numeric header and ends its connection. See journal/n253-samtools-misses-a-failed-upload.md.
+			e.response.Header().Del("Retry-After")
+			e.setHeader("Connection", "close")
+			e.setHeader("Transfer-Encoding", "identity")
+		} else {
+			e.setHeader("Content-Length", strconv.Itoa(len(text)))
+		}
 		e.response.WriteHeader(status)
 	}
 	// After a failed write the server closes the connection.
