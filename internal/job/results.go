@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -68,6 +69,9 @@ func (s *Service) CheckResultOrder(ctx context.Context, user *clusterpb.User, id
 		}
 		return nil
 	})
+	if rpc.IsTransient(err) {
+		return fmt.Errorf("%w; with allow_shift=true, listing a running job's results needs no write", err)
+	}
 	return err
 }
 
