@@ -18,11 +18,17 @@ var (
 	contextOptionPattern = regexp.MustCompile(`^(-[a-zA-Z]*[ABCbmn0-9]|--(after|before|byte|context|line-n|max))`)
 	numberOptionPattern  = regexp.MustCompile(`^(-[a-zA-Z]*[bn]|--n)`)
 	lineWiseSedPattern   = regexp.MustCompile(`^sed(\s+-[nEr]+)*((\s+-[nEr]*e)?\s+['"]?(` + sedCommand + `\s*;?\s*)+['"]?)+(\s+"?\$MOBULA_INPUT_FILE"?)?$`)
-	// harmlessAwkPattern matches the ways to drop, pass or count marked lines, and to use the count of lines at the end.
-	harmlessAwkPattern = regexp.MustCompile(`(?s)!~?\s*/\^[^/]*/|/\^[^/]*/\s*(\|\||\{\s*(print(\s*\\?\$0)?\s*;|\w+\+\+\s*;?)?\s*(next\s*;?)?\s*\})|\bEND\s*\{[^{}]*\}`)
+	// harmlessAwkPattern matches the ways to drop, pass or count marked lines, to drop lines by a field, to pass a shell variable,
+	// to print REF>ALT, and to use the count of lines at the end.
+	harmlessAwkPattern = regexp.MustCompile(`(?s)!~?\s*(/[#>@]/|"\^?[#>@]")\s*(?P<operator>\{|&&|')|\$\d+\s*[<>=!]+\s*([\d.]+|"[^"]*")\s*\{\s*next\s*;?\s*(?P<brace>\})|\s-v\s*"?\w+="?\$\w+|\$\d+\s*">"|` +
+		`!~?\s*/\^[^/]*/|/\^[^/]*/\s*(\|\||\{\s*(print(\s*\\?\$0)?\s*;|\w+\+\+\s*;?)?\s*(next\s*;?)?\s*\})|\bEND\s*\{[^{}]*\}`)
 	// headerAwkPattern matches what depends on a line's number, counts lines in a condition, keeps a header's content, selects a field by a variable, or hides the program.
 	headerAwkPattern = regexp.MustCompile(`\b(F?NR|RS|next|getline|system|CHROM)\b|["/]\^?[#>@]|@include|\s(-[fiE]|--[fie])|\s"\$\{?[a-zA-LN-Z_(]|` +
 		`\$([a-z_]|\([^N])|(['"}(]|&&|\|\|)\s*!?(\+\+\w|\w+\+\+)|split\(\\?\$0`)
+	// headerSelectionPattern matches a grep or a sed that names the marker of a header. With an option of headerRemovalPattern, it prints no header.
+	headerSelectionPattern = regexp.MustCompile(`^(\w?grep\s.*(\^[#>@]|CHROM|##|@(HD|SQ|RG|PG))|sed\s.*(\^[#>@]|CHROM|##).*/\s*(g?p|!\s*d)\b)`)
+	headerRemovalPattern   = regexp.MustCompile(`^(-[a-zA-Z]*[vc]|--(invert|count))`)
+	quietOptionPattern     = regexp.MustCompile(`^(-[a-zA-Z]*q|--(quiet|silent))`)
 	// counterPattern matches a call that may print a count of lines.
 	counterPattern = regexp.MustCompile(`(?s)^(wc\b|(\w?grep|uniq)\b.*\s(-[a-zA-Z]*c|--count)|\w?awk\b.*\bEND\s*\{)`)
 	awkEndPattern  = regexp.MustCompile(`(?s)\bEND\s*\{.*`)
@@ -44,14 +50,32 @@ func IgnoresHeader(command string) bool {
 	if err != nil || subtractsFromCount(command, file) {
 		return false
 	}
-	isKnown := true
+	isKnown, substitutionEnd := true, uint(0)
 	syntax.Walk(file, func(node syntax.Node) bool {
-		if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 0 {
-			isKnown = isKnown && isLineFilter(command, call)
+		switch node := node.(type) {
+		case *syntax.CmdSubst:
+			if !strings.Contains(getSource(command, node), "wc -l") {
+				substitutionEnd = max(substitutionEnd, node.End().Offset())
+			}
+		case *syntax.CallExpr:
+			isKnown = isKnown && (len(node.Args) == 0 || isLineFilter(command, node) && !capturesHeader(command, node, node.Pos().Offset() < substitutionEnd))
 		}
 		return isKnown
 	})
 	return isKnown
+}
+
+// capturesHeader reports whether a line filter turns the header into a value or a condition, on which the output for other lines may depend.
+func capturesHeader(command string, call *syntax.CallExpr, isInSubstitution bool) bool {
+	text := getCallText(command, call)
+	searchesInput := strings.HasSuffix(call.Args[0].Lit(), "grep") && strings.Contains(text, InputFileVariable)
+	if hasMatchingOption(command, call.Args, headerRemovalPattern) {
+		return false
+	}
+	if isInSubstitution {
+		return searchesInput || headerSelectionPattern.MatchString(text)
+	}
+	return headerSelectionPattern.MatchString(text) && hasMatchingOption(command, call.Args, quietOptionPattern)
 }
 
 // subtractsFromCount reports whether the command may subtract a header from a count of lines. That can only follow the call, or awk's END, that counts.
@@ -127,7 +151,7 @@ func isLineFilter(command string, call *syntax.CallExpr) bool {
 	case "sed":
 		return lineWiseSedPattern.MatchString(text)
 	case "awk", "gawk", "mawk":
-		return !headerAwkPattern.MatchString(harmlessAwkPattern.ReplaceAllString(text, ""))
+		return !headerAwkPattern.MatchString(harmlessAwkPattern.ReplaceAllString(text, "${operator}${brace}"))
 	default:
 		return slices.Contains(lineFilters, program) || IsDecompressor(program) || program == "zcat" || isNonReader(words)
 	}

@@ -37,3 +37,32 @@ func TestIgnoresHeader(t *testing.T) {
 		assert.Equal(t, skipsFirstLine, SkipsFirstLine(command), command)
 	}
 }
+
+func TestValueFromTheHeaderNeedsIt(t *testing.T) {
+	for command, expected := range map[string]bool{
+		`s=$(grep '^#CHROM' "$MOBULA_INPUT_FILE" | cut -f10); awk -v s="$s" '!/^#/ {print s, $2}'`:               false,
+		`S=$(sed -n '/^#CHROM/p' "$MOBULA_INPUT_FILE" | cut -f10); sed "s/^/$S /"`:                               false,
+		`S=$(sed '/^>/!d' "$MOBULA_INPUT_FILE"); sed "s/^/$S /"`:                                                 false,
+		`S=$(sed -n 's/^##source=//p' "$MOBULA_INPUT_FILE"); sed "s/^/$S /"`:                                     false,
+		"cat >f; cut -f`grep CHROM f | wc -w` f":                                                                 false,
+		"cat >f; if grep -q '^@RG' f; then cut -f1 f; fi":                                                        false,
+		"cat >f; grep '^#' f; grep -v '^#' f | grep PASS":                                                        true,
+		`s=$(grep -o 'NA[0-9]*' "$MOBULA_INPUT_FILE"); sed "s/^/$s /"`:                                           false,
+		"grep '^#CHROM' | cut -f10":                                                                              true,
+		"cat >f; echo $(grep -c '^>' f) $(grep '^>' f | wc -l) $(grep -v '^#' f | wc -c) $(sed '/^#/d' | wc -c)": true,
+		`s=$(echo "$MOBULA_INPUT" | grep -o 'S[0-9]*'); sed "s/^/$s /"`:                                          true,
+	} {
+		assert.Equal(t, expected, IgnoresHeader(command), command)
+	}
+}
+
+func TestRowWiseAwkIgnoresTheHeader(t *testing.T) {
+	for command, expected := range map[string]bool{
+		`awk '!/^#/ {print $4">"$5}'`: true, `awk '/^#/ {next} $6<30 {next} {print $2}'`: true, `awk '!/#/ {print $1}'`: true, `awk '$1 !~ "^#"'`: true,
+		`awk -v s="$sample" '!/^#/ {print s, $2}'`: true, `awk -v c=$column '{print $c}'`: false, `awk 'NR == 1 && $1 == "id" {next} 1'`: false,
+		`awk '{if ($1 !~ "^#") print s; else s = $10}'`: false, `awk 'substr($1, 1, 1) == ">" {name = $1} {print name}'`: false, `awk '!/#/ && seen++'`: false,
+		`awk '$1 == 0 {next} seen++'`: false,
+	} {
+		assert.Equal(t, expected, IgnoresHeader(command), command)
+	}
+}
