@@ -22,6 +22,8 @@ type FsckProblem struct {
 	PartNumber uint32 `json:"part_number,omitempty"`
 	Site       string `json:"site"`
 	Node       string `json:"node,omitempty"`
+	// VersionID is set for a noncurrent version, and for a current one other than the null version.
+	VersionID string `json:"version_id,omitempty"`
 	// IntactCopyCount is the number of the record's copies that passed the check.
 	IntactCopyCount int `json:"intact_copy_count"`
 }

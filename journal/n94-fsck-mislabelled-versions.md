@@ -6,6 +6,6 @@
 
 **Cause.** Every owner but `object` had that label.
 
-**Fix.** Each owner has its own label. The report still has no version ID. No cost.
+**Fix.** Each owner has its own label, and the report has the version ID. Scans of versioned buckets carry 34 more bytes for each record.
 
-**Test.** `TestFsckNamesANoncurrentVersion`.
+**Test.** `TestFsckNamesANoncurrentVersion` and `TestFsckReportsVersionIDs`.

@@ -53,7 +53,9 @@ func printFsckProblem(output io.Writer, problem *api.FsckProblem) error {
 	if problem.UploadID != "" {
 		name += fmt.Sprintf(" (part %d of upload %s)", problem.PartNumber, problem.UploadID)
 	} else if problem.Owner == "noncurrent_version" {
-		name += " (noncurrent version)"
+		name += " (noncurrent version " + problem.VersionID + ")"
+	} else if problem.VersionID != "" {
+		name += " (version " + problem.VersionID + ")"
 	} else if problem.Owner == "retained_version" {
 		name += " (version pinned by a job)"
 	}

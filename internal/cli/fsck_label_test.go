@@ -11,6 +11,6 @@ import (
 
 func TestFsckNamesANoncurrentVersion(t *testing.T) {
 	var output strings.Builder
-	require.NoError(t, printFsckProblem(&output, &api.FsckProblem{URL: "s3://runs/a", Owner: "noncurrent_version"}))
-	require.Contains(t, output.String(), "s3://runs/a (noncurrent version)")
+	require.NoError(t, printFsckProblem(&output, &api.FsckProblem{URL: "s3://runs/a", Owner: "noncurrent_version", VersionID: "null"}))
+	require.Contains(t, output.String(), "s3://runs/a (noncurrent version null)")
 }

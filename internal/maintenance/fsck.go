@@ -160,7 +160,7 @@ func (c *Checker) recordProblems(record *metadatapb.BlobRecord, intactCount int,
 	for _, problem := range problems {
 		bucketName := cmp.Or(c.Objects.Member.GetMap().GetBucketByID(record.BucketId).GetName(), fmt.Sprintf("_deleted-%d", record.BucketId))
 		problem.URL, problem.Owner = "s3://"+bucketName+"/"+record.Key, strings.ToLower(strings.TrimPrefix(record.Kind.String(), "OWNER_KIND_"))
-		problem.UploadID, problem.PartNumber, problem.IntactCopyCount = record.UploadId, record.PartNumber, intactCount
+		problem.VersionID, problem.UploadID, problem.PartNumber, problem.IntactCopyCount = record.VersionId, record.UploadId, record.PartNumber, intactCount
 		c.reportMutex.Lock()
 		err := c.Report(problem)
 		c.reportMutex.Unlock()

@@ -1239,7 +1239,9 @@ type BlobRecord struct {
 	PartNumber uint32       `protobuf:"varint,5,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
 	Blob       *blobpb.Blob `protobuf:"bytes,6,opt,name=blob,proto3" json:"blob,omitempty"`
 	// scan_copies only: the scanned node's copy.
-	Copy          *blobpb.Copy `protobuf:"bytes,7,opt,name=copy,proto3" json:"copy,omitempty"`
+	Copy *blobpb.Copy `protobuf:"bytes,7,opt,name=copy,proto3" json:"copy,omitempty"`
+	// Noncurrent versions, and current ones other than the null version.
+	VersionId     string `protobuf:"bytes,8,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,13 @@ func (x *BlobRecord) GetCopy() *blobpb.Copy {
 		return x.Copy
 	}
 	return nil
+}
+
+func (x *BlobRecord) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
 }
 
 type BucketUpload struct {
@@ -1692,7 +1701,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x0f_read_partition\"d\n" +
 	"\x06Lookup\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12/\n" +
-	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\"\xf7\x01\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\"\x96\x02\n" +
 	"\n" +
 	"BlobRecord\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.mobula.metadata.OwnerKindR\x04kind\x12\x1b\n" +
@@ -1702,7 +1711,9 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\vpart_number\x18\x05 \x01(\rR\n" +
 	"partNumber\x12%\n" +
 	"\x04blob\x18\x06 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12%\n" +
-	"\x04copy\x18\a \x01(\v2\x11.mobula.blob.CopyR\x04copy\"\\\n" +
+	"\x04copy\x18\a \x01(\v2\x11.mobula.blob.CopyR\x04copy\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\b \x01(\tR\tversionId\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
 	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xad\b\n" +

@@ -48,10 +48,12 @@ func (r *rowReader) decodeOwner(key, value []byte) (*metadatapb.BlobRecord, row)
 	case tableObject:
 		object := decodeRow[metadatapb.Object](r, key, value)
 		record.Kind, record.Key, record.Blob = metadatapb.OwnerKind_OWNER_KIND_OBJECT, object.Key, object.Blob
+		record.VersionId = object.VersionId
 		return record, object
 	case tableHistory:
 		object := decodeRow[metadatapb.Object](r, key, value)
 		record.Kind, record.Key, record.Blob = metadatapb.OwnerKind_OWNER_KIND_NONCURRENT_VERSION, object.Key, object.Blob
+		record.VersionId = object.FormatVersionID()
 		return record, object
 	case tablePart:
 		part := decodeRow[metadatapb.Part](r, key, value)
