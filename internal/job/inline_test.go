@@ -41,12 +41,12 @@ func TestOutputsOnBothSidesOfTheInlineLimitAreOrdinaryObjects(t *testing.T) {
 		}
 		id := f.submitJob(f.newSpec(mapPhase("cat")))
 		f.waitForEnd(id, api.JobSucceeded)
+		for _, phase := range []api.Phase{mapPhase("cat"), reducePhase("tr -d '\n'", 1), reducePhase("tr -d '\n'", 2)} {
+			spec := api.JobSpec{Phases: []api.Phase{phase}, Inputs: []string{f.getURL("out/" + id + "/")}}
+			require.Len(t, f.runJob(spec), len(concatenation))
+		}
 		for inputKey, content := range contents {
 			f.requireOrdinaryOutput(inputKey, "out/"+id+"/"+f.bucket.Name+"/"+inputKey, content)
-		}
-		for _, phase := range []api.Phase{mapPhase("cat"), reducePhase("tr -d '\n'", 1), reducePhase("tr -d '\n'", 2)} {
-			spec := api.JobSpec{Phases: []api.Phase{phase}, Inputs: []string{f.getURL("copy/")}}
-			require.Len(t, f.runJob(spec), len(concatenation))
 		}
 	}
 	checker := maintenance.Checker{Objects: running.GetGateway("east").Objects, Verify: true}
@@ -76,4 +76,5 @@ func (f *fixture) requireOrdinaryOutput(inputKey, key, content string) {
 	require.NoError(f, f.objects.DeleteObject(f.Context(), f.bucket, key, nil))
 	require.NotContains(f, f.listKeys(f.bucket, "out/"), key)
 	require.Equal(f, content, f.readRange("copy/"+inputKey, 0, size))
+	require.Len(f, f.getObject("copy/"+inputKey).Blob.Copies, 2, "salvage needs copies")
 }

@@ -10,13 +10,22 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// duplicateBlob returns a new blob with the bytes of source. That of an inline source is inline.
+// duplicateBlob returns a new blob with the bytes of source. It has copies even if source is inline, because only those can be salvaged.
 func (c *copySet) duplicateBlob(ctx context.Context, source *blobpb.Blob) (*blobpb.Blob, error) {
 	if !source.IsInline() {
 		return c.composeBlob(ctx, []*blobpb.Blob{source})
 	}
 	data, err := blob.ReadInline(source)
-	return &blobpb.Blob{Id: c.ticket.ID, Size: source.Size, Checksum: source.Checksum, Data: data}, err
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
+	defer cancel()
+	stored, err := c.storeSmall(ctx, data, source.Checksum, nil, nil)
+	if err == nil {
+		c.proposed = stored.Copies
+	}
+	return stored, err
 }
 
 // listInlineHolders returns, for each data site, a metadata node that confirms that it holds the bytes of an inline object.
