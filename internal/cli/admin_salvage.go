@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -66,17 +67,31 @@ func isReadyForSalvage(status *api.ClusterStatus) bool {
 	})
 }
 
+// selectSalvageNodes skips the dead storage nodes of a removed site: each confirmed write was also stored in the other site.
+func selectSalvageNodes(status *api.ClusterStatus) (nodesBySite map[string][]string, skippedNodes []string) {
+	nodesBySite = map[string][]string{}
+	for _, node := range status.Nodes {
+		isRemovedSite := func(site api.SiteStatus) bool { return site.Name == node.Site && site.State == api.StateRemoved }
+		switch {
+		case !slices.Contains(node.Roles, "storage") || node.State == api.StateRemoved:
+		case !node.Live && slices.ContainsFunc(status.Sites, isRemovedSite):
+			skippedNodes = append(skippedNodes, node.Name)
+		default:
+			nodesBySite[node.Site] = append(nodesBySite[node.Site], node.Name)
+		}
+	}
+	return nodesBySite, skippedNodes
+}
+
 // salvageNodes takes one site after the other, so that an object's second copy finds the first one salvaged.
 func salvageNodes(in *invocation, output io.Writer, bucket string) error {
 	status, err := in.client.GetClusterStatus(in.ctx)
 	if err != nil {
 		return err
 	}
-	nodesBySite := map[string][]string{}
-	for _, node := range status.Nodes {
-		if slices.Contains(node.Roles, "storage") && node.State != api.StateRemoved {
-			nodesBySite[node.Site] = append(nodesBySite[node.Site], node.Name)
-		}
+	nodesBySite, skippedNodes := selectSalvageNodes(status)
+	if len(skippedNodes) > 0 {
+		fmt.Fprintln(in.stderr, "warning: skipped nodes that are down in a removed site; repeat the salvage if they return:", escapeText(strings.Join(skippedNodes, ", ")))
 	}
 	var mutex sync.Mutex
 	var total api.SalvageReport
