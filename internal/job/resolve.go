@@ -19,6 +19,13 @@ import (
 // maxUserBucketNameCount bounds the names tried for a user's own bucket, since other users may hold some.
 const maxUserBucketNameCount = 100
 
+type bucketObserverKey struct{}
+
+// WithBucketObserver makes EnsureUserBucket call observe with the result of each attempt to create a bucket.
+func WithBucketObserver(ctx context.Context, observe func(name string, err error)) context.Context {
+	return context.WithValue(ctx, bucketObserverKey{}, observe)
+}
+
 // EnsureUserBucket returns the user's own bucket for default outputs and uploaded assets, and creates it if necessary.
 func (s *Service) EnsureUserBucket(ctx context.Context, user *clusterpb.User) (*clusterpb.Bucket, error) {
 	for index := range maxUserBucketNameCount {
@@ -28,7 +35,11 @@ func (s *Service) EnsureUserBucket(ctx context.Context, user *clusterpb.User) (*
 		}
 		bucket, err := s.objects.ResolveBucket(ctx, name)
 		if errors.Is(err, object.ErrNoSuchBucket) {
-			if bucket, err = s.objects.CreateBucket(ctx, name, user.Id); errors.Is(err, object.ErrBucketExists) {
+			bucket, err = s.objects.CreateBucket(ctx, name, user.Id)
+			if observe, isSet := ctx.Value(bucketObserverKey{}).(func(string, error)); isSet {
+				observe(name, err)
+			}
+			if errors.Is(err, object.ErrBucketExists) {
 				bucket, err = s.objects.ResolveBucket(ctx, name)
 			}
 		}

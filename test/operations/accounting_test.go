@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
@@ -67,4 +68,29 @@ func TestAdministratorSeesWhoChangedAndUsedWhat(t *testing.T) {
 	output, err := c.NewCommand(devcluster.East, harness.Binary, "admin", "audit").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "gateway west-gateway-1: it does not answer")
+}
+
+func TestCreationOfAUsersOwnBucketIsAudited(t *testing.T) {
+	c, ctx := harness.StartCluster(t, devcluster.Options{StorageNodes: 1, ShardCount: 1}), t.Context()
+	for name, create := range map[string]func(user *client.Client, bucket string){
+		"uploader": func(*client.Client, string) {},
+		"submitter": func(user *client.Client, bucket string) {
+			_, err := user.SubmitJob(ctx, &api.JobSpec{Inputs: []string{"s3://" + bucket + "/absent/"}, Phases: []api.Phase{{Type: api.Map, Command: "cat"}}})
+			require.Error(t, err)
+		},
+	} {
+		credentials, err := c.East.CreateUser(ctx, api.User{Name: name})
+		require.NoError(t, err)
+		user := c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.East], AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
+		require.NoError(t, user.CreateBucket(ctx, name))
+		create(user, name)
+		bucket, err := user.EnsureUserBucket(ctx)
+		require.NoError(t, err)
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			report, err := c.East.FindAuditRecords(ctx, client.AuditQuery{Bucket: bucket})
+			require.NoError(t, err)
+			require.NotEmpty(t, report.Records)
+			assert.Equal(t, name+" CreateBucket", report.Records[0].User+" "+report.Records[0].Operation)
+		})
+	}
 }

@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -12,9 +14,12 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/audit"
 	"github.com/mobula-store/mobula/internal/gateway/audit/auditpb"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// unauditedPaths change nothing that lasts, or are steps of an operation that is recorded.
+// unauditedPaths change nothing that lasts, are steps of an operation that is recorded, or use auditUserBucket.
 var unauditedPaths = []string{"dry-run", "user-bucket", "shells/{id}/input", "shells/{id}", backupChunksPath}
 
 func (r *route) isAudited() bool {
@@ -30,6 +35,18 @@ func (c *call) auditBody(body any) {
 	if encoded, err := json.Marshal(body); err == nil && c.change != nil {
 		c.change.Detail += " " + string(encoded)
 	}
+}
+
+// auditUserBucket returns the call's context, in which the creation of the user's own bucket is audited.
+func (c *call) auditUserBucket() context.Context {
+	return job.WithBucketObserver(c.Context(), func(name string, err error) {
+		switch code := rpc.GetCode(err); {
+		case err == nil:
+			monitor.GetRequest(c.response).AddBucketCreation(name, http.StatusOK)
+		case !errors.Is(err, object.ErrBucketExists) && code != rpc.Invalid && code != rpc.Denied:
+			monitor.GetRequest(c.response).AddBucketCreation(name, http.StatusServiceUnavailable)
+		}
+	})
 }
 
 func (h *handler) findAuditRecords(c *call) (*api.AuditReport, error) {

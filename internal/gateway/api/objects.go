@@ -57,7 +57,7 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 }
 
 func (h *handler) ensureUserBucket(c *call) (*api.UserBucket, error) {
-	bucket, err := h.jobs.EnsureUserBucket(c.Context(), c.user)
+	bucket, err := h.jobs.EnsureUserBucket(c.auditUserBucket(), c.user)
 	if err != nil {
 		return nil, fmt.Errorf("bucket of user %q: %w", c.user.Name, err)
 	}

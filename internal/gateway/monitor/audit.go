@@ -24,17 +24,28 @@ func (r *Request) AddChange(change Change) *Change {
 	return &r.changes[len(r.changes)-1]
 }
 
+// AddBucketCreation records that the request has created a bucket as a side effect. status is that of the creation, whatever the request's is.
+func (r *Request) AddBucketCreation(name string, status int) {
+	r.createdBucket, r.creationStatus = name, status
+}
+
 // SetAuditLog precedes the first request.
 func (m *Monitor) SetAuditLog(log *audit.Log) { m.auditLog = log }
 
 func (m *Monitor) auditRequest(request *Request, incoming *http.Request, status int, end time.Time) {
+	appendRecord := func(operation string, status int, change Change) {
+		m.auditLog.Append(&auditpb.Record{
+			UnixMs: end.UnixMilli(), User: request.User, Operation: operation, Status: uint32(status), RequestId: request.ID, Address: incoming.RemoteAddr,
+			Bucket: change.Bucket, Key: change.Key, Detail: truncateText(change.Detail),
+		}, change.IsWrite)
+	}
+	if request.createdBucket != "" {
+		appendRecord("CreateBucket", request.creationStatus, Change{Bucket: request.createdBucket})
+	}
 	if status >= http.StatusBadRequest && status != statusClientClosed && !isServerError(status) {
 		return
 	}
 	for _, change := range request.changes {
-		m.auditLog.Append(&auditpb.Record{
-			UnixMs: end.UnixMilli(), User: request.User, Operation: request.Operation, Status: uint32(status), RequestId: request.ID, Address: incoming.RemoteAddr,
-			Bucket: change.Bucket, Key: change.Key, Detail: truncateText(change.Detail),
-		}, change.IsWrite)
+		appendRecord(request.Operation, status, change)
 	}
 }

@@ -48,6 +48,9 @@ type Request struct {
 	// changes starts in firstChange.
 	changes     []Change
 	firstChange [1]Change
+	// createdBucket and creationStatus are the arguments of AddBucketCreation.
+	createdBucket  string
+	creationStatus int
 }
 
 // GetRequest returns the description of the request that response answers. Outside Monitor.Wrap it is a new, unrecorded one.
