@@ -88,6 +88,8 @@ type ChangePlan struct {
 	Warnings []string `json:"warnings"`
 	// Problems prevent the change.
 	Problems []string `json:"problems"`
+	// StoppedGroups names the Raft groups that an applied restore has not restored, and that do not serve.
+	StoppedGroups []string `json:"stopped_groups,omitempty"`
 	// CopyCount and ByteCount are what would move, and FreeBytes is the space on the nodes that would receive it.
 	CopyCount int64  `json:"copy_count"`
 	ByteCount int64  `json:"byte_count"`

@@ -9,4 +9,4 @@
 **Not fixed.** This is a case of [K7](k7-restore-revived-keys.md): no record of the deletion survives, and deleting whatever has no copy would hide real losses.
 The remedy, which the tester verified, is a second `job rm`.
 
-**Test.** None of its own. `TestKnownBugRestoreListsAnObjectWithoutBytes` shows K7 for an ordinary object.
+**Test.** `TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob`.

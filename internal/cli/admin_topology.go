@@ -68,6 +68,10 @@ func newChangeCommand(use, summary, forceUsage string, change changeFunction) *c
 		if len(plan.Problems) > 0 {
 			return errors.New("the change would be refused: " + strings.Join(plan.Problems, "; "))
 		}
+		if len(plan.StoppedGroups) > 0 {
+			return fmt.Errorf("the restore is incomplete, and nothing was salvaged: groups %s still do not serve; start their metadata nodes and repeat it, or run 'mobula admin salvage' if they recover by themselves",
+				strings.Join(plan.StoppedGroups, ", "))
+		}
 		return err
 	})
 	return command

@@ -41,7 +41,7 @@ func (s *stateMachine) amendInitialRows(batch *pebble.Batch) error {
 		return err
 	}
 	known := new(Map).applyRows(0, delta.Rows)
-	rows := append(listSiteChanges(s.working, known), listLaterStorageNodes(s.working, known)...)
+	rows := slices.Concat(listSiteChanges(s.working, known), listNodeRemovals(s.working, known), listLaterStorageNodes(s.working, known))
 	return errors.Join(batch.Delete([]byte(knownNodesKey), nil), s.writeRows(batch, s.working.version, rows))
 }
 

@@ -34,6 +34,9 @@ func (m *Map) GetLastJoiningSite() string {
 	return cmp.Or(m.GetJoiningSite(), m.settings.GetLastJoiningSite())
 }
 
+// GetSiteReturnGenerationSum returns the sum of the shards' recovery generations at the last completed return of a site.
+func (m *Map) GetSiteReturnGenerationSum() uint64 { return m.settings.GetSiteReturnGenerationSum() }
+
 // ListGroups returns the control group and the shards' groups.
 func (m *Map) ListGroups() []consensus.GroupID {
 	groups := []consensus.GroupID{ControlGroup}
@@ -113,6 +116,7 @@ func changeTopology(m *Map, change *clusterpb.TopologyChange, formatVersion uint
 	settings.JoiningSite = change.JoiningSite
 	if change.CompletesSiteReturn {
 		settings.SiteReturnRecoveryVersion, settings.SiteReturnPlacementEpoch = settings.RecoveryVersion, settings.PlacementEpoch
+		settings.SiteReturnGenerationSum = change.GenerationSum
 	}
 	next := m.applyRows(m.version, rows)
 	for _, group := range change.Groups {

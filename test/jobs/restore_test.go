@@ -6,13 +6,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -63,6 +66,48 @@ func TestRestoreFromOldReplicasRevivesNoJobThatOverwrites(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob(t *testing.T) {
+	c, ctx, directory := harness.StartCluster(t, devcluster.Options{ShardCount: 1, StorageNodes: 1}), t.Context(), t.TempDir()
+	require.NoError(t, c.East.CreateBucket(ctx, bucket))
+	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("data")})
+	id, err := c.East.SubmitJob(ctx, &api.JobSpec{
+		Phases: []api.Phase{{Type: api.Map, Command: "seq 3000"}, {Type: api.Reduce, Command: "wc -l"}}, Inputs: []string{"s3://runs/input"},
+	})
+	require.NoError(t, err)
+	_, err = c.East.WaitJob(ctx, id, client.WaitOptions{})
+	require.NoError(t, err)
+	_, err = c.East.BackUpMetadata(ctx, directory)
+	require.NoError(t, err)
+	require.NoError(t, c.East.RemoveJob(ctx, id))
+	countRecords := func(t require.TestingT) (recordCount, lostCount int64) {
+		summary, err := c.East.CheckCopies(ctx, false, func(problem *api.FsckProblem) error {
+			if problem.Kind == api.ProblemMissing && problem.IntactCopyCount == 0 && strings.HasPrefix(problem.URL, "s3://_intermediate/"+id) {
+				lostCount++
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Zero(t, summary.UnreachableCount)
+		return summary.RecordCount, lostCount
+	}
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		recordCount, _ := countRecords(t)
+		require.EqualValues(t, 2, recordCount, "the input and the final output remain")
+		report, err := c.East.CollectGarbage(ctx)
+		require.NoError(t, err)
+		require.Empty(t, report.SkippedNodes)
+	})
+	_, err = c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	var violation error
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		if _, lostCount := countRecords(t); lostCount > 0 {
+			violation = fmt.Errorf("%d copies of the removed job's intermediate outputs are missing", lostCount)
+		}
+	})
+	testenv.ExpectBug(t, "N226", violation)
 }
 
 // checkRestoredJobs cancels an overwriting job between saveMetadata and restoreMetadata.

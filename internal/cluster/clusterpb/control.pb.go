@@ -44,8 +44,10 @@ type Settings struct {
 	// recovery_version and placement_epoch at the last completed return of a site, or 0. See rpc.History.
 	SiteReturnRecoveryVersion uint64 `protobuf:"varint,12,opt,name=site_return_recovery_version,json=siteReturnRecoveryVersion,proto3" json:"site_return_recovery_version,omitempty"`
 	SiteReturnPlacementEpoch  uint64 `protobuf:"varint,13,opt,name=site_return_placement_epoch,json=siteReturnPlacementEpoch,proto3" json:"site_return_placement_epoch,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The sum of the shards' recovery generations during the scan of that return. A higher sum shows a later restore.
+	SiteReturnGenerationSum uint64 `protobuf:"varint,14,opt,name=site_return_generation_sum,json=siteReturnGenerationSum,proto3" json:"site_return_generation_sum,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -151,6 +153,13 @@ func (x *Settings) GetSiteReturnRecoveryVersion() uint64 {
 func (x *Settings) GetSiteReturnPlacementEpoch() uint64 {
 	if x != nil {
 		return x.SiteReturnPlacementEpoch
+	}
+	return 0
+}
+
+func (x *Settings) GetSiteReturnGenerationSum() uint64 {
+	if x != nil {
+		return x.SiteReturnGenerationSum
 	}
 	return 0
 }
@@ -677,8 +686,10 @@ type TopologyChange struct {
 	Forced bool `protobuf:"varint,5,opt,name=forced,proto3" json:"forced,omitempty"`
 	// The joining site becomes active. Every shard is fenced with the current placement epoch.
 	CompletesSiteReturn bool `protobuf:"varint,6,opt,name=completes_site_return,json=completesSiteReturn,proto3" json:"completes_site_return,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With completes_site_return: the new Settings.site_return_generation_sum.
+	GenerationSum uint64 `protobuf:"varint,7,opt,name=generation_sum,json=generationSum,proto3" json:"generation_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TopologyChange) Reset() {
@@ -751,6 +762,13 @@ func (x *TopologyChange) GetCompletesSiteReturn() bool {
 		return x.CompletesSiteReturn
 	}
 	return false
+}
+
+func (x *TopologyChange) GetGenerationSum() uint64 {
+	if x != nil {
+		return x.GenerationSum
+	}
+	return 0
 }
 
 type Command struct {
@@ -1924,7 +1942,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xe3\x03\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xa0\x04\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1940,7 +1958,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	" \x01(\x04R\x0frecoveryVersion\x12*\n" +
 	"\x11last_joining_site\x18\v \x01(\tR\x0flastJoiningSite\x12?\n" +
 	"\x1csite_return_recovery_version\x18\f \x01(\x04R\x19siteReturnRecoveryVersion\x12=\n" +
-	"\x1bsite_return_placement_epoch\x18\r \x01(\x04R\x18siteReturnPlacementEpoch\"Z\n" +
+	"\x1bsite_return_placement_epoch\x18\r \x01(\x04R\x18siteReturnPlacementEpoch\x12;\n" +
+	"\x1asite_return_generation_sum\x18\x0e \x01(\x04R\x17siteReturnGenerationSum\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
@@ -1978,7 +1997,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"access_key\x18\x02 \x01(\v2\x19.mobula.cluster.AccessKeyR\taccessKey\">\n" +
 	"\rAccessKeyList\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\x81\x02\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\xa8\x02\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\x15base_topology_version\x18\x01 \x01(\x04R\x13baseTopologyVersion\x12\x1d\n" +
 	"\n" +
@@ -1986,7 +2005,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\fjoining_site\x18\x03 \x01(\tR\vjoiningSite\x12-\n" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
 	"\x06forced\x18\x05 \x01(\bR\x06forced\x122\n" +
-	"\x15completes_site_return\x18\x06 \x01(\bR\x13completesSiteReturn\"\xe5\v\n" +
+	"\x15completes_site_return\x18\x06 \x01(\bR\x13completesSiteReturn\x12%\n" +
+	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\"\xe5\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +

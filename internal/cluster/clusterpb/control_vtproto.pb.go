@@ -49,6 +49,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SiteReturnGenerationSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteReturnGenerationSum))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.SiteReturnPlacementEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteReturnPlacementEpoch))
 		i--
@@ -707,6 +712,11 @@ func (m *TopologyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GenerationSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationSum))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.CompletesSiteReturn {
 		i--
@@ -2031,6 +2041,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.SiteReturnPlacementEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteReturnPlacementEpoch))
 	}
+	if m.SiteReturnGenerationSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteReturnGenerationSum))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2311,6 +2324,9 @@ func (m *TopologyChange) SizeVT() (n int) {
 	}
 	if m.CompletesSiteReturn {
 		n += 2
+	}
+	if m.GenerationSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GenerationSum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3177,6 +3193,25 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SiteReturnPlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteReturnGenerationSum", wireType)
+			}
+			m.SiteReturnGenerationSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteReturnGenerationSum |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4572,6 +4607,25 @@ func (m *TopologyChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.CompletesSiteReturn = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationSum", wireType)
+			}
+			m.GenerationSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -37,9 +38,11 @@ type Controller struct {
 	// lastOutage and health belong to reconcileReplicas.
 	lastOutage time.Time
 	health     map[rpc.NodeID]healthPeriod
-	// fencedEpoch and restoredShardCount belong to reconcilePlacement. The count is of the scans under that epoch.
-	fencedEpoch        uint64
-	restoredShardCount uint32
+	// generationSum is view.sumShardGenerations in the last view of reconcileReplicas in which every group had a leader.
+	generationSum atomic.Uint64
+	// These belong to reconcilePlacement. The count is of the scans under fencedEpoch and fencedGenerationSum.
+	fencedEpoch, fencedGenerationSum uint64
+	restoredShardCount               uint32
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -86,6 +89,15 @@ func (c *Controller) reconcileReplicas(ctx context.Context) error {
 		return nil
 	}
 	v := readView(ctx, c.member, clusterMap, nil)
+	if len(v.listLeaderlessGroups()) == 0 {
+		c.generationSum.Store(v.sumShardGenerations())
+	}
+	if v.needsSiteRescan() {
+		c.logger.Info("a shard has been restored since the site's return; the site joins again", "site", v.GetLastJoiningSite())
+		change := v.buildChange(nil)
+		change.JoiningSite = v.GetLastJoiningSite()
+		return applyChange(ctx, c.member, change)
+	}
 	l := c.buildLayout(v, time.Now())
 	change := v.buildChange(planReplicas(l))
 	if joining := v.GetJoiningSite(); len(change.Groups) == 0 && v.hasConverged() {
@@ -102,6 +114,13 @@ func (c *Controller) reconcileReplicas(ctx context.Context) error {
 	}
 	c.logger.Info("reassigning replicas", "moves", v.describeChange(change))
 	return applyChange(ctx, c.member, change)
+}
+
+// needsSiteRescan reports whether a restore has ended before restartSiteJoin. While the control group has
+// one voter, the later generations may be those of a forced site removal that has yet to change the map.
+func (v view) needsSiteRescan() bool {
+	return len(v.GetDataSites()) > 1 && v.GetJoiningSite() == "" && v.GetLastJoiningSite() != "" &&
+		v.sumShardGenerations() > v.GetSiteReturnGenerationSum() && len(v.findLeader(cluster.ControlGroup).GetVoters()) > 1
 }
 
 // buildLayout counts a node as lost once it has been unhealthy for the delay, and no site has been unreachable for as long.
@@ -146,11 +165,11 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	if !c.isLeader() {
 		return nil
 	}
-	if epoch := clusterMap.GetPlacementEpoch(); epoch != c.fencedEpoch {
+	if epoch, generationSum := clusterMap.GetPlacementEpoch(), c.generationSum.Load(); epoch != c.fencedEpoch || generationSum != c.fencedGenerationSum {
 		if err := fenceShards(ctx, c.objects.Metadata, clusterMap); err != nil {
 			return err
 		}
-		c.fencedEpoch, c.restoredShardCount = epoch, 0
+		c.fencedEpoch, c.fencedGenerationSum, c.restoredShardCount = epoch, generationSum, 0
 	}
 	site := clusterMap.GetJoiningSite()
 	if !slices.Contains(clusterMap.GetDataSites(), site) {
@@ -165,7 +184,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		}
 	}
 	v := readView(ctx, c.member, c.member.GetMap(), nil)
-	if v.GetPlacementEpoch() != c.fencedEpoch || !v.hasConverged() {
+	if v.GetPlacementEpoch() != c.fencedEpoch || v.sumShardGenerations() != c.fencedGenerationSum || !v.hasConverged() {
 		return nil
 	}
 	if isRepairing, err := c.isRepairing(ctx, v, site); isRepairing || err != nil {
@@ -178,7 +197,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		}
 	}
 	change := v.buildChange(nil)
-	change.JoiningSite, change.CompletesSiteReturn = "", true
+	change.JoiningSite, change.CompletesSiteReturn, change.GenerationSum = "", true, c.fencedGenerationSum
 	c.logger.Info("every blob has a copy in both sites again", "site", site)
 	return applyChange(ctx, c.member, change)
 }

@@ -113,6 +113,12 @@ func (a *Administrator) RestoreBackup(ctx context.Context, request *api.RestoreR
 		if !slices.EqualFunc(r.uploads, request.Uploads, func(planned, sent api.BackupGroup) bool { return planned.Group == sent.Group }) {
 			return rpc.Errorf(rpc.Conflict, "the groups that need the backup have changed since the plan was made; repeat the restore")
 		}
+		// A failed installation would leave the other groups restored.
+		for _, upload := range request.Uploads {
+			if replica := r.reports[rpc.ComputeNodeID(upload.Node)].FindReplica(upload.Group); replica == nil || replica.Failure != "" {
+				return rpc.Errorf(rpc.Conflict, "node %s has received the backup of %s, and no longer runs that replica; repeat the restore", upload.Node, formatGroup(consensus.GroupID(upload.Group)))
+			}
+		}
 		r.uploads = request.Uploads
 		return a.restoreGroups(ctx, r, backupID)
 	})
@@ -210,13 +216,19 @@ func isBehindBackup(replica survivor, saved api.BackupGroup) bool {
 	return cmp.Or(cmp.Compare(generation, savedGeneration), cmp.Compare(replica.LastIndex, saved.Index)) < 0
 }
 
-// chooseUploadTarget spreads the groups over the running replicas of the data sites.
+// chooseUploadTarget spreads the groups over the running replicas of the data sites. It avoids those that a move is about to delete.
 func (v view) chooseUploadTarget(group consensus.GroupID, fallback rpc.NodeID) rpc.NodeID {
 	replicas := slices.DeleteFunc(v.listReplicas(group), func(s survivor) bool {
 		return s.Failure != "" || !slices.Contains(v.GetDataSites(), v.GetNode(s.node).GetSite())
 	})
 	if len(replicas) == 0 {
 		return fallback
+	}
+	isLeaving := func(s survivor) bool {
+		return !slices.Contains(v.GetReplicas(group), s.node) || !isActive(v.GetNode(s.node))
+	}
+	if remaining := slices.DeleteFunc(slices.Clone(replicas), isLeaving); len(remaining) > 0 {
+		replicas = remaining
 	}
 	return replicas[int(group)%len(replicas)].node
 }
@@ -272,7 +284,22 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 	if err := fenceShards(ctx, a.objects.Metadata, clusterMap); err != nil {
 		appendFormatted(&r.plan.Warnings, "writes resume once the restored groups have been copied to their other replicas: %v", err)
 	}
+	r.plan.StoppedGroups = a.listStoppedGroups(ctx, r.groups)
 	return nil
+}
+
+// listStoppedGroups names the groups, other than restored, that do not serve.
+func (a *Administrator) listStoppedGroups(ctx context.Context, restored []consensus.GroupID) (names []string) {
+	if len(restored) == len(a.member.GetMap().ListGroups()) {
+		return nil
+	}
+	v, _ := a.readSettledView(ctx)
+	for _, group := range v.ListGroups() {
+		if status := v.describeGroup(group); !slices.Contains(restored, group) && (status.MetadataLost || status.Leader == "") {
+			names = append(names, status.Name)
+		}
+	}
+	return names
 }
 
 // restartSiteJoin makes the site that was added last join again, because the restored records may precede its copies. It returns the latest map, also with an error.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/testenv"
@@ -225,6 +226,36 @@ func TestAbortKeepsThePredecessorOfAnOverwriteStagedByVersion2(t *testing.T) {
 	require.EqualValues(t, 1, f.getCurrentSequence())
 	require.Empty(t, f.dumpRows(tablePending, tablePending))
 	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+}
+
+// restoreStagedOverwrite returns the sequence of the current version after the restore of an overwrite that version 2 has staged with sequence 2.
+func restoreStagedOverwrite(t *testing.T, versioning clusterpb.Versioning) uint64 {
+	f := newFixtureOfVersion(t, format.Version2)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+	overwrite := newPut(2, "key")
+	command := newCommand(t, 2, overwrite)
+	overwrite.GetPutObject().Incarnations, overwrite.Bucket.Versioning = []uint64{1, 1}, versioning
+	command.Mutations[0] = encodeMessage(t, overwrite)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendCommand(command)[0].GetCode())
+	f.version = FormatVersion
+	require.NoError(t, ResolveRestoredWrites(testShard, f.batch))
+	f.restartMachine()
+	// Both copies have moved since the backup, so the resolver finds none.
+	f.resolveStaged(2, metadatapb.Verdict_VERDICT_ABORT)
+	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+	return f.getCurrentSequence()
+}
+
+func TestRestoreFinalizesAVersionedOverwriteStagedByVersion2(t *testing.T) {
+	require.EqualValues(t, 2, restoreStagedOverwrite(t, clusterpb.Versioning_VERSIONING_ENABLED))
+}
+
+func TestKnownBugRestoreDropsAnOverwriteStagedByVersion2(t *testing.T) {
+	var violation error
+	if restoreStagedOverwrite(t, clusterpb.Versioning_VERSIONING_NEVER_ENABLED) == 1 {
+		violation = errors.New("the key has the version before the overwrite")
+	}
+	testenv.ExpectBug(t, "N14", violation)
 }
 
 func TestRetryOfADeletionFindsItsFence(t *testing.T) {

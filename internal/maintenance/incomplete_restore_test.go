@@ -1,0 +1,110 @@
+package maintenance_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+// The shard is promoted as by a restore whose gateway dies at once.
+func TestReturnedSiteIsScannedAgainAfterAnInterruptedRestore(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.putObject("key", []byte("data"))
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{})
+	f.applyChange((*topology.Administrator).AddSite, "west", api.ChangeRequest{})
+	f.waitUntil(func(c *assert.CollectT) { assert.True(c, f.readStatus().TwoSiteDurability) })
+	copies := f.getBlob("key").Copies
+	westHolder := max(f.getNodeName(copies[0]), f.getNodeName(copies[1]))
+	f.StopNode(westHolder)
+
+	member, group, promoted := f.objects.Member, cluster.GetShardGroup(0), rpc.ComputeNodeID("east-metadata-1")
+	f.waitUntil(func(c *assert.CollectT) {
+		member.InspectHosts(f.ctx, member.GetMap().GetReplicas(group), []consensus.GroupID{group})
+		assert.NoError(c, member.PromoteReplica(f.ctx, promoted, group, 0))
+	})
+	f.waitUntil(func(c *assert.CollectT) { assert.Equal(c, "west", member.GetMap().GetJoiningSite()) })
+	f.StartNode(westHolder)
+	f.waitUntil(func(c *assert.CollectT) { assert.True(c, f.readStatus().TwoSiteDurability) })
+	require.Positive(t, member.GetMap().GetSiteReturnGenerationSum())
+}
+
+func TestRestoreWithoutABackupKeepsANodeRemoval(t *testing.T) {
+	const removed = "west-storage-1"
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.StopNode(removed)
+	f.applyChange((*topology.Administrator).RemoveNode, removed, api.ChangeRequest{})
+	f.restoreEmptiedMetadata()
+	require.Equal(t, clusterpb.NodeState_NODE_STATE_REMOVED, f.objects.Member.GetMap().GetNode(rpc.ComputeNodeID(removed)).GetState())
+}
+
+// restoreEmptiedMetadata deletes every replica, and returns once the gateway has the map of the restore.
+func (f *fixture) restoreEmptiedMetadata() {
+	f.waitForMarks()
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(_, directory string) {
+		require.NoError(f.t, os.RemoveAll(filepath.Join(directory, "consensus")))
+	})
+	f.restoreMetadata()
+}
+
+func TestRestoreChangesNoGroupIfAnUploadTargetHasLostItsReplica(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	backup, err := f.client.BackUpMetadata(f.ctx, t.TempDir())
+	require.NoError(t, err)
+	request := &api.RestoreRequest{
+		Backup: *backup, Change: api.ChangeRequest{Apply: true, AcceptDataLoss: true},
+		Uploads: []api.BackupGroup{{Group: 0, Node: "east-metadata-1"}, {Group: 1, Node: "east-storage-1"}},
+	}
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err = topology.NewAdministrator(f.objects).RestoreBackup(f.ctx, request)
+		assert.ErrorContains(c, err, "node east-storage-1 has received the backup of shard-0, and no longer runs that replica")
+	})
+}
+
+// The stopped node keeps the write undecided until the backup has ended.
+func TestKnownBugRestoreListsAStagedWriteThatWasNeverStored(t *testing.T) {
+	const stopped, earlierIncarnation = "west-storage-1", 1
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
+	f.StopNode(stopped)
+	ticket := f.objects.Metadata.OpenTicket(0)
+	record := &metadatapb.Object{Key: "key", Blob: &blobpb.Blob{Id: ticket.ID, Size: 1}, Md5: make([]byte, 16)}
+	for _, name := range []string{"east-storage-1", stopped} {
+		record.Blob.Copies = append(record.Blob.Copies, &blobpb.Copy{Node: uint32(rpc.ComputeNodeID(name)), Id: ticket.ID})
+	}
+	put, err := f.objects.Metadata.StagePut(f.ctx, ticket, metadatapb.NewBucketRef(f.bucket), record, []uint64{earlierIncarnation, earlierIncarnation})
+	require.NoError(t, err)
+	require.NoError(t, put.Wait(f.ctx))
+	ticket.Close()
+	_, err = f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	f.StartNode(stopped)
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.objects.GetObject(f.ctx, f.bucket, "key")
+		assert.ErrorIs(c, err, metadata.ErrNoSuchKey)
+	})
+	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	var violation error
+	f.waitUntil(func(c *assert.CollectT) {
+		if _, err := f.objects.GetObject(f.ctx, f.bucket, "key"); !errors.Is(err, metadata.ErrNoSuchKey) && assert.NoError(c, err) {
+			violation = errors.New("the key of an aborted write has a record")
+		}
+	})
+	testenv.ExpectBug(t, "N14", violation)
+}
