@@ -753,6 +753,7 @@ components:
         part_number: {type: integer}
         site: {type: string}
         node: {type: string}
+        version_id: {type: string}
         intact_copy_count: {type: integer}
     FsckSummary:
       type: object
@@ -984,6 +985,7 @@ components:
         byte_count: {type: integer}
         free_bytes: {type: integer, description: Space on the nodes that would receive the copies.}
         replica_count: {type: integer}
+        stopped_groups: {type: array, items: {type: string}, description: The Raft groups that an applied restore has not restored and that do not serve.}
     BucketSettings:
       type: object
       required: [copies_per_site]
