@@ -6,6 +6,6 @@
 
 **Cause.** A move copies first, and its commit needs both sites. Repair and drains checked that both are reachable, and rebalancing did not.
 
-**Fix.** Each round makes the same check. No cost.
+**Fix.** Each round and each transfer make the same check. With the first alone, the round in progress still left three orphans in the tester's case. No cost.
 
 **Test.** `TestRebalancingWaitsForALostSite`.

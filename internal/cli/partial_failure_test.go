@@ -89,6 +89,7 @@ func TestGrantsOnPrefixesSufficeForGlobsAndDirectories(t *testing.T) {
 	t.Run("denials", func(t *testing.T) {
 		for _, command := range []string{
 			"ls s3://runs/{a,hidden}/*", "ls s3://runs/*/1", "rm --glob s3://runs/{a,hidden}/*", "rm -r s3://runs/hidden", "rm -r s3://runs/hidden*",
+			"rm -r --glob s3://runs/{a,hidden}", "rm --glob s3://runs/{a,b}",
 			"rm s3://runs/hidden*", "rm s3://runs/a", "rm -r s3://runs/read/d", "restore -r s3://runs/hidden", "restore s3://runs/a",
 		} {
 			assert.Contains(t, requireFailure(t, exitFailure, strings.Fields(command)...), api.CodeAccessDenied, command)
@@ -109,5 +110,8 @@ func TestGrantsOnPrefixesSufficeForGlobsAndDirectories(t *testing.T) {
 			requireSuccess(t, "restore", "-r", directory)
 			requireSuccess(t, "cat", directory+"/1")
 		}
+		requireSuccess(t, "restore", "-r", "s3://runs/b")
+		requireSuccess(t, "rm", "-r", "--glob", "s3://runs/{a,b}")
+		assert.Empty(t, append(listURLs(t, "s3://runs/a/"), listURLs(t, "s3://runs/b/")...))
 	})
 }

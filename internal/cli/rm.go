@@ -119,7 +119,13 @@ func (r *remover) deleteMatches(patterns []objectName) error {
 			return prefixError(pattern.String(), err)
 		}
 		for _, selection := range selections {
-			if hasMatch, err := r.hasMatch(keys, selection); err != nil {
+			hasMatch, err := r.hasMatch(keys, selection)
+			if isAccessDenied(err) && r.recursive && selection.IsKey() {
+				// As in deleteKey, the name is then only a directory.
+				selection.Prefix += "/"
+				hasMatch, err = r.hasMatch(keys, selection)
+			}
+			if err != nil {
 				return prefixError(pattern.String(), err)
 			} else if !hasMatch {
 				unmatched = append(unmatched, newNoMatchError(pattern.bucket, selection))

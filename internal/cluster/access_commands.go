@@ -27,7 +27,7 @@ func (m *Member) ChangeAccess(ctx context.Context, change *clusterpb.AccessChang
 // isRevocation reports whether command only takes access away. It must be possible during the outage of a site.
 func isRevocation(command *clusterpb.Command) bool {
 	change := command.GetChangeAccess()
-	return command.GetRevokeAccessKey() != "" || change.GetDeleteGrant() != nil || change.GetRemoveMember() != nil
+	return command.GetRevokeAccessKey() != "" || change.GetDeleteGrant() != nil || change.GetDowngradeGrant() != nil || change.GetRemoveMember() != nil
 }
 
 func newUserGroupRow(group *clusterpb.UserGroup) *clusterpb.Row {
@@ -54,6 +54,8 @@ func changeAccess(m *Map, newID uint64, change *clusterpb.AccessChange) ([]*clus
 		return setMembership(m, operation.RemoveMember, false)
 	case *clusterpb.AccessChange_PutGrant:
 		return putGrant(m, operation.PutGrant)
+	case *clusterpb.AccessChange_DowngradeGrant:
+		return downgradeGrant(m, operation.DowngradeGrant)
 	case *clusterpb.AccessChange_DeleteGrant:
 		return deleteGrant(m, operation.DeleteGrant)
 	case *clusterpb.AccessChange_SetQuota:
@@ -124,6 +126,19 @@ func putGrant(m *Map, grant *clusterpb.Grant) ([]*clusterpb.Row, error) {
 	case grantCount >= MaxGrantCount && !m.containsGrant(grant):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has reached its limit of %d grants", MaxGrantCount)
 	}
+	return []*clusterpb.Row{newGrantRow(grant)}, nil
+}
+
+// IsDowngrade reports whether grant is a read grant that would replace a write grant.
+func (m *Map) IsDowngrade(grant *clusterpb.Grant) bool {
+	return !grant.Write && m.containsGrant(grant) && m.grantSets[grantSetKey{grant.BucketId, grant.GranteeId}].byPrefix[grant.Prefix].Write
+}
+
+func downgradeGrant(m *Map, grant *clusterpb.Grant) ([]*clusterpb.Row, error) {
+	if !m.containsGrant(grant) {
+		return nil, rpc.Errorf(rpc.Conflict, "the write grant on prefix %q was deleted during the request; repeat it to add a read grant", grant.Prefix)
+	}
+	grant.Write = false
 	return []*clusterpb.Row{newGrantRow(grant)}, nil
 }
 

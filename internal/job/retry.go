@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -20,7 +21,7 @@ const maxRetryCount = 1000
 
 // RetryJob starts a job over the pinned inputs of a failed or cancelled one, and reuses its intact outputs.
 func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string, request *api.RetryRequest) (newID string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := object.WithTotalTimeout(ctx, requestTimeout)
 	defer cancel()
 	digest, err := computeRequestDigest(id, request.Limits, request.AllowPartial)
 	if err != nil {

@@ -57,7 +57,7 @@ func (s *Service) getVisibleRecord(ctx context.Context, user *clusterpb.User, id
 
 // CancelJob commits the request to cancel and waits briefly for the job to end. It leaves an ended job unchanged.
 func (s *Service) CancelJob(ctx context.Context, user *clusterpb.User, id string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := object.WithTotalTimeout(ctx, requestTimeout)
 	defer cancel()
 	isRepeated := false
 	record, err := s.updateVisibleRecord(ctx, user, id, func(record *jobpb.Record) error {
@@ -78,7 +78,7 @@ func (s *Service) CancelJob(ctx context.Context, user *clusterpb.User, id string
 
 // RemoveJob deletes an ended job's record, results and pins. Its final outputs are ordinary objects, and remain.
 func (s *Service) RemoveJob(ctx context.Context, user *clusterpb.User, id string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := object.WithTotalTimeout(ctx, requestTimeout)
 	defer cancel()
 	record, err := s.updateVisibleRecord(ctx, user, id, func(record *jobpb.Record) error {
 		if !HasEnded(record) {

@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -152,7 +153,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 
 // ListJobs returns the user's jobs, or all jobs for an administrator, oldest first.
 func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User) ([]*api.JobStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := object.WithTotalTimeout(ctx, requestTimeout)
 	defer cancel()
 	ownerID := user.Id
 	if user.Administrator {

@@ -88,14 +88,18 @@ func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
 	return site
 }
 
+// canConfirmMoves reports whether all data sites are reachable. Otherwise a move's copy would stay as an orphan.
+func (w *storageWorker) canConfirmMoves() bool {
+	member := w.objects.Member
+	return !slices.ContainsFunc(member.GetMap().GetDataSites(), func(site string) bool { return !member.IsSiteReachable(site) })
+}
+
 // rebalanceCopies is one round. It moves only copies that keep their blob on a pair of partners.
 func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 	roundBytes := rebalanceRate * w.scaleInterval(rebalanceInterval)().Seconds()
 	site := w.listSiteSpace()
 	receivers, byteCount := planRebalance(w.self, site, float64(w.config.RebalanceThreshold), roundBytes)
-	// Without both sites, no move could be confirmed, and its copy would stay as an orphan.
-	member := w.objects.Member
-	if len(receivers) == 0 || slices.ContainsFunc(member.GetMap().GetDataSites(), func(site string) bool { return !member.IsSiteReachable(site) }) {
+	if len(receivers) == 0 || !w.canConfirmMoves() {
 		return nil
 	}
 	// The size of the last copy may exceed the round's budget, and later rounds pay for it.
@@ -119,6 +123,9 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 		if receiver, found := w.chooseReceiver(receivers, record.Blob.Copies); found && reducesImbalance(site, w.self, receiver, float64(record.Blob.Size)) {
 			w.rebalanceDebt += float64(max(record.Blob.Size, minCopyCost))
 			err = pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
+				if !w.canConfirmMoves() {
+					return nil
+				}
 				_, err := w.copyToNode(ctx, record.Blob, receiver, record.Copy)
 				return ignoreChangedBlob(err)
 			})

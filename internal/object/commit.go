@@ -60,7 +60,7 @@ func (w *Writer) recordProposal(proposed *blobpb.Blob) {
 }
 
 func (w *Writer) newObject(stored *blobpb.Blob, attributes *metadatapb.Attributes) *metadatapb.Object {
-	return &metadatapb.Object{Key: w.copies.key, Blob: stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes}
+	return &metadatapb.Object{Key: w.copies.key, Blob: stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Attributes: attributes, CopySourceVersionId: w.CopySourceVersionID}
 }
 
 // CommitObject makes the bytes durable in both sites and makes them the key's current version.
@@ -86,7 +86,7 @@ func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *meta
 // CommitPart is CommitObject for a Writer from NewPartWriter.
 func (w *Writer) CommitPart(checksum *metadatapb.ClientChecksum) (part *metadatapb.Part, err error) {
 	err = w.commitRecord(func(ctx context.Context, ref *metadatapb.BucketRef) error {
-		part = &metadatapb.Part{Number: w.copies.part.Number, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Checksum: checksum}
+		part = &metadatapb.Part{Number: w.copies.part.Number, Blob: w.stored, Md5: w.digest.MD5, ModifiedUnixMs: w.modifiedUnixMs, Checksum: checksum, CopySourceVersionId: w.CopySourceVersionID}
 		return w.copies.service.Metadata.PutPart(ctx, w.copies.ticket, ref, w.copies.key, w.copies.part.UploadID, part)
 	})
 	if err != nil {

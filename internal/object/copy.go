@@ -67,10 +67,18 @@ func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *
 	}
 	object := &metadatapb.Object{
 		Key: request.Key, Blob: stored, Md5: source.Md5, PartCount: source.PartCount, PartRuns: source.PartRuns,
-		ModifiedUnixMs: time.Now().UnixMilli(), Attributes: attributes,
+		ModifiedUnixMs: time.Now().UnixMilli(), Attributes: attributes, CopySourceVersionId: FormatReportedVersionID(request.SourceBucket, source),
 	}
 	return commitComposed(ctx, &copies, stored, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
 		object.VersionId = ref.DeriveVersionID(stored.Id)
 		return object, s.Metadata.PutObject(ctx, copies.ticket, ref, object, request.DeriveCondition(source))
 	})
+}
+
+// FormatReportedVersionID returns the version ID that a reply names, or "" if bucket has never had versioning.
+func FormatReportedVersionID(bucket *clusterpb.Bucket, version *metadatapb.Object) string {
+	if version.GetOrdinal() == 0 && version.GetVersionId() == "" && bucket.Versioning == clusterpb.Versioning_VERSIONING_NEVER_ENABLED {
+		return ""
+	}
+	return version.FormatVersionID()
 }

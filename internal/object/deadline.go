@@ -45,6 +45,22 @@ func getStepTimeout(ctx context.Context) time.Duration {
 	if !found || deadline.isCleared.Load() {
 		return RequestTimeout
 	}
-	remainingTime := maxRequestWait + time.Duration(deadline.extension.Load()) - time.Since(deadline.startedAt)
-	return min(max(remainingTime, minStepTimeout), RequestTimeout)
+	return min(deadline.computeRemainingTime(maxRequestWait), RequestTimeout)
+}
+
+// WithStepTimeout returns the context of the next wait for the cluster.
+func WithStepTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, getStepTimeout(ctx))
+}
+
+// WithTotalTimeout is context.WithTimeout for a timeout that counts from the start of ctx's request.
+func WithTotalTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, found := ctx.Value(requestDeadlineKey{}).(*RequestDeadline); found {
+		timeout = deadline.computeRemainingTime(timeout)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+func (d *RequestDeadline) computeRemainingTime(timeout time.Duration) time.Duration {
+	return max(timeout+time.Duration(d.extension.Load())-time.Since(d.startedAt), minStepTimeout)
 }

@@ -38,6 +38,9 @@ type Digest struct {
 // Writer stores one new blob for a key, in constant memory. Nothing is visible before a Commit method.
 // It buffers up to blob.MaxSmallSize bytes and streams anything larger. It is not safe for concurrent use.
 type Writer struct {
+	// CopySourceVersionID is stored in the object or part.
+	CopySourceVersionID string
+
 	ctx       context.Context
 	copies    copySet
 	sizeHint  int64

@@ -334,6 +334,7 @@ type AccessChange struct {
 	//	*AccessChange_DeleteGrant
 	//	*AccessChange_SetQuota
 	//	*AccessChange_TransferAndDeleteUser
+	//	*AccessChange_DowngradeGrant
 	Operation     isAccessChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -448,6 +449,15 @@ func (x *AccessChange) GetTransferAndDeleteUser() *UserTransfer {
 	return nil
 }
 
+func (x *AccessChange) GetDowngradeGrant() *Grant {
+	if x != nil {
+		if x, ok := x.Operation.(*AccessChange_DowngradeGrant); ok {
+			return x.DowngradeGrant
+		}
+	}
+	return nil
+}
+
 type isAccessChange_Operation interface {
 	isAccessChange_Operation()
 }
@@ -486,6 +496,11 @@ type AccessChange_TransferAndDeleteUser struct {
 	TransferAndDeleteUser *UserTransfer `protobuf:"bytes,8,opt,name=transfer_and_delete_user,json=transferAndDeleteUser,proto3,oneof"`
 }
 
+type AccessChange_DowngradeGrant struct {
+	// Replaces an existing grant with a read grant, and so never adds a right.
+	DowngradeGrant *Grant `protobuf:"bytes,9,opt,name=downgrade_grant,json=downgradeGrant,proto3,oneof"`
+}
+
 func (*AccessChange_CreateGroup) isAccessChange_Operation() {}
 
 func (*AccessChange_DeleteGroup) isAccessChange_Operation() {}
@@ -501,6 +516,8 @@ func (*AccessChange_DeleteGrant) isAccessChange_Operation() {}
 func (*AccessChange_SetQuota) isAccessChange_Operation() {}
 
 func (*AccessChange_TransferAndDeleteUser) isAccessChange_Operation() {}
+
+func (*AccessChange_DowngradeGrant) isAccessChange_Operation() {}
 
 var File_internal_cluster_clusterpb_access_proto protoreflect.FileDescriptor
 
@@ -531,7 +548,7 @@ const file_internal_cluster_clusterpb_access_proto_rawDesc = "" +
 	"\fUserTransfer\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\x04R\x06userId\x12 \n" +
 	"\fnew_owner_id\x18\x02 \x01(\x04R\n" +
-	"newOwnerId\"\xf0\x03\n" +
+	"newOwnerId\"\xb2\x04\n" +
 	"\fAccessChange\x12#\n" +
 	"\fcreate_group\x18\x01 \x01(\tH\x00R\vcreateGroup\x12#\n" +
 	"\fdelete_group\x18\x02 \x01(\x04H\x00R\vdeleteGroup\x12@\n" +
@@ -541,7 +558,8 @@ const file_internal_cluster_clusterpb_access_proto_rawDesc = "" +
 	"\tput_grant\x18\x05 \x01(\v2\x15.mobula.cluster.GrantH\x00R\bputGrant\x12:\n" +
 	"\fdelete_grant\x18\x06 \x01(\v2\x15.mobula.cluster.GrantH\x00R\vdeleteGrant\x124\n" +
 	"\tset_quota\x18\a \x01(\v2\x15.mobula.cluster.QuotaH\x00R\bsetQuota\x12W\n" +
-	"\x18transfer_and_delete_user\x18\b \x01(\v2\x1c.mobula.cluster.UserTransferH\x00R\x15transferAndDeleteUserB\v\n" +
+	"\x18transfer_and_delete_user\x18\b \x01(\v2\x1c.mobula.cluster.UserTransferH\x00R\x15transferAndDeleteUser\x12@\n" +
+	"\x0fdowngrade_grant\x18\t \x01(\v2\x15.mobula.cluster.GrantH\x00R\x0edowngradeGrantB\v\n" +
 	"\toperationB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
 
 var (
@@ -572,11 +590,12 @@ var file_internal_cluster_clusterpb_access_proto_depIdxs = []int32{
 	1, // 3: mobula.cluster.AccessChange.delete_grant:type_name -> mobula.cluster.Grant
 	2, // 4: mobula.cluster.AccessChange.set_quota:type_name -> mobula.cluster.Quota
 	4, // 5: mobula.cluster.AccessChange.transfer_and_delete_user:type_name -> mobula.cluster.UserTransfer
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 6: mobula.cluster.AccessChange.downgrade_grant:type_name -> mobula.cluster.Grant
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_access_proto_init() }
@@ -594,6 +613,7 @@ func file_internal_cluster_clusterpb_access_proto_init() {
 		(*AccessChange_DeleteGrant)(nil),
 		(*AccessChange_SetQuota)(nil),
 		(*AccessChange_TransferAndDeleteUser)(nil),
+		(*AccessChange_DowngradeGrant)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -105,7 +105,7 @@ func (h *handler) applyChange(c *call, d *directory, subject any, change func(co
 	if d.err != nil {
 		return d.err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), object.RequestTimeout)
+	ctx, cancel := object.WithStepTimeout(c.Context())
 	defer cancel()
 	err := change(ctx)
 	h.logger.Info("access change", "user", c.user.Name, "operation", c.Method+" "+c.URL.Path, "subject", subject, "error", err)

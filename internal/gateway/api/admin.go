@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/mobula-store/mobula/api"
@@ -10,7 +9,7 @@ import (
 )
 
 func (h *handler) createUser(c *call, request *api.User) (*api.UserCredentials, error) {
-	ctx, cancel := context.WithTimeout(c.Context(), object.RequestTimeout)
+	ctx, cancel := object.WithStepTimeout(c.Context())
 	defer cancel()
 	user, key, err := h.objects.Member.CreateUser(ctx, request.Name, request.Administrator)
 	if err != nil {

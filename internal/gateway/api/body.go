@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -56,6 +57,7 @@ func (c *call) Read(buffer []byte) (int, error) { return c.ticket.ReadBody(c.Bod
 
 // decodeBody rejects unknown fields, because an ignored option could change a job's result.
 func (c *call) decodeBody(maxBytes int64, body any) error {
+	defer c.deadline.ExcludeTime(time.Now())
 	if c.ContentLength > maxBytes {
 		return newBodyTooLarge(maxBytes)
 	}

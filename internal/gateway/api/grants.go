@@ -41,6 +41,9 @@ func (h *handler) putGrant(c *call, request *api.Grant) (*api.Grant, error) {
 	d.require(request.Permission == api.PermissionRead || request.Permission == api.PermissionWrite, rpc.Invalid,
 		"permission is %.20q; expected read or write", request.Permission)
 	grant := d.resolveGrant(c.user, request)
+	if d.IsDowngrade(grant) {
+		return request, h.changeAccess(c, d, &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_DowngradeGrant{DowngradeGrant: grant}})
+	}
 	return request, h.changeAccess(c, d, &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_PutGrant{PutGrant: grant}})
 }
 

@@ -48,6 +48,7 @@ type call struct {
 	response http.ResponseWriter
 	user     *clusterpb.User
 	ticket   admission.Ticket
+	deadline object.RequestDeadline
 	// change is nil unless the call is audited.
 	change *monitor.Change
 }
@@ -63,6 +64,16 @@ type route struct {
 	method, path string
 	access       access
 	operation
+}
+
+// shortPathPrefixes start the paths of the calls that take a few steps. The others have timeouts of their own.
+var shortPathPrefixes = []string{"stat", "user-bucket", "keys", "grants", "groups", "usage", "admin/users", "admin/groups", "admin/quotas", "admin/buckets/"}
+
+func (c *call) beginDeadline(routePath string) {
+	c.Request = c.WithContext(c.deadline.Begin(c.Context()))
+	if !slices.ContainsFunc(shortPathPrefixes, func(prefix string) bool { return strings.HasPrefix(routePath, prefix) }) {
+		object.ClearRequestDeadline(c.Context())
+	}
 }
 
 func (h *handler) listRoutes() []route {
@@ -115,6 +126,7 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 			response.Header().Set("X-Content-Type-Options", "nosniff")
 			c := &call{Request: request, response: response, ticket: h.admission.NewTicket(response)}
 			defer c.ticket.Release()
+			c.beginDeadline(route.path)
 			err := h.authorize(c, route.access)
 			monitored := monitor.GetRequest(response)
 			response.Header().Set(monitor.RequestIDHeader, monitored.ID)

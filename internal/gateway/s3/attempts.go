@@ -63,6 +63,9 @@ func (e *exchange) runAttempt(selected *operation) error {
 		}
 	}
 	if applied, isApplied := errors.AsType[*metadata.AlreadyAppliedError](err); isApplied {
+		if versionID := applied.Version.GetCopySourceVersionId(); versionID != "" {
+			e.setHeader(sourceVersionIDHeader, versionID)
+		}
 		switch version := applied.Version; {
 		case !selected.copies:
 			e.answerPut(version)

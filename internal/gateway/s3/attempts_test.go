@@ -1,10 +1,12 @@
 package s3_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -222,6 +224,48 @@ func testRetriedCopyHasNoWrongChecksum(t *testing.T, f *fixture) {
 	pattern := regexp.MustCompile(`<ChecksumCRC64NVME>[^<]+`)
 	expected := pattern.FindString(retried.requireAttempt(1, 200).body)
 	require.Contains(t, []string{expected, ""}, pattern.FindString(retried.requireAttempt(2, 200).body))
+}
+
+func testRetriedCopyNamesItsSourceVersion(t *testing.T, f *fixture) {
+	f.setVersioning("Enabled")
+	uploadID := regexp.MustCompile(`<UploadId>(\w+)`).FindStringSubmatch(f.requireStatus(200, "POST", "/key?uploads", "").body)[1]
+	source := *f.bucket + "/source"
+	for _, retried := range []*call{
+		f.newCall("PUT", "/key", "", "X-Amz-Copy-Source", source),
+		f.newCall("PUT", "/key", "", "X-Amz-Copy-Source", source, "X-Amz-Checksum-Algorithm", "SHA256"),
+		f.newCall("PUT", "/key?partNumber=1&uploadId="+uploadID, "", "X-Amz-Copy-Source", source),
+	} {
+		expectedID := f.putVersion("source", "first")
+		for number := 1; number <= 3; number++ {
+			require.Equal(t, expectedID, retried.requireAttempt(number, 200).header.Get("X-Amz-Copy-Source-Version-Id"))
+			f.putVersion([]string{"source", "key"}[(number-1)%2], "later")
+		}
+	}
+}
+
+func TestKnownBugBusyKeyCannotBeCopiedOntoItself(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 1, RoundTrip: 20 * time.Millisecond}))
+	f.putObject("key", []byte("first"))
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	for index := range 16 {
+		writers.Go(func() {
+			for count := 0; ctx.Err() == nil; count++ {
+				f.sendRequest(f.newSignedRequest("PUT", "/key", fmt.Sprint(index, count)))
+			}
+		})
+	}
+	var violation error
+	for attempt := 0; attempt < 1000 && violation == nil; attempt++ {
+		request := f.newSignedRequest("PUT", "/key", "", "X-Amz-Copy-Source", *f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE")
+		if body := f.sendRequest(request).body; strings.Contains(body, "attempts to copy it onto itself") {
+			violation = fmt.Errorf("the copy failed without a fault: %s", body)
+		}
+	}
+	testenv.ExpectBug(t, "N262", violation)
 }
 
 // A 412 would make the client of a compare-and-swap apply its change a second time.

@@ -217,6 +217,7 @@ func (e *exchange) copyThroughGateway(source *copySource, options copyOptions) (
 	}
 	writer := e.objects.NewWriter(e.ctx, e.bucket, e.key, object.WriteOptions{SizeHint: length})
 	defer writer.Close()
+	writer.CopySourceVersionID = object.FormatReportedVersionID(source.bucket, source.version)
 	e.announceVersion(writer.PredictVersionID())
 	attributes := options.deriveAttributes(version)
 	if attributes.Checksum, err = transferBytes(writer, reader, length, options.chooseAlgorithm(version)); err != nil {

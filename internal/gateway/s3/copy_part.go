@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 )
 
 // parseCopyRange is stricter than parseRange: both offsets are required, and must lie within the source.
@@ -50,6 +51,7 @@ func (e *exchange) uploadPartCopy() error {
 		}
 		writer := e.objects.NewPartWriter(e.ctx, e.bucket, state.Upload, number, length)
 		defer writer.Close()
+		writer.CopySourceVersionID = object.FormatReportedVersionID(source.bucket, source.version)
 		partChecksum, err := transferBytes(writer, reader, length, getUploadAlgorithm(state.Upload))
 		if err != nil {
 			return err

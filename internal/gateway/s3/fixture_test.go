@@ -248,6 +248,7 @@ func TestAPI(t *testing.T) {
 		"refused duplicates":     testOriginalOfARefusedDuplicate,
 		"one key twice":          testBatchDeletionOfOneKeyTwice,
 		"retried copy":           testRetriedCopyHasNoWrongChecksum,
+		"source of a retry":      testRetriedCopyNamesItsSourceVersion,
 		"retry without a bucket": testAppliedWriteIsNotRefusedAfterItsBucket,
 		"overtaken batch":        testPartlyOvertakenBatchDeletion,
 		"delayed when suspended": testDelayedRequestKeepsTheNullVersion,

@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -97,8 +98,8 @@ func (e *exchange) getRequestedVersion() (*metadatapb.Object, error) {
 
 // setVersionHeader names an existing version, unless bucket has never been versioned.
 func (e *exchange) setVersionHeader(name string, bucket *clusterpb.Bucket, version *metadatapb.Object) {
-	if version.GetOrdinal() != 0 || version.GetVersionId() != "" || bucket.Versioning != clusterpb.Versioning_VERSIONING_NEVER_ENABLED {
-		e.setHeader(name, version.FormatVersionID())
+	if versionID := object.FormatReportedVersionID(bucket, version); versionID != "" {
+		e.setHeader(name, versionID)
 	}
 }
 

@@ -96,7 +96,7 @@ func (v view) describeChange(change *clusterpb.TopologyChange) (lines []string) 
 
 // changeAndFence runs a change of the map that advances the placement epoch, and fences the shards with it.
 func (a *Administrator) changeAndFence(ctx context.Context, change func(context.Context) error) error {
-	changeCtx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	changeCtx, cancel := object.WithStepTimeout(ctx)
 	defer cancel()
 	if err := change(changeCtx); err != nil {
 		return err

@@ -418,6 +418,8 @@ type Object struct {
 	PartRuns []*PartRun `protobuf:"bytes,8,rep,name=part_runs,json=partRuns,proto3" json:"part_runs,omitempty"`
 	// Set by the shard: Attempt.invocation_id of the PutObject or of the deletion that wrote the version.
 	InvocationId uint64 `protobuf:"fixed64,15,opt,name=invocation_id,json=invocationId,proto3" json:"invocation_id,omitempty"`
+	// The version of a versioned bucket that this one is a copy of. It answers the retries of that request.
+	CopySourceVersionId string `protobuf:"bytes,16,opt,name=copy_source_version_id,json=copySourceVersionId,proto3" json:"copy_source_version_id,omitempty"`
 	// The shard sets the remaining fields, in versioned buckets only. version_id is empty for the null version.
 	VersionId string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// Orders a key's versions, and is never reused. Zero for a version that predates versioning and is still the only one.
@@ -521,6 +523,13 @@ func (x *Object) GetInvocationId() uint64 {
 		return x.InvocationId
 	}
 	return 0
+}
+
+func (x *Object) GetCopySourceVersionId() string {
+	if x != nil {
+		return x.CopySourceVersionId
+	}
+	return ""
 }
 
 func (x *Object) GetVersionId() string {
@@ -806,8 +815,10 @@ type Part struct {
 	Md5            []byte                 `protobuf:"bytes,3,opt,name=md5,proto3" json:"md5,omitempty"`
 	ModifiedUnixMs int64                  `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
 	Checksum       *ClientChecksum        `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See Object.
+	CopySourceVersionId string `protobuf:"bytes,6,opt,name=copy_source_version_id,json=copySourceVersionId,proto3" json:"copy_source_version_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -873,6 +884,13 @@ func (x *Part) GetChecksum() *ClientChecksum {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *Part) GetCopySourceVersionId() string {
+	if x != nil {
+		return x.CopySourceVersionId
+	}
+	return ""
 }
 
 // Selector matches the keys that start with prefix and, if glob is set, match
@@ -1475,7 +1493,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x12;\n" +
 	"\n" +
 	"provenance\x18\x04 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\xd7\x03\n" +
+	"provenance\"\x8c\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
@@ -1488,7 +1506,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"attributes\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x125\n" +
 	"\tpart_runs\x18\b \x03(\v2\x18.mobula.metadata.PartRunR\bpartRuns\x12#\n" +
-	"\rinvocation_id\x18\x0f \x01(\x06R\finvocationId\x12\x1d\n" +
+	"\rinvocation_id\x18\x0f \x01(\x06R\finvocationId\x123\n" +
+	"\x16copy_source_version_id\x18\x10 \x01(\tR\x13copySourceVersionId\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x14 \x01(\tR\tversionId\x12\x18\n" +
 	"\aordinal\x18\x15 \x01(\x04R\aordinal\x12#\n" +
@@ -1515,13 +1534,14 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\v2\x1b.mobula.metadata.AttributesR\n" +
 	"attributes\x12\x14\n" +
-	"\x05nodes\x18\x05 \x03(\aR\x05nodes\"\xbe\x01\n" +
+	"\x05nodes\x18\x05 \x03(\aR\x05nodes\"\xf3\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
 	"\x03md5\x18\x03 \x01(\fR\x03md5\x12(\n" +
 	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12;\n" +
-	"\bchecksum\x18\x05 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\"\x8b\x01\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x123\n" +
+	"\x16copy_source_version_id\x18\x06 \x01(\tR\x13copySourceVersionId\"\x8b\x01\n" +
 	"\bSelector\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +

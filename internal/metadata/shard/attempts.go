@@ -186,7 +186,9 @@ func (m *Machine) fenceOutcome(mutation *metadatapb.Mutation, outcome *metadatap
 	case mutation.GetPutObject() != nil:
 		outcome = newAppliedOutcome(mutation.GetPutObject().Object)
 	case part != nil && m.HasVersion(format.Version3):
-		outcome = newAppliedOutcome(&metadatapb.Object{Md5: part.Md5, ModifiedUnixMs: part.ModifiedUnixMs, Attributes: &metadatapb.Attributes{Checksum: part.Checksum}})
+		outcome = newAppliedOutcome(&metadatapb.Object{
+			Md5: part.Md5, ModifiedUnixMs: part.ModifiedUnixMs, Attributes: &metadatapb.Attributes{Checksum: part.Checksum}, CopySourceVersionId: part.CopySourceVersionId,
+		})
 	}
 	m.putFence(key, mutation.Bucket.GetId(), mutation.Attempt, outcome)
 }
@@ -195,7 +197,7 @@ func (m *Machine) fenceOutcome(mutation *metadatapb.Mutation, outcome *metadatap
 func newAppliedOutcome(version *metadatapb.Object) *metadatapb.Outcome {
 	return &metadatapb.Outcome{Code: metadatapb.Code_CODE_ALREADY_APPLIED, Object: &metadatapb.Object{
 		Md5: version.Md5, PartCount: version.PartCount, ModifiedUnixMs: version.ModifiedUnixMs, VersionId: version.VersionId,
-		Attributes: &metadatapb.Attributes{Checksum: version.Attributes.GetChecksum()},
+		Attributes: &metadatapb.Attributes{Checksum: version.Attributes.GetChecksum()}, CopySourceVersionId: version.CopySourceVersionId,
 	}}
 }
 

@@ -1,0 +1,15 @@
+# N262: a copy of a busy key onto itself gets 503 (open)
+
+**Found by** a model tester, as a lead, and repeated on real processes by a model developer.
+
+**Symptom.** With three clients that overwrote the key without a pause, 9 of 20 metadata updates got 503. None did with one such client, or with pauses of 50 ms. Nothing is lost, and the SDKs retry.
+
+**Cause.** Since [N85](n85-self-copy-undid-a-write.md), the commit requires that the source is still current, and the gateway gives up after five attempts.
+
+| Considered, and not built | Why |
+| --- | --- |
+| More attempts | Each takes two round trips between the sites, so enough writers defeat any number. |
+| Report success without writing, as if the copy had come just before the other write | That write may be a tagging or another such copy, whose result would then lack this one's change. A versioned bucket would lack a version. |
+| Change the attributes in the shard | It is a new operation, which needs the source's conditions and checksums at apply. Two versions cannot share a blob, so it would not serve versioned buckets. |
+
+**Test.** `TestKnownBugBusyKeyCannotBeCopiedOntoItself`.
