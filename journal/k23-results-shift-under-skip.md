@@ -9,6 +9,6 @@
 **Fix.** `skip` gets 409 while the job runs. That alone is not enough, because the job may end between two requests. So the first listing of a running job sets a flag in its record, and `skip` stays refused after the end.
 A client that detects shifts, as the Go client does, sends `allow_shift=true`, and neither sets the flag nor is refused. Listing only up to the first unfinished input would hide early failures, and the shards have no common order of commits.
 
-**Cost.** A second read of the record for a request without `allow_shift`, and one write for each job, which gets 503 while a data site is unreachable.
+**Cost.** A second read of the record for a request without `allow_shift`, and one write for each job.
 
 **Test.** `TestResultsAreNotResumedAfterAListingWithGaps`.

@@ -1,17 +1,14 @@
-# N227: a running job's results get 503 while a data site is unreachable
+# N227: a running job's results got 503 while a data site was unreachable
 
-**Found by** a model tester of the clients. **Open.**
+**Found by** a model tester of the clients.
 
-**Symptom.** `GET jobs/ID/results` without `allow_shift=true` gets 503 during a site's loss, unless the job has ended or was listed before. Version 2 answered. `mobula`, the Go client and the console are not affected.
+**Symptom.** `GET jobs/ID/results` without `allow_shift=true` got 503 during a site's loss. Version 2 answered.
 
-**Cause.** The fix of [K23](k23-results-shift-under-skip.md) records the first listing of a running job, and every write of a shard needs both sites.
+**Cause.** The fix of [K23](k23-results-shift-under-skip.md) records the first listing of a running job, and that write waited for both sites.
 
-| Option | Why not |
-| --- | --- |
-| Answer without the record | A later `skip` could then omit a result silently, which is worse |
-| Refuse every `skip` without `allow_shift` | It breaks the clients that resume an ended job's results |
-| A write that needs only a majority | Shards have none, and their readers rely on that |
+**Fix.** It needs only a majority. Answering without the record was rejected, because a later `skip` could then omit a result silently.
+A first change only named `allow_shift=true` in the 503, on the wrong assumption that shards have no such write.
 
-**Change.** The 503 and the upgrade step name `allow_shift=true`.
+**Cost.** A forced recovery can lose the flag.
 
-**Test.** `TestKnownBugRunningJobsResultsNeedBothSites`.
+**Test.** `TestRunningJobsResultsAreListedWithoutASite`.

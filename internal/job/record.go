@@ -61,12 +61,16 @@ func PutRecord(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 
 // PutRecordInTerm is PutRecord, but also fails with metadata.ErrJobRevision unless nonce, from GetJobNonce, is current or 0.
 func PutRecordInTerm(ctx context.Context, records *metadata.Client, record *jobpb.Record, nonce uint64) error {
+	return writeRecord(ctx, records.PutJob, record, nonce)
+}
+
+func writeRecord(ctx context.Context, putJob func(context.Context, *metadatapb.Job) (uint64, error), record *jobpb.Record, nonce uint64) error {
 	record.FormatVersion = format.Current
 	body, err := record.MarshalVT()
 	if err != nil {
 		return err
 	}
-	revision, err := records.PutJob(ctx, &metadatapb.Job{
+	revision, err := putJob(ctx, &metadatapb.Job{
 		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp && !isRetained(record), Body: body,
 		RequiredNonce: nonce, Removed: record.CleanedUp && (record.Removed || record.State == jobpb.State_STATE_REJECTED),
 	})

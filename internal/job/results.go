@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -62,17 +62,22 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 func (s *Service) CheckResultOrder(ctx context.Context, user *clusterpb.User, id string, isResumed bool) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := s.updateVisibleRecord(ctx, user, id, func(record *jobpb.Record) error {
-		if record.HasPartialListing = record.HasPartialListing || !HasEnded(record); record.HasPartialListing && isResumed {
+	for {
+		record, err := s.getVisibleRecord(ctx, user, id)
+		switch {
+		case err != nil || HasEnded(record) && !record.HasPartialListing:
+			return err
+		case isResumed:
 			return rpc.Errorf(rpc.Conflict, "job %s is running, or its results were listed while it ran, so skip could repeat and omit results; "+
 				"list them from the start, or give allow_shift=true, skip one fewer and compare the first result", id)
+		case record.HasPartialListing:
+			return nil
 		}
-		return nil
-	})
-	if rpc.IsTransient(err) {
-		return fmt.Errorf("%w; with allow_shift=true, listing a running job's results needs no write", err)
+		record.HasPartialListing = true
+		if err := writeRecord(ctx, s.objects.Metadata.PutJobOnMajority, record, 0); !errors.Is(err, metadata.ErrJobRevision) {
+			return err
+		}
 	}
-	return err
 }
 
 // CountTasks returns the number of tasks in a stage of a job whose inputs have been listed.

@@ -2,15 +2,14 @@ package job_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
-	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-func TestKnownBugRunningJobsResultsNeedBothSites(t *testing.T) {
+func TestRunningJobsResultsAreListedWithoutASite(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	f.putNumbers(1)
@@ -20,8 +19,6 @@ func TestKnownBugRunningJobsResultsNeedBothSites(t *testing.T) {
 			f.cluster.KillNode(name)
 		}
 	}
-	err := f.jobs.CheckResultOrder(t.Context(), f.user, id, false)
-	testenv.ExpectBug(t, "N227", err)
-	require.True(t, rpc.IsTransient(err))
-	require.ErrorContains(t, err, "allow_shift=true")
+	require.Eventually(t, func() bool { return f.jobs.CheckResultOrder(t.Context(), f.user, id, false) == nil }, time.Minute, 10*time.Millisecond)
+	require.True(t, f.getRecord(id).HasPartialListing)
 }

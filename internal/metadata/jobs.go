@@ -18,8 +18,17 @@ const jobBucketID = 0
 
 // PutJob creates the job if job.Revision is 0, and otherwise replaces that revision. It returns the new revision or ErrJobRevision.
 func (c *Client) PutJob(ctx context.Context, job *metadatapb.Job) (uint64, error) {
+	return c.putJob(ctx, job, direct)
+}
+
+// PutJobOnMajority is PutJob for a change that must succeed while a site is unreachable.
+func (c *Client) PutJobOnMajority(ctx context.Context, job *metadatapb.Job) (uint64, error) {
+	return c.putJob(ctx, job, directMajority)
+}
+
+func (c *Client) putJob(ctx context.Context, job *metadatapb.Job, mode delivery) (uint64, error) {
 	mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_PutJob{PutJob: job}}
-	if _, err := c.applyToShard(ctx, c.ComputeShard(jobBucketID, job.Id), mutation, direct); err != nil {
+	if _, err := c.applyToShard(ctx, c.ComputeShard(jobBucketID, job.Id), mutation, mode); err != nil {
 		return 0, err
 	}
 	return job.Revision + 1, nil
