@@ -73,9 +73,12 @@ func (w *extentWriter) Write(data []byte) (count int, _ error) {
 func (w *extentWriter) copyFrom(ctx context.Context, objects *object.Service, source *blobpb.Blob) error {
 	clusterMap := objects.Member.GetMap()
 	isRemoved := func(stored *blobpb.Copy) bool {
-		return clusterMap.GetNode(rpc.NodeID(stored.Node)).GetState() == clusterpb.NodeState_NODE_STATE_REMOVED
+		id := rpc.NodeID(stored.Node)
+		node := clusterMap.GetNode(id)
+		isInRemovedSite := node != nil && node.Site != clusterMap.GetJoiningSite() && !slices.Contains(clusterMap.GetDataSites(), node.Site)
+		return node.GetState() == clusterpb.NodeState_NODE_STATE_REMOVED || isInRemovedSite && !objects.Member.IsStoreLive(id)
 	}
-	// A removed node never returns, so its copy is absent and not merely unreachable.
+	// Nothing waits for the return of a removed node or site, so its copy is absent and not merely unreachable.
 	if slices.ContainsFunc(source.Copies, isRemoved) {
 		source = proto.CloneOf(source)
 		if source.Copies = slices.DeleteFunc(source.Copies, isRemoved); len(source.Copies) == 0 {

@@ -65,3 +65,23 @@ func TestTaskWhoseReusedFileIsOnRemovedNodesRunsAgain(t *testing.T) {
 	require.Zero(t, status.ReusedCount)
 	require.Len(t, f.readObject(f.getURL("published/file")), 10_000)
 }
+
+func TestInputInARemovedSiteIsUnavailable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 2))
+	f.putObjects(map[string]string{"in/lost": strings.Repeat("a", 10_000)})
+	copies := f.getObject("in/lost").Blob.Copies
+	for _, stored := range copies {
+		f.cluster.KillNode(f.getNodeName(stored))
+	}
+	for _, stored := range copies {
+		if strings.HasPrefix(f.getNodeName(stored), "east") {
+			require.NoError(t, f.objects.Member.SetNodeState(t.Context(), rpc.NodeID(stored.Node), clusterpb.NodeState_NODE_STATE_REMOVED))
+		}
+	}
+	id := f.submitJob(f.newSpec(mapPhase("wc -c")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return strings.Contains(status.Waiting, "in/lost") })
+	require.NoError(t, f.objects.Member.SetDataSites(t.Context(), []string{"east"}))
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(t, api.InputUnavailable, results[0].Error.Code)
+}
