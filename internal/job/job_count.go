@@ -13,6 +13,9 @@ const (
 	maxRunningJobCount = 4000
 	// maxUserJobCount keeps one user from excluding all others.
 	maxUserJobCount = 3000
+	// The cluster's last reservedJobCount jobs go only to users with fewer than reservedUserJobCount.
+	reservedJobCount     = 500
+	reservedUserJobCount = 5
 )
 
 var errTooManyJobs = errors.New("too many running jobs")
@@ -34,6 +37,8 @@ func (s *Service) checkJobCount(ctx context.Context, ownerID uint64) error {
 		return rpc.Errorf(rpc.Conflict, message, errTooManyJobs, "user", userCount, maxUserJobCount)
 	case totalCount >= maxRunningJobCount:
 		return rpc.Errorf(rpc.Conflict, message, errTooManyJobs, "cluster", totalCount, maxRunningJobCount)
+	case totalCount >= maxRunningJobCount-reservedJobCount && userCount >= reservedUserJobCount:
+		return rpc.Errorf(rpc.Conflict, message, errTooManyJobs, "cluster is nearly full, the user", userCount, reservedUserJobCount)
 	}
 	return err
 }

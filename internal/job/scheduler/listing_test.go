@@ -162,11 +162,6 @@ func TestRunningJobsAreLimited(t *testing.T) {
 
 	administrator, _, err := f.objects.Member.CreateUser(t.Context(), "other", true)
 	require.NoError(t, err)
-	addRunningJobs(administrator.Id, 999)
-	_, err = submitJob(administrator, "")
-	require.NoError(t, err)
-	_, err = submitJob(administrator, "")
-	require.ErrorContains(t, err, "the limit is 4000")
 
 	last, err := job.GetRecord(t.Context(), f.objects.Metadata, lastID)
 	require.NoError(t, err)
@@ -174,6 +169,19 @@ func TestRunningJobsAreLimited(t *testing.T) {
 	require.NoError(t, job.PutRecord(t.Context(), f.objects.Metadata, last))
 	_, err = submitJob(f.user, "excess")
 	require.NoError(t, err, "the refusal leaves the token usable")
+
+	addRunningJobs(administrator.Id, 499)
+	_, err = submitJob(administrator, "")
+	require.NoError(t, err)
+	_, err = submitJob(administrator, "")
+	require.ErrorContains(t, err, "the cluster is nearly full")
+	third, _, err := f.objects.Member.CreateUser(t.Context(), "third", true)
+	require.NoError(t, err)
+	addRunningJobs(third.Id+1, 499)
+	_, err = submitJob(third, "")
+	require.NoError(t, err)
+	_, err = submitJob(third, "")
+	require.ErrorContains(t, err, "the limit is 4000")
 }
 
 func TestPermanentErrorEndsTheJob(t *testing.T) {
