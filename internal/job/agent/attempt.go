@@ -28,6 +28,9 @@ func (replacementError) Error() string { return "the task must be placed again" 
 func (a *Agent) runAttempt(t *attempt) *jobpb.Outcome {
 	t.output = taskOutput{objects: a.config.Objects, attempt: t}
 	outcome, err := a.produceOutcome(t)
+	if len(t.stagedFiles) > 0 && (err != nil || !outcome.HasFiles) {
+		a.discardStagedFiles(t)
+	}
 	if err == nil {
 		outcome.IsRetained = t.output.writer != nil || t.duration >= retentionThreshold
 		return outcome

@@ -35,10 +35,9 @@ type execution struct {
 	// logID is guarded by the job's runningCommands.
 	logID           uint32
 	peakMemoryBytes int64
-	// files are the commands' output files on this node, and stagedFiles those that pieces of the task have staged.
-	files       []sandbox.File
-	fileSize    int64
-	stagedFiles []*jobpb.OutputFile
+	// files are the commands' output files on this node.
+	files    []sandbox.File
+	fileSize int64
 	// stdout counts what the task prints.
 	stdout        countingWriter
 	leftWorkFiles bool
@@ -103,7 +102,7 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		result.PartitionSizes, err = partitions.writePartitions(output)
 		result.PartitionChecksums = partitions.computeChecksums()
 	}
-	if err == nil && result.Failure == nil && len(e.files)+len(e.stagedFiles) > 0 {
+	if err == nil && result.Failure == nil && len(e.files)+len(e.attempt.stagedFiles) > 0 {
 		err = e.stageFiles(result)
 	}
 	e.describeRun(result)

@@ -56,7 +56,7 @@ func (e *execution) addReport(report *sandbox.Report) {
 func (e *execution) stageFiles(result *jobpb.Result) error {
 	t := e.attempt
 	var names []string
-	for _, file := range e.stagedFiles {
+	for _, file := range t.stagedFiles {
 		names = append(names, file.Name)
 	}
 	for _, file := range e.files {
@@ -78,10 +78,10 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 		files[index], err = e.agent.stageFile(ctx, t, e.files[index])
 		return err
 	})
-	if err != nil {
+	if t.stagedFiles = append(files, t.stagedFiles...); err != nil {
 		return err
 	}
-	result.Files = append(files, e.stagedFiles...)
+	result.Files = t.stagedFiles
 	slices.SortFunc(result.Files, func(first, second *jobpb.OutputFile) int { return cmp.Compare(first.Name, second.Name) })
 	return nil
 }
@@ -106,6 +106,17 @@ func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File) (s
 	}
 }
 
+// discardStagedFiles deletes the files of an attempt whose outcome does not list them, so that no scheduler can commit them.
+// After an error the rest is left to job.SweepIntermediates.
+func (a *Agent) discardStagedFiles(t *attempt) {
+	_ = transferFiles(a.ctx, len(t.stagedFiles), func(ctx context.Context, index int) error {
+		if t.stagedFiles[index].GetStagedId() == "" {
+			return nil
+		}
+		return job.DeleteStagedFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, t.stagedFiles[index])
+	})
+}
+
 // reuseResult returns the result of t.task.Reused as this task's. If it fails, it has written nothing that counts.
 func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
 	reused := t.task.Reused
@@ -125,12 +136,13 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 	result := proto.CloneOf(reused.Result)
 	result.IsReused, result.RemoteInput = true, false
 	names := make([]string, len(result.Files))
+	t.stagedFiles = make([]*jobpb.OutputFile, len(result.Files))
 	err = transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
 		names[index] = result.Files[index].Name
-		result.Files[index], err = job.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
+		t.stagedFiles[index], err = job.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
 		return err
 	})
-	if err == nil {
+	if result.Files = t.stagedFiles; err == nil {
 		err = job.CopyReusedOutput(t.ctx, a.config.Objects, reused, output)
 	}
 	switch {

@@ -120,6 +120,9 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 	if content := input.getFile(getPieceName(request.Input.Key)); request.IsFirst || content.Path != "" || len(content.Data) > 0 {
 		t := &attempt{job: j, task: jobpb.Task{Input: request.Input}, ctx: ctx}
 		response.Result, err = (&execution{agent: a, attempt: t, plan: j.plan, ctx: ctx, piece: &content}).produceOutput(output)
+		if err != nil {
+			a.discardStagedFiles(t)
+		}
 	}
 	if err = errors.Join(err, output.finish(0o444)); err != nil {
 		output.remove()

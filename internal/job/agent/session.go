@@ -59,6 +59,8 @@ type attempt struct {
 	batchResult *sandbox.BatchResult
 
 	output taskOutput
+	// stagedFiles are those that the attempt and its pieces have staged. An entry is nil if its store failed.
+	stagedFiles []*jobpb.OutputFile
 	// duration is set when the commands have produced a result, and outcome when the attempt has ended.
 	duration     time.Duration
 	isStoring    bool

@@ -195,6 +195,8 @@ func (s *splitRun) runPieces(output io.Writer) error {
 	})
 	err := group.Wait()
 	for _, run := range runs {
+		// Only a failed task has results that were not collected.
+		s.attempt.stagedFiles = append(s.attempt.stagedFiles, run.result.GetFiles()...)
 		run.removeFiles()
 	}
 	return err
@@ -367,7 +369,7 @@ func (s *splitRun) collectPiece(run *pieceRun, number int, output io.Writer) err
 	s.stderrSize += int64(len(result.GetStderr()))
 	s.stderr.WriteString(result.GetStderr())
 	s.stderr.Next(max(0, s.stderr.Len()-job.MaxStderrSize))
-	s.stagedFiles = append(s.stagedFiles, result.GetFiles()...)
+	s.attempt.stagedFiles = append(s.attempt.stagedFiles, result.GetFiles()...)
 	return readFile(run.output.getFile(""), func(content *io.SectionReader) error { return s.appendOutput(content, output) })
 }
 

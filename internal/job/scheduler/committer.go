@@ -21,11 +21,10 @@ var batchCounter = counter.Get("result_batches")
 // sendBatch commits a batch of the stage's results, however long that takes, and returns it to the machine.
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
-	if err := r.failToolMismatches(batch); err != nil {
-		r.stop(err)
-		return
-	}
 	err := r.commitWithFiles(stage, batch, func() error {
+		if err := r.failToolMismatches(batch); err != nil {
+			return err
+		}
 		return r.retryTransient(func() error {
 			err := r.commitResults(stage, batch)
 			if rpc.IsTransient(err) {
@@ -44,18 +43,20 @@ func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	}
 }
 
-// matchesTools reports whether outcome was made with the same tools as the stage's first result.
-func (r *runner) matchesTools(outcome *jobpb.Outcome) bool {
-	sum := outcome.GetToolChecksum()
-	return sum == 0 || r.toolChecksum.CompareAndSwap(0, sum) || r.toolChecksum.Load() == sum
+// checkTools returns nil if outcome was made with the same tools as the stage's first result.
+func (r *runner) checkTools(outcome *jobpb.Outcome) *jobpb.Failure {
+	if sum := outcome.GetToolChecksum(); sum == 0 || r.toolChecksum.CompareAndSwap(0, sum) || r.toolChecksum.Load() == sum {
+		return nil
+	}
+	return job.NewFailure(api.ToolMismatch, "the task's node has another version of a tool, its library or a named file than the node of the phase's first result; "+
+		"retry the job once all nodes have the same tool directories; `mobula admin status` compares their programs")
 }
 
 // failToolMismatches keeps a job from mixing the results of different builds of a tool.
 func (r *runner) failToolMismatches(batch *commitBatch) error {
 	for index := range batch.commits {
-		if c := &batch.commits[index]; !r.matchesTools(c.outcome) {
-			failure := job.NewFailure(api.ToolMismatch, "the task's node has another build of a tool than the node of the phase's first result; "+
-				"retry the job once all nodes have the same tool directories, which `mobula admin status` compares")
+		c := &batch.commits[index]
+		if failure := r.checkTools(c.outcome); failure != nil {
 			if err := c.replaceResult(r.initial.Plan, failure); err != nil {
 				return err
 			}
