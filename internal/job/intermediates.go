@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -16,7 +18,11 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 )
 
-const sweepPageSize = 1000
+const (
+	sweepPageSize = 1000
+	// maxRecordReadCount concurrent reads list thousands of jobs within the timeout of a scheduler's scan.
+	maxRecordReadCount = 64
+)
 
 var sharedBucket = cluster.NewIntermediateBucket(cluster.IntermediateBucketID)
 
@@ -50,18 +56,23 @@ func listEndedJobs(ctx context.Context, records *metadata.Client, bucketID uint6
 		if err != nil {
 			return nil, err
 		}
-		for _, prefix := range listing.CommonPrefixes {
-			jobID := strings.TrimSuffix(prefix, "/")
-			if prefix == claimPrefix || !isSelected(jobID) {
-				continue
-			}
-			record, err := GetRecord(ctx, records, jobID)
-			if err == nil && HasEnded(record) {
-				ended = append(ended, record)
-			} else if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
-				return nil, err
+		found := make([]*jobpb.Record, len(listing.CommonPrefixes))
+		var group errgroup.Group
+		group.SetLimit(maxRecordReadCount)
+		for index, prefix := range listing.CommonPrefixes {
+			if jobID := strings.TrimSuffix(prefix, "/"); prefix != claimPrefix && isSelected(jobID) {
+				group.Go(func() (err error) {
+					if found[index], err = GetRecord(ctx, records, jobID); errors.Is(err, metadata.ErrNoSuchJob) {
+						return nil
+					}
+					return err
+				})
 			}
 		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		ended = append(ended, slices.DeleteFunc(found, func(record *jobpb.Record) bool { return record == nil || !HasEnded(record) })...)
 		if options.StartAfter = listing.NextStartAfter; !listing.Truncated {
 			return ended, nil
 		}
@@ -106,22 +117,27 @@ func EvictIntermediates(ctx context.Context, objects *object.Service, isSelected
 		if !isLimited || fitsQuota(usage) || !isSelected(userID) {
 			continue
 		}
-		bucketID := cluster.GetIntermediateBucketID(userID)
-		ended, err := listEndedJobs(ctx, objects.Metadata, bucketID, func(string) bool { return true })
-		if err != nil {
+		if _, err := evictOldestJobs(ctx, objects, userID, usage, fitsQuota); err != nil {
 			return err
-		}
-		slices.SortFunc(ended, func(a, b *jobpb.Record) int { return cmp.Compare(a.EndedUnixMs, b.EndedUnixMs) })
-		for ; len(ended) > 0 && !fitsQuota(usage); ended = ended[1:] {
-			if err := objects.Metadata.DeletePrefix(ctx, bucketID, getIntermediateRoot(ended[0].Plan)); err != nil {
-				return err
-			}
-			current, err := objects.GetUsageByOwner(ctx)
-			if err != nil {
-				return err
-			}
-			usage = current[userID]
 		}
 	}
 	return err
+}
+
+// evictOldestJobs deletes the hidden objects of the user's ended jobs until isSatisfied accepts the usage, which it returns.
+func evictOldestJobs(ctx context.Context, objects *object.Service, userID uint64, usage object.OwnerUsage, isSatisfied func(object.OwnerUsage) bool) (object.OwnerUsage, error) {
+	bucketID := cluster.GetIntermediateBucketID(userID)
+	ended, err := listEndedJobs(ctx, objects.Metadata, bucketID, func(string) bool { return true })
+	slices.SortFunc(ended, func(a, b *jobpb.Record) int { return cmp.Compare(a.EndedUnixMs, b.EndedUnixMs) })
+	for ; len(ended) > 0 && !isSatisfied(usage); ended = ended[1:] {
+		if err := objects.Metadata.DeletePrefix(ctx, bucketID, getIntermediateRoot(ended[0].Plan)); err != nil {
+			return usage, err
+		}
+		current, err := objects.GetUsageByOwner(ctx)
+		if err != nil {
+			return usage, err
+		}
+		usage = current[userID]
+	}
+	return usage, err
 }

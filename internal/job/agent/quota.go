@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -31,8 +32,12 @@ func (q *outputQuota) update(reported *jobpb.OutputQuota) {
 func (q *outputQuota) check(size int64, isComplete bool) *jobpb.Failure {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.reported != nil && size > max(0, q.reported.RemainingBytes-q.chargedBytes) {
+	switch {
+	case q.reported == nil || size <= max(0, q.reported.RemainingBytes-q.chargedBytes):
+	case !q.reported.IsFreeSpace:
 		return job.NewFailure(api.QuotaExceeded, "the output of at least %d bytes exceeds the storage quota: %s", size, q.reported.Description)
+	case size > blobpb.MaxInlineSize:
+		return job.NewFailure(api.OutOfSpace, "the output of at least %d bytes would leave too little space for writes: %s", size, q.reported.Description)
 	}
 	if isComplete {
 		q.chargedBytes += size

@@ -38,6 +38,7 @@ type runner struct {
 	objects   *object.Service
 	quotas    *taskQuotas
 	memory    *memoryBudget
+	lowSpace  *atomic.Pointer[job.LowSpace]
 	publisher *job.Publisher
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
@@ -82,7 +83,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
-	r.memory, r.paused = newMemoryBudget(), make(chan struct{})
+	r.memory, r.lowSpace, r.paused = newMemoryBudget(), &atomic.Pointer[job.LowSpace]{}, make(chan struct{})
 	r.markListed, r.markPaused = sync.OnceFunc(func() { close(r.listed) }), sync.OnceFunc(func() { close(r.paused) })
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.publisher = job.NewPublisher(objects, claim, r.retryTransient)

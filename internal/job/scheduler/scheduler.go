@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,7 @@ const (
 	scanInterval         = 5 * time.Second
 	scanTimeout          = 10 * time.Second
 	snapshotScanInterval = time.Minute
+	spacePollInterval    = time.Second
 	sweepInterval        = 10 * time.Minute
 	// maxCleanupCount bounds the jobs that one scan cleans up at once.
 	maxCleanupCount = 16
@@ -64,6 +66,8 @@ type Scheduler struct {
 	lastSnapshotScan time.Time
 	quotas           *taskQuotas
 	memory           *memoryBudget
+	// lowSpace is nil if space is ample, or its last measurement failed.
+	lowSpace atomic.Pointer[job.LowSpace]
 
 	mutex         sync.Mutex
 	runners       map[string]*runner
@@ -79,6 +83,7 @@ func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	job.NotifyMethod.Handle(transport, s.handleNotify)
 	job.StatusMethod.Handle(transport, s.handleStatus)
 	s.group.Go(s.runScans)
+	s.group.Go(s.pollSpace)
 	return s, nil
 }
 
@@ -117,7 +122,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 	claim := proto.CloneOf(record)
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
-	r.quotas, r.memory = s.quotas, s.memory
+	r.quotas, r.memory, r.lowSpace = s.quotas, s.memory, &s.lowSpace
 	if last := s.interruptions[id]; last.count >= maxInterruptionCount {
 		r.abortReason = fmt.Sprintf("the job was interrupted %d times, the last by: %s", maxInterruptionCount, last.message)
 	}
@@ -238,6 +243,14 @@ func (s *Scheduler) runScans() {
 	}
 }
 
+func (s *Scheduler) pollSpace() {
+	for s.ctx.Err() == nil {
+		space, _ := job.MeasureLowSpace(s.ctx, s.objects) // No task fails on an old figure.
+		s.lowSpace.Store(space)
+		wait.Pause(s.ctx, spacePollInterval)
+	}
+}
+
 // connectAgents keeps connections open, so that a job's first request to a node needs no handshake.
 func (s *Scheduler) connectAgents() {
 	member := s.objects.Member
@@ -294,6 +307,9 @@ func (s *Scheduler) scanJobs() error {
 			return job.ChooseScheduler(s.objects.Member, strconv.FormatUint(userID, 10), "") == s.self
 		})
 	})
+	if job.ChooseScheduler(s.objects.Member, "space", "") == s.self {
+		group.Go(func() error { return job.ReclaimSpace(ctx, s.objects) })
+	}
 	if time.Since(s.lastSweep) > sweepInterval {
 		s.lastSweep = time.Now()
 		group.Go(func() error {
