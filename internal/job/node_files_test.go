@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -129,6 +130,87 @@ func TestToolThatIsReplacedDuringAJobFailsItsTasks(t *testing.T) {
 	require.NoError(t, err)
 	f.waitForEnd(retryID, api.JobSucceeded)
 	require.Equal(t, "version 2\nversion 2\n", f.readOutputs(retryID))
+}
+
+func TestJobNeverMixesTheVersionsOfANamedFile(t *testing.T) {
+	t.Parallel()
+	for _, restartsNode := range []bool{false, true} {
+		f := newGatedFixture(t)
+		f.putNumbers(2)
+		f.cluster.KillNode("west-storage-1")
+		path := f.installTool("genome.fa", "old\n")
+		require.NoError(t, os.Chmod(path, 0o644))
+		id := f.submitJob(f.newSpec(mapPhase("if grep -q 001; then " + f.gateCommand + "; fi; cat " + path)))
+		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
+		require.NoError(t, os.WriteFile(path, []byte("new\n"), 0))
+		if restartsNode { // Only the scheduler then knows the first version, as if another node had it.
+			f.cluster.KillNode("east-storage-1")
+			f.cluster.StartNode("east-storage-1")
+		}
+		f.openGate()
+		_, results := f.waitForEnd(id, api.JobFailed)
+		require.Equal(t, api.ToolMismatch, results[1].Error.Code)
+		retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+		require.NoError(t, err)
+		f.waitForEnd(retryID, api.JobSucceeded)
+		require.Equal(t, "new\nnew\n", f.readOutputs(retryID))
+	}
+}
+
+// waitForLog waits until a running task has written text to its stderr.
+func (f *fixture) waitForLog(id, text string) {
+	f.waitUntil("a task logs "+text, func() bool {
+		logs, err := f.jobs.GetLogs(f.Context(), f.user, id, "")
+		return err == nil && slices.ContainsFunc(logs.Logs, func(log api.TaskLog) bool { return strings.Contains(string(log.Data), text) })
+	})
+}
+
+func TestToolMismatchCoversSelectedDirectories(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	f.cluster.KillNode("west-storage-1")
+	f.installTool("envs/variants/bin/activate", "PATH=${BASH_SOURCE%/*}:$PATH\n")
+	f.installTool("bin/conda", "#!/bin/sh\n\"${0%/*}/../envs/$3/bin/$4\"\n")
+	directory := filepath.Join(filepath.Dir(f.gatePath), "envs/variants")
+	for _, command := range []string{
+		"PATH=%s/bin:$PATH; aligner", "B=%s/bin; $B/aligner", "E=%s; ${E}/bin/aligner", "E=%s; PATH=$E/bin:$PATH aligner", "cd %s/bin; ./aligner",
+		"source %s/bin/activate; aligner", "conda run -n variants aligner",
+	} {
+		f.installTool("envs/variants/bin/aligner", "#!/bin/sh\necho 1\n")
+		require.NoError(t, os.RemoveAll(f.gatePath))
+		id := f.submitJob(f.newSpec(mapPhase(strings.ReplaceAll(command, "%s", directory) + "; echo started >&2; " + f.gateCommand)))
+		f.waitForLog(id, "started")
+		f.installTool("envs/variants/bin/aligner", "#!/bin/sh\necho 2\n")
+		f.openGate()
+		_, results := f.waitForEnd(id, api.JobFailed)
+		require.Equal(t, api.ToolMismatch, results[0].Error.Code, command)
+	}
+}
+
+func TestNoSandboxKeepsAReplacedToolDirectory(t *testing.T) {
+	t.Parallel()
+	root := createToolDirectory(t)
+	tools, link := gatedFixture{fixture: &fixture{T: t}, gatePath: root + "/open"}, root+"/current"
+	selectVersion := func(version string) {
+		tools.installTool(version+"/bin/aligner", "#!/bin/sh\necho "+version)
+		require.NoError(t, os.Symlink(version, link+".new"))
+		require.NoError(t, os.Rename(link+".new", link))
+	}
+	selectVersion("v1")
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.ToolDirectories = []string{link} }}))
+	f.putNumbers(1)
+	f.cluster.KillNode("west-storage-1")
+	selectVersion("v2")
+	require.Equal(t, "v2\n", f.runJob(f.newSpec(mapPhase("aligner"))))
+
+	id := f.submitJob(f.newSpec(mapPhase("echo started >&2; until [ -e "+link+"/open ]; do sleep 0.1; done"), reducePhase("aligner", 1)))
+	f.waitForLog(id, "started")
+	selectVersion("v3")
+	tools.installTool("v3/open", "")
+	tools.installTool("v2/open", "")
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Equal(t, "v3\n", f.readOutputs(id))
 }
 
 func TestToolThatIsReplacedDuringAReduceFailsIt(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,7 +33,7 @@ type programVersion struct {
 // jobPrograms describes the installed files that a stage's commands, and the job's init, variables and scripts name, and those that such scripts name.
 type jobPrograms struct {
 	checksum uint64
-	// toolChecksum covers only toolChecksums, which has those of the programs in tool directories by path.
+	// toolChecksum covers only toolChecksums, which has those of the programs, their libraries and the named files in tool directories by path.
 	toolChecksum  uint32
 	toolChecksums map[string]uint64
 	// getChangeTime returns when a library or a data file of theirs last changed. It searches once.
@@ -59,6 +60,10 @@ func (a *Agent) getPrograms(j *jobState, stage uint32) (jobPrograms, error) {
 			search.visitScript(asset, pattern.MatchString(asset.Name))
 		}
 	}
+	search.visitNamedDirectories()
+	for _, path := range a.config.Sandboxes.ListToolFiles(search.programs, search.absolutePaths) {
+		search.addFile(filepath.Base(path), path)
+	}
 	found, programs, paths, isIncomplete := search.jobPrograms, search.programs, search.absolutePaths, len(search.isVisited) >= maxSearchedWordCount
 	found.toolChecksum |= 1
 	found.getChangeTime = sync.OnceValue(func() time.Time { return a.config.Sandboxes.FindLastChange(programs, paths, isIncomplete) })
@@ -66,6 +71,8 @@ func (a *Agent) getPrograms(j *jobState, stage uint32) (jobPrograms, error) {
 		j.programsByStage = map[uint32]jobPrograms{}
 	}
 	j.programsByStage[stage] = found
+	// A sandbox of an earlier stage may still show a tool directory that has been replaced since.
+	a.sandboxes.closeIdle(func(idle idleSandbox) bool { return idle.job == j && idle.sandbox.HasOutdatedMounts() })
 	return found, nil
 }
 
@@ -82,8 +89,11 @@ func (a *Agent) recordPrograms(j *jobState, stage uint32, result *jobpb.Result) 
 	return err
 }
 
-// maxSearchedWordCount bounds the work for scripts that embed data.
-const maxSearchedWordCount = 50_000
+// These bound the work for scripts that embed data.
+const (
+	maxSearchedWordCount   = 50_000
+	maxNamedDirectoryCount = 32
+)
 
 // These match the assets that an interpreter may run without a #! line.
 var (
@@ -96,10 +106,20 @@ type programSearch struct {
 	agent                   *Agent
 	isVisited               map[string]bool
 	programs, absolutePaths []string
+	// words are the keys of isVisited in the order of their visits.
+	words []string
 }
 
 func isWordSeparator(character rune) bool {
 	return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("_-+./", character)
+}
+
+func (s *programSearch) addFile(name, path string) {
+	contentChecksum := s.agent.readProgramChecksum(path)
+	term := checksum.Update(contentChecksum, []byte(name))
+	if s.checksum += term; s.agent.config.Sandboxes.IsInToolDirectory(path) {
+		s.toolChecksum, s.toolChecksums[path] = s.toolChecksum+uint32(term), contentChecksum
+	}
 }
 
 func (s *programSearch) visitText(text string) {
@@ -109,20 +129,45 @@ func (s *programSearch) visitText(text string) {
 		if s.isVisited[word] || len(s.isVisited) >= maxSearchedWordCount {
 			continue
 		}
-		s.isVisited[strings.Clone(word)] = true
+		word = strings.Clone(word)
+		s.isVisited[word], s.words = true, append(s.words, word)
 		if path := s.agent.config.Sandboxes.LocateProgram(word); path != "" {
-			contentChecksum := s.agent.readProgramChecksum(path)
-			term := checksum.Update(contentChecksum, []byte(word))
-			if s.checksum += term; s.agent.config.Sandboxes.IsInToolDirectory(path) {
-				s.toolChecksum, s.toolChecksums[path] = s.toolChecksum+uint32(term), contentChecksum
-			}
+			s.addFile(word, path)
 			programs, s.programs = append(programs, sandbox.File{Path: path}), append(s.programs, path)
 		} else if strings.HasPrefix(word, "/") {
-			s.absolutePaths = append(s.absolutePaths, strings.Clone(word))
+			s.absolutePaths = append(s.absolutePaths, word)
 		}
 	}
 	for _, program := range programs {
 		s.visitScript(program, false)
+	}
+}
+
+// visitNamedDirectories resolves each word in each directory that a word names. The scripts that it finds add further words.
+func (s *programSearch) visitNamedDirectories() {
+	manager, isAdded := s.agent.config.Sandboxes, map[string]bool{}
+	visitWord := func(directory, word string) {
+		for _, path := range sandbox.ResolveWord(directory, word) {
+			if !isAdded[path] && manager.IsInToolDirectory(path) {
+				isAdded[path], s.programs = true, append(s.programs, path)
+				s.addFile(filepath.Base(path), path)
+				s.visitScript(sandbox.File{Path: path}, false)
+			}
+		}
+	}
+	var directories []string
+	for index := 0; index < len(s.words); index++ {
+		for _, directory := range directories {
+			visitWord(directory, s.words[index])
+		}
+		for _, directory := range manager.ListNamedDirectories(s.words[index]) {
+			if !slices.Contains(directories, directory) && len(directories) < maxNamedDirectoryCount {
+				directories = append(directories, directory)
+				for _, word := range s.words[:index+1] {
+					visitWord(directory, word)
+				}
+			}
+		}
 	}
 }
 
@@ -141,6 +186,9 @@ func (s *programSearch) visitScript(file sandbox.File, hasScriptName bool) {
 	}
 }
 
+// maxComparedSize bounds the read of an installed file. The rest, as of a large database, counts by its size.
+const maxComparedSize = 256 << 20
+
 // readProgramChecksum reads each version of a program once. It returns 0 for a file that cannot be read.
 func (a *Agent) readProgramChecksum(path string) uint64 {
 	info, err := os.Stat(path)
@@ -152,10 +200,14 @@ func (a *Agent) readProgramChecksum(path string) uint64 {
 	if sum, isCached := a.programChecksums.Load(version); isCached {
 		return sum.(uint64)
 	}
-	sum, err := computeFileChecksum(sandbox.File{Path: path})
+	writer := checksumWriter{sum: uint64(max(0, info.Size()-maxComparedSize))}
+	err = readFile(sandbox.File{Path: path}, func(content *io.SectionReader) error {
+		_, err := io.Copy(&writer, io.LimitReader(content, maxComparedSize))
+		return err
+	})
 	if err != nil {
 		return 0
 	}
-	a.programChecksums.Store(version, sum)
-	return sum
+	a.programChecksums.Store(version, writer.sum)
+	return writer.sum
 }

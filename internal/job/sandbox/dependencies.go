@@ -59,6 +59,37 @@ func (m *Manager) FindLastChange(programs, paths []string, mayUseTools bool) tim
 	return search.lastChange
 }
 
+// ListToolFiles returns the regular files in tool directories that are among paths, or that the programs load as shared libraries.
+func (m *Manager) ListToolFiles(programs, paths []string) []string {
+	search := changeSearch{isVisited: map[string]bool{}}
+	for _, program := range programs {
+		if m.IsInToolDirectory(program) {
+			search.visitLibraries(resolvePath(program))
+		}
+	}
+	// A tool directory may be a link, and the libraries were found through its target.
+	for _, directory := range m.config.ToolDirectories {
+		target := cmp.Or(resolvePath(directory), directory)
+		for index, path := range search.libraries {
+			if name, isInside := strings.CutPrefix(path, target+"/"); isInside {
+				search.libraries[index] = directory + "/" + name
+			}
+		}
+	}
+	var files []string
+	for _, path := range slices.Concat(paths, search.libraries) {
+		if path = filepath.Clean(path); !m.IsInToolDirectory(path) {
+			continue
+		}
+		// An empty file is a marker, and may appear while a job runs.
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			files = append(files, path)
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files)
+}
+
 // resolvePath returns "" if path does not exist.
 func resolvePath(path string) string {
 	resolved, _ := filepath.EvalSymlinks(path)
@@ -77,6 +108,8 @@ type changeSearch struct {
 	libraryDirectories []string
 	isVisited          map[string]bool
 	lastChange         time.Time
+	// libraries are the paths that visitLibraries has tried.
+	libraries []string
 }
 
 // recordChange uses the inode's change time, which unlike the modification time no installer can preserve.
@@ -127,6 +160,7 @@ func (s *changeSearch) visitLibraries(path string) {
 	names, _ := file.ImportedLibraries()
 	for _, name := range names {
 		for _, directory := range directories {
+			s.libraries = append(s.libraries, directory+"/"+name)
 			s.visitTree(directory + "/" + name)
 			s.visitLibraries(resolvePath(directory + "/" + name))
 		}

@@ -3,10 +3,13 @@ package sandbox
 import (
 	"debug/elf"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestChangeSearchFindsSharedLibraries(t *testing.T) {
@@ -36,5 +39,22 @@ func TestSystemPathPatternMatchesOnlyOnePackage(t *testing.T) {
 		"/usr": false, "/usr/share": false, "/usr/local/bin": false, "/tmp/a/b": false,
 	} {
 		require.Equal(t, expected, systemPathPattern.MatchString(path), path)
+	}
+}
+
+func TestToolFilesIncludeSharedLibraries(t *testing.T) {
+	if _, err := exec.LookPath("gcc"); err != nil {
+		testenv.SkipUnlessRequired(t, "gcc is not installed")
+	}
+	directory, link := t.TempDir(), filepath.Join(t.TempDir(), "current")
+	require.NoError(t, os.Symlink(directory, link))
+	build := exec.Command("sh", "-ec", `mkdir bin lib; echo 'int call(void) { return 0; }' | gcc -xc - -shared -fPIC -o lib/libcall.so; cp lib/libcall.so lib/libunused.so
+		echo 'int call(void); int main(void) { return call(); }' | gcc -xc - -o bin/caller -Llib -lcall -Wl,-rpath,'$ORIGIN/../lib'`)
+	build.Dir = directory
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, root := range []string{directory, link} {
+		m := &Manager{config: Config{ToolDirectories: []string{root}}}
+		require.Equal(t, []string{root + "/lib/libcall.so"}, m.ListToolFiles([]string{root + "/bin/caller"}, []string{root + "/lib", root + "/absent", "/etc/passwd"}))
 	}
 }

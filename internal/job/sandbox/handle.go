@@ -45,6 +45,9 @@ type runnerHandle struct {
 	oomKillCount int64
 	stopKill     func() bool
 
+	// mountSources is the result of describeMountSources from before the runner built its root.
+	mountSources string
+
 	command string
 }
 
@@ -60,7 +63,7 @@ func (s *Sandbox) startRunner(ctx context.Context) (err error) {
 
 // prepareRunner returns a runner that has entered its root and its cgroup, and waits for its job.
 func (m *Manager) prepareRunner(directory string, hasTerminal bool) (*runnerHandle, error) {
-	h := &runnerHandle{requests: frameWriter{socket: -1}}
+	h := &runnerHandle{requests: frameWriter{socket: -1}, mountSources: m.describeMountSources()}
 	err := h.launch(&m.launcher, directory)
 	var descriptors []int
 	if err == nil && m.cgroups != nil {

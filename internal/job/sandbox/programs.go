@@ -93,3 +93,36 @@ func readInterpreter(path string) string {
 	}
 	return ""
 }
+
+// ListNamedDirectories returns the directories in tool directories to which other words may be relative, through PATH, a variable or cd:
+// the one that word names, that of an environment's activate script, or that of the conda environment with this name.
+func (m *Manager) ListNamedDirectories(word string) []string {
+	candidates := []string{strings.TrimSuffix(filepath.Clean(word), "/activate")}
+	for _, directory := range m.config.ToolDirectories {
+		if !strings.Contains(word, "/") && strings.Trim(word, ".") != "" {
+			candidates = append(candidates, filepath.Join(directory, "envs", word))
+		}
+	}
+	return slices.DeleteFunc(candidates, func(path string) bool {
+		if !m.IsInToolDirectory(path) {
+			return true
+		}
+		info, err := os.Stat(path)
+		return err != nil || !info.IsDir()
+	})
+}
+
+// ResolveWord returns the programs, and the files with an extension, that word may name in directory. The word may start with the name of a variable.
+func ResolveWord(directory, word string) (paths []string) {
+	names := []string{word, "bin/" + word}
+	if _, name, hasSlash := strings.Cut(word, "/"); hasSlash {
+		names = append(names, name)
+	}
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && (info.Mode()&0o111 != 0 || filepath.Ext(path) != "") {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}

@@ -2,9 +2,13 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // spareRunner is the part of a sandbox that does not depend on the job: empty directories, namespaces, a root file system, a cgroup and
@@ -21,15 +25,40 @@ type spareStock struct {
 	isClosed bool
 }
 
-// takeSpare returns the zero value if there is no spare that suits spec.
-func (m *Manager) takeSpare(spec Spec) (spare spareRunner) {
-	if !spec.HasTerminal {
+// describeMountSources changes whenever a new root file system could differ from an earlier one, whose
+// mounts keep the directories and files that their paths named at that time.
+func (m *Manager) describeMountSources() string {
+	description, _ := os.ReadFile("/proc/self/mountinfo")
+	for _, path := range slices.Concat(expandPatterns(systemPatterns), m.config.ToolDirectories, filepath.SplitList(m.getToolPath()+systemPathValue)) {
+		var status unix.Stat_t
+		_ = unix.Stat(path, &status) // An absent path is described by zeros.
+		description = fmt.Appendln(description, path, status.Dev, status.Ino, status.Ctim)
+	}
+	return string(description)
+}
+
+// HasOutdatedMounts reports whether an idle sandbox may show other programs than a new one would.
+func (s *Sandbox) HasOutdatedMounts() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.runner != nil && s.runner.mountSources != s.manager.describeMountSources()
+}
+
+// takeSpare returns the zero value if there is no spare that suits spec. It removes the spares whose mounts are outdated.
+func (m *Manager) takeSpare(spec Spec) spareRunner {
+	for !spec.HasTerminal {
 		select {
-		case spare = <-m.spares.runners:
+		case spare := <-m.spares.runners:
+			if spare.runner.mountSources == m.describeMountSources() {
+				return spare
+			}
+			spare.runner.stop()
+			m.removeDirectory(spare.directory)
 		default:
+			return spareRunner{}
 		}
 	}
-	return spare
+	return spareRunner{}
 }
 
 // prepareSpare adds one spare if there is room. It ignores errors, since the next sandbox meets and reports them.
