@@ -80,6 +80,20 @@ func TestDamagedCopyNeverGivesAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestCopyThatIsDamagedDuringItsTaskGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putObjects(map[string]string{"in/a": strings.Repeat("ACGTACG\n", 300_000)})
+	f.cordonWest()
+	id := f.submitJob(f.newSpec(mapPhase(`md5sum "$MOBULA_INPUT_FILE" >&2; sleep 1; echo started >&2; ` + f.gateCommand + "; wc -l")))
+	f.waitForLog(id, "started")
+	source := f.getObject("in/a").Blob
+	f.corruptCopy(source, source.Copies[slices.IndexFunc(source.Copies, func(stored *blobpb.Copy) bool { return f.getNodeName(stored) == "east-storage-1" })])
+	f.openGate()
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Equal(t, "300000\n", f.readOutputs(id))
+}
+
 func TestKilledNodeIsRetriedOnTheOtherCopy(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))

@@ -16,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -88,8 +89,8 @@ func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, e
 	return sandbox.File{Name: name, Path: file.Path}, nil
 }
 
-// verifyFile checks every block of file. It follows the command's reads through the page cache, so that the
-// disk delivers each block once, and checks the rest when the command has ended. With skipsUnread
+// verifyFile checks every block of file. It follows the command's reads through the page cache, and checks all
+// again when the command has ended, which may have read a block from the disk after its first check. With skipsUnread
 // it leaves out the chunks of which the page cache has no trace, so that a terminal's user does not wait for them.
 func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <-chan struct{}, skipsUnread bool) error {
 	handle, err := os.Open(file.Path)
@@ -97,21 +98,28 @@ func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <
 		return err
 	}
 	defer handle.Close()
-	for offset := int64(0); offset < size; offset += verifyChunkSize {
+	verifyChunk := func(offset int64) error {
 		length := min(verifyChunkSize, size-offset)
-		if err := waitUntilCached(ctx, handle, min(offset+length+verifyLag, size)-1, commandEnded); err != nil {
-			return err
-		}
 		if mayHaveBeenRead(handle, offset, length) {
-			err = file.Verify(ctx, offset, length)
-		} else if !skipsUnread {
-			err = file.VerifyUncached(ctx, offset, length)
+			return file.Verify(ctx, offset, length)
+		} else if skipsUnread {
+			return nil
 		}
-		if err != nil {
-			return err
+		return file.VerifyUncached(ctx, offset, length)
+	}
+	for offset := int64(0); offset < size && err == nil; offset += verifyChunkSize {
+		if err = waitUntilCached(ctx, handle, min(offset+verifyChunkSize+verifyLag, size)-1, commandEnded); err == nil && !wait.IsClosed(commandEnded) {
+			err = verifyChunk(offset)
 		}
 	}
-	return nil
+	if err == nil {
+		err = waitForClose(ctx, commandEnded)
+	}
+	// The end of the file comes first, because it is the likeliest part to be still cached.
+	for offset := (size - 1) / verifyChunkSize * verifyChunkSize; offset >= 0 && err == nil; offset -= verifyChunkSize {
+		err = verifyChunk(offset)
+	}
+	return err
 }
 
 // waitUntilCached waits until the page at offset is in the page cache, or commandEnded is closed.
