@@ -45,6 +45,18 @@ func TestRetainedResultsAreReleasedAfterASlowCommit(t *testing.T) {
 	}
 }
 
+// In simulated time no node is ever silent, however little CPU time the test gets.
+func TestLongOutageAndSlowTasksCauseNoRetry(t *testing.T) {
+	s := newSimulation(t, 1, 2, 2)
+	s.retainProbability, s.taskDuration, s.maxCommitDelay = 0.5, 10*time.Second, 3*time.Minute
+	for range 40 {
+		s.addTask()
+	}
+	s.runToEnd()
+	require.EqualValues(t, 40, s.machine.counts.succeeded)
+	require.Zero(t, s.machine.retryCount)
+}
+
 func TestSlowCommitsStopAssignments(t *testing.T) {
 	s := newSimulation(t, 1, 4, 1)
 	s.maxCommitDelay, s.machine.backlogLimit = 10*time.Second, 40
