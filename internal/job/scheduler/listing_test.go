@@ -151,6 +151,11 @@ func TestRunningJobsAreLimited(t *testing.T) {
 	_, err = submitJob(f.user, "excess")
 	require.ErrorContains(t, err, "the limit is 3000")
 	require.Equal(t, rpc.Conflict, rpc.GetCode(err))
+	for range 2 {
+		spec := api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: "cat"}}, Inputs: []string{"s3://runs/in/"}}
+		_, err = f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Token: "excess", Spec: spec})
+		require.ErrorContains(t, err, "the limit is 3000", "a refusal without an invocation ID leaves the token usable too")
+	}
 	snapshots, err := f.objects.Metadata.ListSnapshots(t.Context())
 	require.NoError(t, err)
 	require.Len(t, snapshots, 2, "the refused job pins nothing")
