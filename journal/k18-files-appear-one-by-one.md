@@ -13,6 +13,10 @@
 **The race with a client.** It fails a job only without `--overwrite`, where the task's files have replaced nothing but its own earlier ones. So the scheduler now deletes them again, each on the condition that its blob is still current.
 It first replaces the staged object of the conflicting file. Otherwise a successor could find that key free, publish the one file and let the job succeed. The task then [counts as failed](n147-withdrawn-task-counted-as-succeeded.md).
 
-**Still open.** Readers can see some of the files for a moment. Closing that needs a transaction across shards, which every PUT and GET would have to check, and two GETs could still straddle it.
+**Still open.** Readers can see some of the files for a moment, and no server can prevent that. S3 has no request that reads two objects, or one that ties the pages of a listing to an instant.
+Whatever instant a publication had, a GET of the index before it must find none, a GET of the BAM after it must find that, and the server cannot tell that they have one reader.
+
+A transaction across shards could give less: whoever has seen one file sees all in later requests. It was not built. Every read and write of such a key, and every listing over it, would wait for another shard's decision,
+and one listing could still be partial, because it reads each shard at another instant.
 
 **Tests.** `TestOverwritingJobsNeverInterleaveTheirFiles`, `TestRacingWriteWithdrawsTheOtherFiles`; `TestKnownBugFilesAppearOneByOne`.

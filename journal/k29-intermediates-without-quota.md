@@ -13,7 +13,14 @@ would have kept a user with a full quota from sorting the stored data.
 
 **Second fix.** A task that found no space failed as `Internal`. Its node now reports that cause, and the task fails as `OutOfSpace`.
 
-**Still open.** A user without a quota is not limited, as for objects. Two fixes were considered and not built. A limit derived from the free space fails jobs that fit, above all while a node is down.
-Deleting ended jobs' outputs when space is low does nothing about a running job, and makes the tasks of a later `--reuse --publish` run again and conflict with their files.
+**Third fix.** Without a quota, ten jobs of 32 MiB filled a site of 256 MiB: the last three failed, and so did a write. Now all users' intermediate outputs may take three quarters of the space that would be free without them,
+and those of ended jobs are deleted beyond half of it. All ten jobs and the write then succeeded. A fixed reserve was rejected, because on a cluster that objects have filled to it no job with a reduce could run.
+A node that is down counts with its last report, so an outage fails no job.
 
-**Tests.** `TestQuotaBoundsTheIntermediatesOfARunningJob` and `TestFullClusterFailsATaskAsOutOfSpace`; `TestKnownBugIntermediatesWithoutAQuotaFillTheDisks`.
+**Cost.** While a site is over half full, each scheduler reads the shards' counters every second. One output that is being written counts twice, so it can fail from about 43% of the free space.
+Deleted outputs' tasks run again under `--reuse`, as with a quota.
+
+**Still open.** A write fails if it alone exceeds the free part, or comes before the deletion has freed its space. Jobs can exceed their limit by what they write in about 2 s.
+Closing that needs writes that wait for a deletion, and for a running job's outputs it would have to fail that job.
+
+**Tests.** `TestQuotaBoundsTheIntermediatesOfARunningJob`, `TestFullClusterFailsATaskAsOutOfSpace`, `TestEndedJobsYieldTheirSpaceToObjects`, `TestRunningJobsLeaveSpaceForWrites`; `TestKnownBugIntermediatesWithoutAQuotaFillTheDisks`.

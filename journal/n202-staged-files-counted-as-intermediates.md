@@ -8,6 +8,6 @@
 
 **Fix.** A new job stages the files that will become visible in the intermediate bucket of no user. The node's own check also charged such files before a plain reduce, and no longer does.
 
-**Cost.** The files of attempts that did not count are in no user's usage, and stay until the first sweep after the job's end, at most 10 minutes later.
+**Cost.** The files of attempts that did not count are in no user's usage, and stay until the first sweep after the job's end, at most 10 minutes later. [N240](n240-failed-tasks-kept-staged-files.md) deletes most of them at once.
 
 **Test.** `TestFilesThatBecomeVisibleAreNoIntermediates`.
