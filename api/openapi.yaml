@@ -748,7 +748,7 @@ components:
       properties:
         kind: {type: string, enum: [missing, corrupt, unreachable, underreplicated]}
         url: {type: string}
-        owner: {type: string, enum: [object, retained_version, part]}
+        owner: {type: string, enum: [object, noncurrent_version, retained_version, part]}
         upload_id: {type: string}
         part_number: {type: integer}
         site: {type: string}

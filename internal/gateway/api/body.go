@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/transform"
+
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -55,15 +58,16 @@ func (m *jsonMeter) estimateMemory(data []byte) (int64, error) {
 // Read reads the request's body.
 func (c *call) Read(buffer []byte) (int, error) { return c.ticket.ReadBody(c.Body, buffer) }
 
-// decodeBody rejects unknown fields, because an ignored option could change a job's result.
+// decodeBody rejects unknown fields and invalid text, because an ignored option or a replaced character could change a job's result.
 func (c *call) decodeBody(maxBytes int64, body any) error {
 	defer c.deadline.ExcludeTime(time.Now())
 	if c.ContentLength > maxBytes {
 		return newBodyTooLarge(maxBytes)
 	}
-	decoder := json.NewDecoder(&admission.DocumentReader{
+	text := &admission.DocumentReader{
 		Context: c.Context(), Ticket: &c.ticket, Source: http.MaxBytesReader(c.response, io.NopCloser(c), maxBytes), EstimateMemory: new(jsonMeter).estimateMemory,
-	})
+	}
+	decoder := json.NewDecoder(&surrogateValidator{source: transform.NewReader(text, encoding.UTF8Validator)})
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(body)
 	if err == nil {

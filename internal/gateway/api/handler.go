@@ -159,6 +159,8 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 			rejectPath(response, request)
 			return
 		}
+		// A semicolon is data, as in the signature. URL.Query would drop its whole parameter.
+		request.URL.RawQuery = strings.ReplaceAll(request.URL.RawQuery, ";", "%3B")
 		mux.ServeHTTP(response, request)
 	})
 }

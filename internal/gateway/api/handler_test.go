@@ -42,6 +42,13 @@ func TestRejectsBadRequests(t *testing.T) {
 		{method: "POST", path: "jobs", body: `{"spec":{"phases":[` + strings.Repeat("{},", 10_000), expectedStatus: 400, expectedText: "10000 objects and arrays"},
 		{method: "POST", path: "jobs", body: `{"token":"\"` + strings.Repeat("{", 10_001) + `"}`, expectedStatus: 400, expectedText: "the token has"},
 		{method: "POST", path: "jobs", body: `{"spec":` + expandingSpec + `}`, expectedStatus: 400, expectedText: "MiB of memory"},
+		{method: "POST", path: "jobs", body: "{\"token\":\"M\xfcller\"}", expectedStatus: 400, expectedText: "invalid UTF-8"},
+		{method: "POST", path: "jobs", body: `{"token":"M\udcfcller"}`, expectedStatus: 400, expectedText: "unpaired surrogate"},
+		{method: "POST", path: "jobs", body: `{"token":"\uD83D"}`, expectedStatus: 400, expectedText: "unpaired surrogate"},
+		{method: "POST", path: "jobs", body: `{"token":"\ud83d\\udc00"}`, expectedStatus: 400, expectedText: "unpaired surrogate"},
+		{method: "POST", path: "jobs", body: `{"token":"\ud83d\ud83d\ude00"}`, expectedStatus: 400, expectedText: "unpaired surrogate"},
+		{method: "POST", path: "jobs", body: `{"token":"` + strings.Repeat(`\ud83d\ude00\\udcfc\ufffdü€`, 1000) + `"}`, expectedStatus: 400, expectedText: "the token has 18000 bytes"},
+		{method: "GET", path: "jobs/x/results?failed=true;x", expectedStatus: 400, expectedText: "true;x"},
 		{method: "GET", path: "jobs/x?wait_ms=60001", expectedStatus: 400, expectedText: "wait_ms"},
 		{method: "GET", path: "jobs/x/outputs?offset=-1", expectedStatus: 400, expectedText: "offset"},
 		{method: "GET", path: "jobs/x/results?failed=yes", expectedStatus: 400, expectedText: "failed"},
@@ -50,7 +57,7 @@ func TestRejectsBadRequests(t *testing.T) {
 		{method: "GET", path: "stat?bucket=absent&key=k", expectedStatus: 404, expectedText: "bucket"},
 		{method: "PATCH", path: "jobs", expectedStatus: 404, expectedText: "no operation"},
 	} {
-		request, err := http.NewRequest(test.method, cluster.EastURL+api.PathPrefix+test.path, strings.NewReader(test.body))
+		request, err := http.NewRequest(test.method, cluster.EastURL+api.PathPrefix+strings.ReplaceAll(test.path, ";", "%3B"), strings.NewReader(test.body))
 		require.NoError(t, err)
 		if !test.unsigned {
 			hash := fmt.Sprintf("%x", sha256.Sum256([]byte(cmp.Or(test.signedBody, test.body))))
@@ -58,6 +65,7 @@ func TestRejectsBadRequests(t *testing.T) {
 			credentials := aws.Credentials{AccessKeyID: cluster.AccessKey, SecretAccessKey: cluster.SecretKey}
 			require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, hash, "s3", "any", time.Now()))
 		}
+		request.URL.RawQuery = strings.ReplaceAll(request.URL.RawQuery, "%3B", ";") // The signer drops a parameter with a raw semicolon.
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		var reply api.Error
