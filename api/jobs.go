@@ -66,7 +66,7 @@ type JobSpec struct {
 	Overwrite bool   `json:"overwrite,omitempty"`
 	// Reuse is the ID of a job whose results are taken for unchanged inputs.
 	Reuse string `json:"reuse,omitempty"`
-	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 4 for FASTQ, and otherwise 1, and refuse an input with a header.
+	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 8 for FASTQ, and otherwise 1, and refuse an input with a header.
 	SplitBytes  int64 `json:"split_bytes,omitempty"`
 	RecordLines int   `json:"record_lines,omitempty"`
 }

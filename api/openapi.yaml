@@ -715,7 +715,7 @@ components:
         overwrite: {type: boolean, description: Published files may replace objects that the job did not write.}
         reuse: {type: string, description: The ID of an ended job whose results are taken for unchanged inputs.}
         split_bytes: {type: integer, description: Run the leading maps over pieces of about this size.}
-        record_lines: {type: integer, description: "The default is 4 for a FASTQ input, and 1 for any other. Without it, an input of several pieces fails if it may start with a header."}
+        record_lines: {type: integer, description: "The default is 8 for a FASTQ input, and 1 for any other. Without it, an input of several pieces fails if it may start with a header."}
     Phase:
       type: object
       required: [type, command]

@@ -42,7 +42,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.BoolVar(&f.spec.Overwrite, "overwrite", false, "let --publish replace objects that this job did not write")
 	flags.StringVar(&f.spec.Reuse, "reuse", "", "take the results of job `ID` for unchanged inputs, and run the rest")
 	flags.Func("split", "run the leading maps in parallel over pieces of about `SIZE` of each text, gzip or BGZF input", newSizeParser(&f.spec.SplitBytes))
-	flags.Func("record-lines", "cut pieces only between records of `N` lines (default: 4 for FASTQ, otherwise 1); required for an input with a header, which only the first piece gets", func(text string) (err error) {
+	flags.Func("record-lines", "cut pieces only between records of `N` lines (default: 8 for FASTQ, otherwise 1); required for an input with a header, which only the first piece gets", func(text string) (err error) {
 		f.spec.RecordLines, err = parseCount(text)
 		return err
 	})

@@ -68,6 +68,16 @@ func TestSplitNeverCutsFASTQByDefault(t *testing.T) {
 	f.runJob(spec)
 }
 
+func TestSplitKeepsInterleavedMatesTogether(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	pairs := strings.Repeat("@read/1\nACGT\n+\nIIII\n@read/2\nACGT\n+\nIIII\n", 1000)
+	f.putObjects(map[string]string{"in/a": pairs, "in/b.gz": compressText(pairs)})
+	spec := f.newSpec(mapPhase(`awk 'NR % 8 == 5 && $0 == "@read/2"' | wc -l`), reducePhase(sumNumbers, 1))
+	spec.SplitBytes = 5010
+	require.Equal(t, "2000\n", f.runJob(spec))
+}
+
 func TestSplitRefusesAHeaderByDefault(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))

@@ -143,7 +143,7 @@ func (s *splitRun) inspectInput() (err error) {
 	}
 	if s.recordLineCount = max(1, s.plan.RecordLineCount); s.plan.RecordLineCount == 0 {
 		if s.isFASTQ, err = split.IsFASTQ(s.file); s.isFASTQ {
-			s.recordLineCount = split.FASTQLineCount
+			s.recordLineCount = 2 * split.FASTQLineCount // Interleaved mates stay together.
 		}
 	}
 	return err
