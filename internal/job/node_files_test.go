@@ -280,7 +280,27 @@ func TestDamagedCachedAssetIsFetchedAgain(t *testing.T) {
 	f.putObjects(map[string]string{"motif": "GATTACA"})
 	spec := f.newSpec(mapPhase("cat motif"))
 	spec.Assets = []api.Asset{{URL: f.getURL("motif")}}
-	expected, damagedCount := f.runJob(spec), 0
+	expected := f.runJob(spec)
+	f.damageCachedAssets()
+	require.Equal(t, expected, f.runJob(spec))
+}
+
+func TestAssetThatIsDamagedDuringATaskGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putObjects(map[string]string{"motif": "GATTACA", "in/a": "1"})
+	spec := f.newSpec(mapPhase("echo started >&2; " + f.gateCommand + "; cat motif"))
+	spec.Assets = []api.Asset{{URL: f.getURL("motif")}}
+	id := f.submitJob(spec)
+	f.waitForLog(id, "started")
+	f.damageCachedAssets()
+	f.openGate()
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Equal(t, "GATTACA", f.readOutputs(id))
+}
+
+func (f *fixture) damageCachedAssets() {
+	t, damagedCount := f.T, 0
 	for _, name := range []string{"east-storage-1", "west-storage-1"} {
 		// The ended job's sandboxes are being deleted, so the walk ignores errors.
 		_ = filepath.WalkDir(f.cluster.GetConfig(name).DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
@@ -293,7 +313,6 @@ func TestDamagedCachedAssetIsFetchedAgain(t *testing.T) {
 		})
 	}
 	require.Positive(t, damagedCount)
-	require.Equal(t, expected, f.runJob(spec))
 }
 
 func TestReduceFilesRefusesALongBaseName(t *testing.T) {

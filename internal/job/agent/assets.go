@@ -20,11 +20,14 @@ import (
 const (
 	assetIdleTimeout   = time.Hour
 	maxAssetFetchCount = 8
+	// A job's assets are verified again after assetVerificationFactor times the duration of their last verification.
+	assetVerificationFactor = 20
 )
 
 // assetEntry is one version of an asset in the node's cache.
 type assetEntry struct {
-	size int64
+	size     int64
+	checksum uint64
 	// referenceCount and lastUsed are guarded by the cache's mutex.
 	referenceCount int
 	lastUsed       time.Time
@@ -55,7 +58,7 @@ func (c *assetCache) acquire(ctx context.Context, asset *metadatapb.Object) *ass
 	defer c.mutex.Unlock()
 	entry := c.entries[asset.FormatVersion()]
 	if entry == nil {
-		entry = &assetEntry{size: asset.Blob.GetSize()}
+		entry = &assetEntry{size: asset.Blob.GetSize(), checksum: asset.Blob.GetChecksum()}
 		c.entries[asset.FormatVersion()] = entry
 	}
 	entry.referenceCount++
@@ -122,6 +125,9 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 		return nil, err
 	}
 	j.assetFiles = files
+	for _, asset := range assets {
+		j.assetEntries = append(j.assetEntries, a.assets.acquire(j.ctx, asset.Object))
+	}
 	j.hasAwkAsset.Store(!a.config.Sandboxes.HasGawk() && slices.ContainsFunc(files, isAwkAsset))
 	return files, nil
 }
@@ -145,12 +151,7 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 	entry.fetchMutex.Lock()
 	defer entry.fetchMutex.Unlock()
 	entry.users = slices.DeleteFunc(entry.users, func(user *jobState) bool { return user == j || user.ctx.Err() != nil })
-	if entry.file != nil {
-		if sum, err := computeFileChecksum(entry.file.getFile("")); err != nil || sum != asset.Object.Blob.GetChecksum() {
-			a.config.Logger.Warn("cached asset fails its checksum, and is fetched again", "asset", asset.Key, "error", err)
-			a.discardAsset(entry)
-		}
-	}
+	a.verifyAsset(entry, asset.Key)
 	if entry.users = append(entry.users, j); entry.file == nil {
 		file, err := a.downloadAsset(j, asset, &entry.progress, true)
 		if errors.Is(err, errAssetChecksum) {
@@ -162,6 +163,36 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 		entry.file = file
 	}
 	return entry.file.getFile(""), nil
+}
+
+// verifyAssets follows a task that ended at endedAt. It fails if the job has been dropped, as for a damaged asset.
+func (a *Agent) verifyAssets(j *jobState, endedAt time.Time) error {
+	j.assetMutex.Lock()
+	defer j.assetMutex.Unlock()
+	if endedAt.After(j.assetsTrustedUntil) {
+		var duration time.Duration
+		for index := 0; index < len(j.assetEntries) && j.ctx.Err() == nil; index++ {
+			entry := j.assetEntries[index]
+			entry.fetchMutex.Lock()
+			start := time.Now()
+			a.verifyAsset(entry, j.assetFiles[index].Name)
+			duration += time.Since(start)
+			entry.fetchMutex.Unlock()
+		}
+		j.assetsTrustedUntil = time.Now().Add(assetVerificationFactor * duration)
+	}
+	return j.ctx.Err()
+}
+
+// verifyAsset discards the entry's file if it is damaged. The caller holds fetchMutex.
+func (a *Agent) verifyAsset(entry *assetEntry, name string) {
+	if entry.file == nil {
+		return
+	}
+	if sum, err := computeFileChecksum(entry.file.getFile("")); err != nil || sum != entry.checksum {
+		a.config.Logger.Warn("cached asset fails its checksum, and is fetched again", "asset", name, "error", err)
+		a.discardAsset(entry)
+	}
 }
 
 // discardAsset removes the entry's file, and drops the jobs that use it, whose tasks then run again. The caller holds fetchMutex.

@@ -111,6 +111,9 @@ func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, erro
 	source := t.task.Input.GetObject().GetBlob()
 	isMap := len(t.job.plan.Stages[0].Commands) > 0
 	result.RemoteInput = isMap && source.GetSize() > 0 && !source.IsInline() && a.findLocalCopy(source) == nil
+	if err == nil && len(t.job.plan.Assets) > 0 {
+		err = a.verifyAssets(t.job, time.Now())
+	}
 	if err == nil && result.Failure == nil {
 		err = a.recordPrograms(t.job, t.task.Stage, result)
 	}

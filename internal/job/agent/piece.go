@@ -204,6 +204,9 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 		return response, err
 	}
 	defer output.remove()
+	if err == nil {
+		err = a.verifyAssets(j, time.Now())
+	}
 	if err == nil && response.Result != nil && response.Result.Failure == nil {
 		err = a.recordPrograms(j, 0, response.Result)
 	}

@@ -125,7 +125,10 @@ type jobState struct {
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
 	assetFiles []sandbox.File
-	jobFiles   *sandbox.JobFiles
+	// assetEntries has the entry of each of assetFiles. A task that ends after assetsTrustedUntil verifies them again.
+	assetEntries       []*assetEntry
+	assetsTrustedUntil time.Time
+	jobFiles           *sandbox.JobFiles
 	// hasAwkAsset is only set on a node without gawk.
 	hasAwkAsset atomic.Bool
 }
