@@ -5,6 +5,7 @@ package cluster
 // placement epoch derive from the version, and so are never reused and pass every fence of the lost history.
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -80,6 +81,25 @@ func (s *stateMachine) installInitialRows(batch *pebble.Batch, rows []*clusterpb
 
 // computeID returns the ID of what the command at version creates.
 func computeID(version uint64) uint64 { return version + max(IntermediateBucketID, AdministratorID) }
+
+// maxSkippedIDDistance exceeds the commands of an unnoticed rollback. It excludes the IDs of intermediate buckets.
+const maxSkippedIDDistance = 4096
+
+// SkipIDs commits empty commands until no later command can create one of usedIDs. Unless the map was rolled back, it commits none.
+func (m *Member) SkipIDs(ctx context.Context, usedIDs []uint64) error {
+	isAhead := func(id uint64) bool {
+		lastID := computeID(m.GetMap().version)
+		return id > lastID && id-lastID <= maxSkippedIDDistance
+	}
+	if !slices.ContainsFunc(usedIDs, isAhead) {
+		return nil
+	}
+	_, err := m.RefreshMap(ctx)
+	for err == nil && slices.ContainsFunc(usedIDs, isAhead) {
+		err = m.execute(ctx, &clusterpb.Command{})
+	}
+	return err
+}
 
 // GetInitialAdministrator returns the key that creating the map installs, or nil if this node lacks its file.
 func (m *Member) GetInitialAdministrator() *Credentials { return m.config.Administrator }

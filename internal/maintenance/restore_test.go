@@ -201,8 +201,8 @@ func TestShardsKeepTheBucketsOfAnEmptiedControlGroup(t *testing.T) {
 	require.EqualValues(t, 2, f.countStoredCopies())
 }
 
-// No node has a mark that shows the rollback, so the control group continues and its version passes the lost bucket's ID.
-func TestShardsKeepTheBucketsOfARolledBackControlGroup(t *testing.T) {
+// newFixtureWithLostBucket rolls the control group back to before a bucket that has an object. No node has a mark that shows that, so the group continues.
+func newFixtureWithLostBucket(t *testing.T) (*fixture, *clusterpb.Bucket) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	backup := t.TempDir()
 	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
@@ -225,11 +225,22 @@ func TestShardsKeepTheBucketsOfARolledBackControlGroup(t *testing.T) {
 	})
 	f.WaitReady()
 	require.Nil(t, f.objects.Member.GetMap().GetBucket("lost"))
+	return f, lostBucket
+}
+
+func TestNewBucketDoesNotGetTheIDOfARolledBackOne(t *testing.T) {
+	f, lostBucket := newFixtureWithLostBucket(t)
+	require.NoError(t, f.client.CreateBucket(f.ctx, "new"))
+	require.Greater(t, f.objects.Member.GetMap().GetBucket("new").Id, lostBucket.Id)
+}
+
+func TestShardsKeepTheBucketsOfARolledBackControlGroup(t *testing.T) {
+	f, lostBucket := newFixtureWithLostBucket(t)
 	for f.objects.Member.GetMap().GetVersion() <= lostBucket.Id {
 		require.NoError(t, f.objects.Member.SetCopiesPerSite(f.ctx, f.bucket.Id, 1))
 	}
 	f.collectGarbage()
-	_, err = f.objects.GetObject(f.ctx, lostBucket, "key")
+	_, err := f.objects.GetObject(f.ctx, lostBucket, "key")
 	require.NoError(t, err)
 
 	// A bucket that format version 2 deleted is in the same state.

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/invocation"
@@ -31,10 +34,10 @@ func (s *Service) ResolveBucket(ctx context.Context, name string) (*clusterpb.Bu
 func (s *Service) CreateBucket(ctx context.Context, name string, ownerID uint64) (*clusterpb.Bucket, error) {
 	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
-	// A copy proves that its shard has existed, and an empty shard then reports lost metadata. So the first bucket follows a read of every shard.
-	if len(s.Member.GetMap().ListBuckets()) == 0 {
-		if _, _, err := s.Metadata.GetUsage(ctx); err != nil {
-			return nil, fmt.Errorf("the first bucket needs every metadata shard: %w", err)
+	// Clients create an existing bucket before each upload, and that needs no shard.
+	if s.Member.GetMap().GetBucket(name) == nil {
+		if err := s.skipUsedBucketIDs(ctx); err != nil {
+			return nil, err
 		}
 	}
 	bucket, err := s.Member.CreateBucket(ctx, name, ownerID)
@@ -42,6 +45,26 @@ func (s *Service) CreateBucket(ctx context.Context, name string, ownerID uint64)
 		return nil, ErrBucketExists
 	}
 	return bucket, err
+}
+
+// bucketIDCheckInterval bounds the scans of a bulk creation, each of which reads a row for every bucket.
+const bucketIDCheckInterval = 500 * time.Millisecond
+
+// skipUsedBucketIDs keeps a new bucket from inheriting the records of one that an unnoticed rollback has removed from the map.
+// A copy proves that its shard has existed, and an empty shard then reports lost metadata. So the first bucket must also follow this read of every shard.
+func (s *Service) skipUsedBucketIDs(ctx context.Context) error {
+	if checkTime := s.bucketIDCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < bucketIDCheckInterval {
+		return nil
+	}
+	usages, _, err := s.Metadata.GetUsage(ctx)
+	if err != nil {
+		return fmt.Errorf("a new bucket needs every metadata shard: %w", err)
+	}
+	if err := s.Member.SkipIDs(invocation.WithoutAttempt(ctx), slices.Collect(maps.Keys(usages))); err != nil {
+		return err
+	}
+	s.bucketIDCheckTime.Store(new(time.Now()))
+	return nil
 }
 
 // DeleteBucket deletes an empty bucket and its open uploads.

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -55,6 +56,8 @@ type Service struct {
 	batcher      *copyBatcher
 	// nodeIncarnations maps each node that was sent a small copy to the incarnation in its heartbeats at that time.
 	nodeIncarnations sync.Map
+	// bucketIDCheckTime is the end of the last successful skipUsedBucketIDs.
+	bucketIDCheckTime atomic.Pointer[time.Time]
 }
 
 // NewService returns a service over a node's clients.
