@@ -9,4 +9,9 @@ It passed 180 of 180 runs with ten copies on one or two cores, and 8 of 8 with a
 
 **Cause.** That of the first failure is unknown. The likeliest one, a job that ended before the outage, [was removed](intermittent-tests.md) after the failure. A stall of the whole process for over 2 s could still count as a retry. The test is unchanged.
 
+**Second attempt.** With 14 copies on one core, an instrumented scheduler logged 62 failed sessions with live nodes, and no discarded or rejected result. 37 were timeouts, and 25 failed calls;
+in a second run every failed call had lost its connection or could not open one. In 11 of 18 failed runs there were retries before the outage began, and metadata nodes could not stop within 8 s either.
+So the scheduler did as designed, and the test's premise failed: that no node is silent for 2 s. A cluster test cannot drop that premise and stay as strict, so it is unchanged.
+`TestLongOutageAndSlowTasksCauseNoRetry` checks the scheduler's part in simulated time.
+
 The simulation's four default seeds passed `timing` in 72 of 72 further runs, with three copies on two cores.
