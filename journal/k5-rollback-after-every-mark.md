@@ -17,7 +17,7 @@ then deleted as orphans, and a fifth replica that still had the writes was overw
 file grows by about 20 bytes for each writer and shard of its copies.
 
 **Still open.** The records of those writes are lost, and the group answers without them. No rule at the restart can prevent that, because the disks equal those of
-a run without the last writes. Two options were reasoned and not built:
+a run in which the last writes stored their copies and were never proposed. Two options were reasoned and not built:
 
 - A gateway could sync its mark before each reply. That helps only if every election also waits for every gateway, so one dead gateway would stop a restart.
 - An election could wait for all five replicas. Then one dead metadata node would stop a restart.

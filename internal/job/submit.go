@@ -22,6 +22,7 @@ import (
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -64,7 +65,7 @@ func getSubmitTimeout(spec *api.JobSpec) time.Duration {
 
 // SubmitJob pins the inputs and starts the job. Requests of one user with one token start one job.
 func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *api.SubmitRequest) (id string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, getSubmitTimeout(&request.Spec))
+	ctx, cancel := object.WithTotalTimeout(ctx, getSubmitTimeout(&request.Spec))
 	defer cancel()
 	if id, err = computeJobID(user, request.Token); err != nil {
 		return "", err

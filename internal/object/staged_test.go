@@ -422,3 +422,31 @@ func TestUnconfirmedWriteDoesNotReplaceAConfirmedVersion(t *testing.T) {
 	f.requireContent(f.east, "key", "old")
 	require.Error(t, stagingErr)
 }
+
+// While westStore is silent, eastStore gives the same answer in both cases, so any verdict would be wrong in one.
+func TestSilentNodeDecidesAWriteThatARestartedNodeLacks(t *testing.T) {
+	for name, receivers := range map[string][]string{"confirmed": {eastStore, westStore}, "never stored": nil} {
+		t.Run(name, func(t *testing.T) {
+			f := newStagingFixture(t)
+			metadataNodes := slices.DeleteFunc(f.ListNodeNames(), func(name string) bool { return f.GetConfig(name).Roles[0] != clusterpb.Role_ROLE_METADATA })
+			var cuts []link.Direction
+			for _, name := range metadataNodes {
+				cuts = append(cuts, link.Direction{From: name, To: eastStore}, link.Direction{From: name, To: westStore})
+			}
+			f.Links.SetCuts(cuts...)
+			f.abandonWrite("key", "new", receivers...).ticket.Close()
+			f.KillNode(eastStore)
+			f.KillNode(westStore)
+			f.Links.SetCuts()
+			require.NoError(t, os.RemoveAll(f.GetConfig(eastStore).DataDirectory))
+			f.StartNode(eastStore)
+			_, err := f.east.GetObject(t.Context(), f.bucket, "key")
+			require.True(t, rpc.IsTransient(err) || (err == nil) == (receivers != nil), "error: %v", err)
+			if f.StartNode(westStore); receivers == nil {
+				f.requireAbsent(f.east, "key")
+			} else {
+				f.requireContent(f.east, "key", "new")
+			}
+		})
+	}
+}
