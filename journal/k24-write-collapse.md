@@ -50,6 +50,9 @@ Every key read back in every run. The first two runs had the bound on the queue;
 An instrumented run of 300 s (14,205 offered, 623 s taken) held for about 240 s, and then served 8,800 to 14,000 a second. Compactions took 9% of the CPU by then. So the sustained
 capacity is probably near or below 85% of the first seconds' peak, and refusals still cost about a tenth of it (`TestKnownBugRetriesSustainAnOverloadNearCapacity`).
 
+The pause script ran three more times on a quiet host, with 8ae5401 and version 2 in turn. This version passed all three without an error, at 16,754, 17,837 and 19,402 a second.
+Version 2 failed all three, at 19,084, 20,850 and 22,672. Each rate is 85% of that run's peak, so the fixes of this version cost about 14% of the peak.
+
 ## Not kept
 
 | Attempt | Result |
