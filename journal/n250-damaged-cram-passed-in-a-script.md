@@ -7,6 +7,6 @@
 **Cause.** The only known message for CRAM was that of a missing EOF marker. For a file that ends inside a container, htslib prints none.
 
 **Fix.** The CRC32 messages count. For a `.cram` input, so do the read errors of samtools, unless a message of htslib explains them: a script may handle a missing reference itself.
-Still missed, as part of K11: `samtools depth` and `coverage` print nothing for such a truncation, and the read errors do not count in a reducer.
+Still missed, as part of K11: `samtools depth` and `coverage` print nothing for such a truncation.
 
 **Test.** `TestDamagedCRAMFailsInAScript`.

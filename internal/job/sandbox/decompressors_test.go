@@ -259,7 +259,7 @@ func TestDamagedCRAMFailsInAScript(t *testing.T) {
 	cram, failure := s.runTask(newTask(`seq 15000 | awk '{print "r" $1 "\t4\t*\t0\t0\t*\t*\t0\t0\tA\tF"}' | samtools view -C`, nil))
 	require.Nil(t, failure)
 	middle := len(cram) / 2
-	for _, subcommand := range []string{"view", "stats", "fastq", "sort", "mpileup"} {
+	for _, subcommand := range []string{"view", "stats", "fastq", "sort", "mpileup", "merge -"} {
 		script := "samtools " + subcommand + " /input/a.cram | wc -c >count"
 		s.requireTaskOutput(newCRAMTask(script, cram), "")
 		for _, damaged := range []string{cram[:middle], cram[:middle] + "XXXX" + cram[middle+4:]} {
@@ -267,6 +267,18 @@ func TestDamagedCRAMFailsInAScript(t *testing.T) {
 			require.NotNil(t, failure, script)
 			require.Contains(t, failure.Message, damageMessage, script)
 		}
+	}
+	_, failure = s.runTask(newCRAMTask("samtools idxstats /input/a.cram | wc -l", cram[:middle])) // It reads too few blocks to meet the corruption.
+	require.NotNil(t, failure)
+	index, failure := s.runTask(newCRAMTask("samtools index /input/a.cram index; cat index", cram))
+	require.Nil(t, failure)
+	for _, region := range []string{"", `"*"`} {
+		reducer := Task{Command: "sh -c 'samtools view /input/a.cram " + region + " | wc -l'", InputTree: []File{{Name: "a.cram", Data: []byte(cram)}, {Name: "a.cram.crai", Data: []byte(index)}}}
+		s.requireTaskOutput(reducer, "15000\n")
+		reducer.InputTree[0].Data = []byte(cram[:middle])
+		_, failure := s.runTask(reducer)
+		require.NotNil(t, failure, region)
+		require.Contains(t, failure.Message, damageMessage)
 	}
 	// A missing reference ends in the same message as a truncation.
 	cram, failure = s.runTask(newTask(`printf '>c\nACGT\n' >c.fa; printf '@SQ\tSN:c\tLN:4\nr\t0\tc\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' | samtools view -C -T c.fa`, nil))

@@ -86,7 +86,8 @@ var libraryMessages = []struct{ library, message string }{
 // cramReadMessages are all that samtools prints for a CRAM that ends inside a container. With any other cause, such as a missing reference, htslib's message precedes them.
 var cramReadMessages = []string{
 	"samtools view: error reading file", "samtools flagstat: error reading from", "samtools mpileup: error reading from", "samtools bam2fq: Failed to read bam record",
-	"samtools sort: truncated file", "Failure while decoding file",
+	"samtools sort: truncated file", "Failure while decoding file", "samtools view: retrieval of region", `.cram" is truncated`,
+	"samtools idxstats: failed to process", "samtools merge: failed to read first record", "error: truncated input file",
 }
 
 // maxLibraryMessageBytes bounds the length of a message that FindLibraryDamage finds.
@@ -137,7 +138,8 @@ func (c *Command) FindLibraryDamage(inputName string, stderr []byte, newOffset i
 			return newLibraryFailure(known.library)
 		}
 	}
-	if path.Ext(inputName) == ".cram" && slices.ContainsFunc(cramReadMessages, isNew) && !bytes.Contains(stderr, []byte("[E::")) && !bytes.Contains(stderr, []byte("[W::sam_read")) {
+	mayBeCRAM := inputName == "" || path.Ext(inputName) == ".cram"
+	if mayBeCRAM && slices.ContainsFunc(cramReadMessages, isNew) && !bytes.Contains(stderr, []byte("[E::")) && !bytes.Contains(stderr, []byte("[W::sam_read")) {
 		return newLibraryFailure("htslib")
 	}
 	return nil
