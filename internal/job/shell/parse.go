@@ -35,7 +35,7 @@ var (
 	// constructPattern matches the start of what a repair can mask.
 	constructPattern = regexp.MustCompile(`\$\{|\$?\(\(|\$?\[\[?|\b(let|declare|export|local|readonly|typeset|nameref)\b`)
 	// pipelinePrefixPattern matches the keywords before a pipeline. The parser accepts one ! there, as the first.
-	pipelinePrefixPattern = regexp.MustCompile(`((!|\btime([ \t]+-p)?\b)[ \t]*)+`)
+	pipelinePrefixPattern = regexp.MustCompile(`((!|\btime([ \t]+-p)?\b)([ \t]|\\\n)*)+`)
 	negationErrorPattern  = regexp.MustCompile("cannot negate|`!` can")
 )
 
@@ -208,8 +208,8 @@ func (p parsedCommand) listRepairs(err error) (repairs []func() parsedCommand) {
 func (p parsedCommand) normalizePipelinePrefix(start, end int) parsedCommand {
 	prefix := p.source[start:end]
 	prefix = strings.Repeat("! ", strings.Count(prefix, "!")%2) + strings.ReplaceAll(prefix, "!", " ")
-	if end == len(p.source) || strings.Contains(";\n", p.source[end:end+1]) {
-		prefix += "[[ _ ]]"
+	if end == len(p.source) || strings.Contains(";\n#", p.source[end:end+1]) {
+		prefix += "[[ _ ]] "
 	}
 	return parsedCommand{source: p.source[:start] + prefix + p.source[end:], masked: p.masked[:start] + prefix + p.masked[end:]}
 }

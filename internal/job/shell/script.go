@@ -326,6 +326,11 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 			b.insert(statement.Pos().Offset(), "{ ")
 			defer b.insert(getEndOffset(statement), keepStatus+"; }")
 		}
+		// Bash ignores the ! of a background pipeline, but not within the subshell that now surrounds it.
+		if statement.Background {
+			b.insert(statement.Pos().Offset(), "! ")
+			defer b.insert(getEndOffset(statement), keepStatus)
+		}
 	}
 	if len(stages) > 1 {
 		b.addPipeline(stages, at)

@@ -85,6 +85,7 @@ func TestSyntaxThatOnlyBashAcceptsIsRepaired(t *testing.T) {
 		"x=`[[ x =~ y ]]` || echo $? \"`echo a; [[ ( a ) ]]`\" `echo b]]` ']]`'",
 		"time ! false; echo $?; time -p ! echo a | { cat; }; echo $? 'time ! a'; ! time ! true; echo $?",
 		"!\t! echo a; ! ! ! true; echo $?; ! ! (exit 3) || echo $?", "true && !\necho $?; ! !; echo $?; time !; echo $?",
+		"time \\\n ! true; echo $?", "! # comment\necho $?",
 	}, func(t *testing.T, text string) { requireSameAsBash(t, text, smallInput) })
 }
 

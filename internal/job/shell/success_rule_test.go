@@ -312,3 +312,23 @@ func TestKnownBugScriptFailsWithSIGPIPEFromAFIFO(t *testing.T) {
 	}
 	testenv.ExpectBug(t, "N172", violation)
 }
+
+func TestNegatedJobHasTheStatusOfBash(t *testing.T) {
+	var cases []ruleCase
+	for _, prefix := range []string{"!", "time !", "! time", "set -e; !", "kill -0 $$; !"} {
+		for _, job := range []string{"false", "true", "sh -c 'exit 3'", "f", "{ false; }", "(exit 3)", "true | false", "[[ a == b ]]", "((0))", "let 0", "declare a", "a=1"} {
+			cases = append(cases, ruleCase{command: "f() { return 3; }; " + prefix + " " + job + " & wait $! || echo $?"})
+		}
+	}
+	runRuleCases(t, cases)
+}
+
+func TestKnownBugRareSyntaxFails(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectBug(t, "N269", Validate("echo `echo \\`[[ a ]]\\` b`"))
+	var violation error
+	if _, failure := runJudged(t, "time -p -- true", smallInput); failure != nil && failure.Status == 127 {
+		violation = fmt.Errorf("time took -- for a program: %s", failure)
+	}
+	testenv.ExpectBug(t, "N269", violation)
+}
