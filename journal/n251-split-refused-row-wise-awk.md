@@ -6,6 +6,6 @@
 
 **Cause.** They matched the patterns for a header's marker, for `next` and for a field that a variable selects.
 
-**Fix.** These forms count as harmless. Others with such a string or `next` still need `--record-lines 1`.
+**Fix.** These forms count as harmless, except the last, which caused [N267](n267-split-accepted-header-values-in-awk.md). Others with such a string or `next` still need `--record-lines 1`.
 
 **Test.** `TestRowWiseAwkIgnoresTheHeader`.

@@ -18,9 +18,9 @@ var (
 	contextOptionPattern = regexp.MustCompile(`^(-[a-zA-Z]*[ABCbmn0-9]|--(after|before|byte|context|line-n|max))`)
 	numberOptionPattern  = regexp.MustCompile(`^(-[a-zA-Z]*[bn]|--n)`)
 	lineWiseSedPattern   = regexp.MustCompile(`^sed(\s+-[nEr]+)*((\s+-[nEr]*e)?\s+['"]?(` + sedCommand + `\s*;?\s*)+['"]?)+(\s+"?\$MOBULA_INPUT_FILE"?)?$`)
-	// harmlessAwkPattern matches the ways to drop, pass or count marked lines, to drop lines by a field, to pass a shell variable,
+	// harmlessAwkPattern matches the ways to drop, pass or count marked lines, to drop lines by a field,
 	// to print REF>ALT, and to use the count of lines at the end.
-	harmlessAwkPattern = regexp.MustCompile(`(?s)!~?\s*(/[#>@]/|"\^?[#>@]")\s*(?P<operator>\{|&&|')|\$\d+\s*[<>=!]+\s*([\d.]+|"[^"]*")\s*\{\s*next\s*;?\s*(?P<brace>\})|\s-v\s*"?\w+="?\$\w+|\$\d+\s*">"|` +
+	harmlessAwkPattern = regexp.MustCompile(`(?s)!~?\s*(/[#>@]/|"\^?[#>@]")\s*(?P<operator>\{|&&|')|\$\d+\s*[<>=!]+\s*([\d.]+|"[^"]*")\s*\{\s*next\s*;?\s*(?P<brace>\})|\$\d+\s*">"|` +
 		`!~?\s*/\^[^/]*/|/\^[^/]*/\s*(\|\||\{\s*(print(\s*\\?\$0)?\s*;|\w+\+\+\s*;?)?\s*(next\s*;?)?\s*\})|\bEND\s*\{[^{}]*\}`)
 	// headerAwkPattern matches what depends on a line's number, counts lines in a condition, keeps a header's content, selects a field by a variable, or hides the program.
 	headerAwkPattern = regexp.MustCompile(`\b(F?NR|RS|next|getline|system|CHROM)\b|["/]\^?[#>@]|@include|\s(-[fiE]|--[fie])|\s"\$\{?[a-zA-LN-Z_(]|` +

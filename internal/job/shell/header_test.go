@@ -45,6 +45,9 @@ func TestValueFromTheHeaderNeedsIt(t *testing.T) {
 		`S=$(sed '/^>/!d' "$MOBULA_INPUT_FILE"); sed "s/^/$S /"`:                                                 false,
 		`S=$(sed -n 's/^##source=//p' "$MOBULA_INPUT_FILE"); sed "s/^/$S /"`:                                     false,
 		"cat >f; cut -f`grep CHROM f | wc -w` f":                                                                 false,
+		`n=$(grep '^#CHROM' "$MOBULA_INPUT_FILE" | tr '\t' '\n' | wc -l); awk -v n="$n" '{print n}'`:             false,
+		`grep '^#CHROM' "$MOBULA_INPUT_FILE" >f; s=$(cut -f10 f); awk -v s="$s" '{print s}'`:                     false,
+		`s=$(awk '$2 == "POS" {print $10}' "$MOBULA_INPUT_FILE"); awk -v s="$s" '{print s}'`:                     false,
 		"cat >f; if grep -q '^@RG' f; then cut -f1 f; fi":                                                        false,
 		"cat >f; grep '^#' f; grep -v '^#' f | grep PASS":                                                        true,
 		`s=$(grep -o 'NA[0-9]*' "$MOBULA_INPUT_FILE"); sed "s/^/$s /"`:                                           false,
@@ -59,7 +62,7 @@ func TestValueFromTheHeaderNeedsIt(t *testing.T) {
 func TestRowWiseAwkIgnoresTheHeader(t *testing.T) {
 	for command, expected := range map[string]bool{
 		`awk '!/^#/ {print $4">"$5}'`: true, `awk '/^#/ {next} $6<30 {next} {print $2}'`: true, `awk '!/#/ {print $1}'`: true, `awk '$1 !~ "^#"'`: true,
-		`awk -v s="$sample" '!/^#/ {print s, $2}'`: true, `awk -v c=$column '{print $c}'`: false, `awk 'NR == 1 && $1 == "id" {next} 1'`: false,
+		`awk -v c=$column '{print $c}'`: false, `awk 'NR == 1 && $1 == "id" {next} 1'`: false,
 		`awk '{if ($1 !~ "^#") print s; else s = $10}'`: false, `awk 'substr($1, 1, 1) == ">" {name = $1} {print name}'`: false, `awk '!/#/ && seen++'`: false,
 		`awk '$1 == 0 {next} seen++'`: false,
 	} {
