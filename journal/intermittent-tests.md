@@ -84,3 +84,10 @@ in each of six packages, and each of those tests starts a cluster. `.ci/run` now
 
 `TestJobSurvivesFullRestart` timed out once on two cores, beside `test/model`. Tasks run only on an idle core, which is the probable cause: the test took 26 s alone and 60 s beside Spin,
 and passed 21 of 21 further runs. Spin now uses half the cores, and the test takes 41 s beside it.
+
+## A lock in a forked child
+
+`TestToolMismatchLeavesNoStagedFiles` once could not restart a node, because its data directory was still locked. The nodes of such a test share a process, and any child of it holds every descriptor
+between fork and exec. That is the probable cause. A node now unlocks before it closes; `TestCopiedDescriptorDoesNotKeepTheLock` forces the case.
+
+In the same run, at a load average of 240, the machine's disk stalled for over 10 s. Two tests got `no majority` at that moment, and two others could not stop their nodes in time. They are unchanged.

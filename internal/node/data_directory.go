@@ -46,6 +46,11 @@ func lockDataDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
+// unlockDataDirectory releases the lock even while a forked child, before its exec, has a copy of the descriptor.
+func unlockDataDirectory(directory *os.File) error {
+	return errors.Join(unix.Flock(int(directory.Fd()), unix.LOCK_UN), directory.Close())
+}
+
 // encodeIdentity returns the identity file: one line of text, and a line with the CRC-32 of that text.
 func encodeIdentity(text string) string {
 	return fmt.Sprintf("%s\n%08x\n", text, crc32.ChecksumIEEE([]byte(text)))

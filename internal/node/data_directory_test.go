@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/format"
 )
@@ -25,5 +26,17 @@ func TestIdentityVersionRisesAndALaterOneIsKept(t *testing.T) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, encode(expected), string(content))
+	}
+}
+
+func TestCopiedDescriptorDoesNotKeepTheLock(t *testing.T) {
+	directory := t.TempDir()
+	for range 2 {
+		lock, err := lockDataDirectory(directory)
+		require.NoError(t, err)
+		descriptor, err := unix.FcntlInt(lock.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, unix.Close(descriptor)) })
+		require.NoError(t, unlockDataDirectory(lock))
 	}
 }

@@ -148,7 +148,7 @@ func (n *Node) openDataDirectory() (err error) {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, lock.Close)
+	n.closers = append(n.closers, func() error { return unlockDataDirectory(lock) })
 	return claimDataDirectory(n.config.DataDirectory, n.clusterConfig.ClusterID, n.config.Name)
 }
 
