@@ -175,7 +175,7 @@ var historyMutants = []Mutant{
 		// Files become visible before their task's result has been committed.
 		Name: "publication-before-commit",
 		Edits: []Edit{
-			{"internal/job/scheduler/files.go", "failure, err := publications[index].Reserve(r.ctx)", "failure, err := publications[index].Reserve(r.ctx)\nif failure == nil && err == nil {\nerr = publications[index].Publish(r.ctx)\n}"},
+			{"internal/job/scheduler/files.go", "Reserve(r.ctx); failure == nil {", "Reserve(r.ctx); failure == nil {\nif err == nil {\nerr = publications[index].Publish(r.ctx)\n}"},
 		},
 		Checks: exactlyOnceChecks, EventFaults: []string{"late-file-batch", "late-publication"},
 	},
