@@ -114,6 +114,7 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	isLastPage := len(records) == 0 || w.objects.Metadata.IsLastCopy(listContext, w.self, records[len(records)-1].Copy.Id)
 	pool := newTransferPool(&pacer{}, rebalanceRate)
 	for _, record := range records {
 		if w.rebalanceDebt >= 0 || err != nil {
@@ -131,7 +132,7 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 			})
 		}
 	}
-	if len(records) < rebalancePageSize {
+	if isLastPage {
 		w.rebalanceCursor = &blobpb.WriteID{Shard: (cursor.GetShard() + 1) % w.objects.Metadata.GetShardCount()}
 	}
 	return cmp.Or(err, pool.waitForTransfers())

@@ -40,6 +40,12 @@ func (c *Client) ListCopies(ctx context.Context, shardID uint32, node rpc.NodeID
 	return answer.GetBlobs(), err
 }
 
+// IsLastCopy reports whether ListCopies is known to have no record after the copy on node with the given ID. A short page does not show that, because a page also has a size limit.
+func (c *Client) IsLastCopy(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID) bool {
+	records, err := c.ListCopies(ctx, id.Shard, node, id, 1)
+	return err == nil && len(records) == 0
+}
+
 // ListCopiesOnReplica is ListCopies on the database of one replica, as of appliedIndex or later. It needs no quorum, and is not linearizable.
 func (c *Client) ListCopiesOnReplica(ctx context.Context, replica rpc.NodeID, appliedIndex uint64, shardID uint32, node rpc.NodeID, after *blobpb.WriteID, limit int) ([]*metadatapb.BlobRecord, error) {
 	query := newCopiesQuery(shardID, node, after, limit)
