@@ -42,7 +42,9 @@ func TestToolMismatchLeavesNoStagedFiles(t *testing.T) {
 		f.putNumbers(3)
 		f.cordonWest()
 		f.installTool("bin/aligner", "#!/bin/sh\necho 1\n")
-		id := f.submitJob(f.newPublishingSpec(mapPhase(`read n; case $n in 001) ` + f.gateCommand + `;; 002) sleep 1000;; esac; aligner; : >"$MOBULA_OUTPUT_DIR/$n"`)))
+		spec := f.newPublishingSpec(mapPhase(`read n; case $n in 001) ` + f.gateCommand + `;; 002) sleep 1000;; esac; aligner; : >"$MOBULA_OUTPUT_DIR/$n"`))
+		spec.Limits.CPU = 0.5 // All three tasks run at once, so the two that block cannot keep the first from starting.
+		id := f.submitJob(spec)
 		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
 		f.installTool("bin/aligner", "#!/bin/sh\necho 2\n")
 		if restartsNode { // Only the scheduler then knows the first version.
