@@ -53,16 +53,11 @@ type quotaWriter struct {
 	failure *jobpb.Failure
 }
 
-// limitOutput returns nil unless the attempt's output counts against a quota.
+// limitOutput also applies a limit that arrives while the attempt runs.
 func (t *attempt) limitOutput(output io.Writer) *quotaWriter {
 	quota := &t.job.intermediateQuota
 	if job.IsFinalStage(t.job.plan, t.task.Stage) {
 		quota = &t.job.outputQuota
-	}
-	quota.mutex.Lock()
-	defer quota.mutex.Unlock()
-	if quota.reported == nil {
-		return nil
 	}
 	return &quotaWriter{output: output, quota: quota}
 }
@@ -80,9 +75,6 @@ func (w *quotaWriter) Write(data []byte) (int, error) {
 // produceLimitedResult is produceResult within the storage quota of the output's owner.
 func (a *Agent) produceLimitedResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
 	limited := t.limitOutput(output)
-	if limited == nil {
-		return a.produceResult(t, output)
-	}
 	result, err := a.produceResult(t, limited)
 	if limited.failure == nil && err == nil && result.Failure == nil {
 		limited.failure = limited.quota.check(limited.size, true)
