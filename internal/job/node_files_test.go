@@ -188,6 +188,20 @@ func TestToolMismatchCoversSelectedDirectories(t *testing.T) {
 	}
 }
 
+func TestUnusedEnvironmentMayChange(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	f.installTool("envs/aligner/bin/aligner", "#!/bin/sh\necho 2\n")
+	directory := filepath.Dir(f.installTool("envs/aligner-1/bin/aligner", "#!/bin/sh\necho 1\n"))
+	id := f.submitJob(f.newSpec(mapPhase("PATH=" + directory + " aligner; echo started >&2; " + f.gateCommand)))
+	f.waitForLog(id, "started")
+	f.installTool("envs/aligner/bin/aligner", "#!/bin/sh\necho 3\n")
+	f.openGate()
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Equal(t, "1\n", f.readOutputs(id))
+}
+
 func TestNoSandboxKeepsAReplacedToolDirectory(t *testing.T) {
 	t.Parallel()
 	root := createToolDirectory(t)

@@ -106,7 +106,7 @@ type programSearch struct {
 	agent                   *Agent
 	isVisited               map[string]bool
 	programs, absolutePaths []string
-	// words are the keys of isVisited in the order of their visits.
+	// words are the keys of isVisited in the order of their visits, and the paths of named environments.
 	words []string
 }
 
@@ -124,6 +124,7 @@ func (s *programSearch) addFile(name, path string) {
 
 func (s *programSearch) visitText(text string) {
 	var programs []sandbox.File
+	s.words = append(s.words, s.agent.config.Sandboxes.ListEnvironments(text)...)
 	for word := range strings.FieldsFuncSeq(text, isWordSeparator) {
 		word = strings.TrimLeft(word, "-+") // As in ${NAME:-word}.
 		if s.isVisited[word] || len(s.isVisited) >= maxSearchedWordCount {
@@ -160,12 +161,10 @@ func (s *programSearch) visitNamedDirectories() {
 		for _, directory := range directories {
 			visitWord(directory, s.words[index])
 		}
-		for _, directory := range manager.ListNamedDirectories(s.words[index]) {
-			if !slices.Contains(directories, directory) && len(directories) < maxNamedDirectoryCount {
-				directories = append(directories, directory)
-				for _, word := range s.words[:index+1] {
-					visitWord(directory, word)
-				}
+		if directory := manager.LocateDirectory(s.words[index]); directory != "" && !slices.Contains(directories, directory) && len(directories) < maxNamedDirectoryCount {
+			directories = append(directories, directory)
+			for _, word := range s.words[:index+1] {
+				visitWord(directory, word)
 			}
 		}
 	}

@@ -94,22 +94,30 @@ func readInterpreter(path string) string {
 	return ""
 }
 
-// ListNamedDirectories returns the directories in tool directories to which other words may be relative, through PATH, a variable or cd:
-// the one that word names, that of an environment's activate script, or that of the conda environment with this name.
-func (m *Manager) ListNamedDirectories(word string) []string {
-	candidates := []string{strings.TrimSuffix(filepath.Clean(word), "/activate")}
+// environmentNamePattern matches a word that may select a conda environment, directly or through a variable.
+var environmentNamePattern = regexp.MustCompile(`(?:(?:activate|\s-n|--name|--stack)\s+|=|:-)["']?(\w[\w.+-]*)`)
+
+// ListEnvironments returns the directories of the conda environments that text may select by name.
+func (m *Manager) ListEnvironments(text string) (paths []string) {
 	for _, directory := range m.config.ToolDirectories {
-		if !strings.Contains(word, "/") && strings.Trim(word, ".") != "" {
-			candidates = append(candidates, filepath.Join(directory, "envs", word))
+		for _, match := range environmentNamePattern.FindAllStringSubmatch(text, -1) {
+			if path := m.LocateDirectory(filepath.Join(directory, "envs", match[1])); path != "" {
+				paths = append(paths, path)
+			}
 		}
 	}
-	return slices.DeleteFunc(candidates, func(path string) bool {
-		if !m.IsInToolDirectory(path) {
-			return true
+	return paths
+}
+
+// LocateDirectory returns the directory in a tool directory that word names, itself or by its activate script, or "".
+// Other words may be relative to it, through PATH, a variable or cd.
+func (m *Manager) LocateDirectory(word string) string {
+	if path := strings.TrimSuffix(filepath.Clean(word), "/activate"); m.IsInToolDirectory(path) {
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			return path
 		}
-		info, err := os.Stat(path)
-		return err != nil || !info.IsDir()
-	})
+	}
+	return ""
 }
 
 // ResolveWord returns the programs, and the files with an extension, that word may name in directory. The word may start with the name of a variable.
