@@ -94,6 +94,30 @@ func TestCopyThatIsDamagedDuringItsTaskGivesNoWrongAnswer(t *testing.T) {
 	require.Equal(t, "300000\n", f.readOutputs(id))
 }
 
+func TestDamagedTemporaryFileGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"second map", "file reducer", "piece"} {
+		t.Run(kind, func(t *testing.T) {
+			f := newGatedFixture(t)
+			f.putObjects(map[string]string{"in/a": strings.Repeat("ACGTACG\n", 300_000)})
+			command := "echo started >&2; " + f.gateCommand + "; wc -l"
+			spec := f.newSpec(mapPhase("cat"), mapPhase(command))
+			switch kind {
+			case "file reducer":
+				spec.Phases = []api.Phase{reduceFilesPhase(command + ` <"$MOBULA_INPUT_DIR/a"`)}
+			case "piece":
+				spec.Phases, spec.SplitBytes = spec.Phases[1:], 4<<20
+			}
+			id := f.submitJob(spec)
+			f.waitForLog(id, "started")
+			f.damageCachedAssets() // It overwrites all of the nodes' temporary files.
+			f.openGate()
+			f.waitForEnd(id, api.JobSucceeded)
+			require.Equal(t, "300000\n", f.readOutputs(id))
+		})
+	}
+}
+
 func TestKilledNodeIsRetriedOnTheOtherCopy(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 2))

@@ -25,6 +25,7 @@ type execution struct {
 	plan     *jobpb.Plan
 	ctx      context.Context
 	cleanups []func()
+	spools   []*spool
 	// piece is set if the execution is a part of a split task.
 	piece *sandbox.File
 	// stderr collects the ends of the stderr of the commands that succeeded.
@@ -50,7 +51,7 @@ type execution struct {
 
 func (e *execution) newSpool() *spool {
 	file := e.agent.newSpool()
-	e.cleanups = append(e.cleanups, file.remove)
+	e.cleanups, e.spools = append(e.cleanups, file.remove), append(e.spools, file)
 	return file
 }
 
@@ -101,6 +102,9 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	if partitions != nil && err == nil && result.Failure == nil {
 		result.PartitionSizes, err = partitions.writePartitions(output)
 		result.PartitionChecksums = partitions.computeChecksums()
+	}
+	for index := 0; index < len(e.spools) && err == nil; index++ {
+		err = e.spools[index].verifyContent()
 	}
 	if err == nil && result.Failure == nil && len(e.files)+len(e.attempt.stagedFiles) > 0 {
 		err = e.stageFiles(result)

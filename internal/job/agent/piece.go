@@ -103,6 +103,7 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 		copyPiece := func(content io.Reader) error { return split.CopyPiece(contextWriter{ctx, input}, file, piece, content) }
 		if chunk := a.chunks.take(request.Id); chunk != nil {
 			err = readFile(chunk.getFile(""), func(content *io.SectionReader) error { return copyPiece(content) })
+			err = cmp.Or(chunk.verifyContent(), err)
 			chunk.remove()
 		} else {
 			err = copyPiece(nil)
@@ -120,7 +121,7 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 	if content := input.getFile(getPieceName(request.Input.Key)); request.IsFirst || content.Path != "" || len(content.Data) > 0 {
 		t := &attempt{job: j, task: jobpb.Task{Input: request.Input}, ctx: ctx}
 		response.Result, err = (&execution{agent: a, attempt: t, plan: j.plan, ctx: ctx, piece: &content}).produceOutput(output)
-		if err != nil {
+		if err = cmp.Or(err, input.verifyContent()); err != nil {
 			a.discardStagedFiles(t)
 		}
 	}

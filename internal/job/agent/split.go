@@ -370,7 +370,8 @@ func (s *splitRun) collectPiece(run *pieceRun, number int, output io.Writer) err
 	s.stderr.WriteString(result.GetStderr())
 	s.stderr.Next(max(0, s.stderr.Len()-job.MaxStderrSize))
 	s.attempt.stagedFiles = append(s.attempt.stagedFiles, result.GetFiles()...)
-	return readFile(run.output.getFile(""), func(content *io.SectionReader) error { return s.appendOutput(content, output) })
+	err := readFile(run.output.getFile(""), func(content *io.SectionReader) error { return s.appendOutput(content, output) })
+	return errors.Join(err, run.output.verifyContent())
 }
 
 // appendOutput writes a piece's output, after the newline that the text before it lacks.

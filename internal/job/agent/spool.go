@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -21,6 +22,8 @@ type spool struct {
 	file        *os.File
 	// allowance is the number of bytes left before the next check of free space.
 	allowance int
+	// checksum covers the bytes written.
+	checksum uint64
 }
 
 func (a *Agent) newSpool() *spool {
@@ -29,7 +32,7 @@ func (a *Agent) newSpool() *spool {
 
 func (s *spool) Write(data []byte) (int, error) {
 	if s.file == nil && len(s.data)+len(data) <= blob.MaxSmallSize {
-		s.data = append(s.data, data...)
+		s.data, s.checksum = append(s.data, data...), checksum.Update(s.checksum, data)
 		return len(data), nil
 	}
 	if err := s.moveToDisk(); err != nil {
@@ -41,7 +44,21 @@ func (s *spool) Write(data []byte) (int, error) {
 		}
 		s.allowance = spaceCheckInterval
 	}
-	return s.file.Write(data)
+	count, err := s.file.Write(data)
+	s.checksum = checksum.Update(s.checksum, data[:count])
+	return count, err
+}
+
+// verifyContent follows the last read of the spool, and fails if its file has other bytes than were written.
+func (s *spool) verifyContent() error {
+	if s.file == nil {
+		return nil
+	}
+	sum, err := computeFileChecksum(s.getFile(""))
+	if err == nil && sum != s.checksum {
+		return errors.New("a temporary file of the task fails its checksum")
+	}
+	return err
 }
 
 func (s *spool) moveToDisk() (err error) {
