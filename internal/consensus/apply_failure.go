@@ -22,11 +22,11 @@ const peerApplyTimeout = 5 * time.Second
 // errLoadRejected marks an error of StateMachine.Load that no damaged file explains.
 var errLoadRejected = errors.New("the state machine rejects an undamaged database")
 
-// confirmAppliedMethod succeeds if the host's database of the mark's group includes the mark's index, in its epoch.
+// confirmAppliedMethod succeeds if the host's replica of the mark's group is in service, and its database includes the mark's index, in its epoch.
 var confirmAppliedMethod = rpc.NewMethod[consensuspb.Mark, rpc.Empty]("consensus.confirmApplied", rpc.Control).ForControlPlane()
 
 func (h *Host) confirmApplied(_ context.Context, _ rpc.NodeID, entry *consensuspb.Mark) (*rpc.Empty, error) {
-	if g := h.getGroup(GroupID(entry.Group)); g != nil && GetEpoch(g.GetStatus().Term) >= GetEpoch(entry.Term) && g.store.appliedIndex.Load() >= entry.Index {
+	if g := h.getGroup(GroupID(entry.Group)); g != nil && g.GetStatus().Failure == nil && GetEpoch(g.GetStatus().Term) >= GetEpoch(entry.Term) && g.store.appliedIndex.Load() >= entry.Index {
 		return &rpc.Empty{}, nil
 	}
 	return nil, rpc.Errorf(rpc.NotReady, "node %s has not applied entry %d of group %d", h.self.Name, entry.Index, entry.Group)
@@ -42,21 +42,20 @@ func (a *applier) handleApplyError(d *database, cause error) error {
 	if isEnvironmentError(cause) {
 		return cause
 	}
-	if !a.waitForPeerToApply(a.lastAttempted) {
+	if !a.group.waitForPeerToApply(a.group.ctx, a.state.membership.Voters, a.lastAttempted) {
 		return fmt.Errorf("%w; no peer has applied that entry either, so the database is kept", cause)
 	}
 	d.reportDamage(cause)
 	return nil
 }
 
-func (a *applier) waitForPeerToApply(entry entryID) bool {
-	g := a.group
-	ctx, cancel := context.WithTimeout(g.ctx, peerApplyTimeout)
+func (g *Group) waitForPeerToApply(ctx context.Context, voters []uint64, entry entryID) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerApplyTimeout)
 	defer cancel()
 	confirmed := make(chan struct{}, 1)
 	request := &consensuspb.Mark{Group: uint32(g.config.ID), Term: entry.term, Index: entry.index}
 	for {
-		for _, peer := range slices.Concat(a.state.membership.Voters, g.getDesiredVoters()) {
+		for _, peer := range slices.Concat(voters, g.getDesiredVoters()) {
 			confirmAppliedMethod.Start(g.host.config.Transport, rpc.NodeID(peer), request, func(_ *rpc.Empty, err error) {
 				if err == nil {
 					wait.Notify(confirmed)

@@ -45,6 +45,8 @@ type Config struct {
 	RequireMarks bool
 	// OnFatalError, if set, receives an error after which only a new process can open the directory. It may block.
 	OnFatalError func(error)
+	// FollowsDiskFailure makes an unreadable part of the log an error instead of damage.
+	FollowsDiskFailure bool
 
 	// Budget exchanges its spare rate with the peers. The default measures no CPU.
 	Budget *credit.Budget
@@ -115,7 +117,11 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h := &Host{config: config, computeTag: config.Transport.NewTagFunction(), self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, backgroundSlots: newSlots(), groups: map[GroupID]*Group{}}
 	h.loop, h.farewellTimeout, h.diskFailed = newEventLoop(h), defaultFarewellTimeout, make(chan struct{}, 1)
-	log, damage, err := wal.Open(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
+	openLog := wal.Open
+	if config.FollowsDiskFailure {
+		openLog = wal.Reopen
+	}
+	log, damage, err := openLog(config.FS, logDirectory, int(config.CheckpointBytes/segmentsPerCheckpoint), h.loop.replayFrame)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open Raft log: %w", err), directoryLock.Close())
 	}

@@ -165,7 +165,19 @@ func (s *store) open() (appliedState, error) {
 	if err == nil || isEnvironmentError(err) || errors.Is(err, errLoadRejected) {
 		return state, err
 	}
+	// The fault may pass, and every replica may share it.
+	if IsDiskError(err) && !errors.Is(err, fs.ErrNotExist) && !s.waitForSnapshotSource() {
+		return state, fmt.Errorf("%w; no peer has a database to replace it, so it is kept", err)
+	}
 	return s.replaceLocked(err)
+}
+
+// waitForSnapshotSource reports whether a running peer has applied the entries that precede this replica's log.
+func (s *store) waitForSnapshotSource() bool {
+	g, base := s.group, entryID{}
+	g.host.loop.call(func() { base = g.host.loop.getLog(g.config.ID).base })
+	base.index = max(base.index, initialEntry.index+1)
+	return g.waitForPeerToApply(context.Background(), rpc.ConvertIDs[uint64](g.config.InitialVoters), base)
 }
 
 // isEnvironmentError reports whether err says nothing about the contents of the database.

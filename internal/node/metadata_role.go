@@ -163,7 +163,7 @@ func (c *Config) getMinLateTickCount() uint32 {
 func (n *Node) openMetadataRole(disk vfs.FS, onFatalError func(error)) (role *metadataRole, err error) {
 	role = &metadataRole{}
 	role.host, err = consensus.OpenHost(consensus.Config{
-		FS: disk, Directory: n.getDataPath(consensusDirectoryName),
+		FS: disk, Directory: n.getDataPath(consensusDirectoryName), FollowsDiskFailure: n.metadataRole.Load() != nil,
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true, OnFatalError: onFatalError,
 		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, MinLateTickCount: n.config.getMinLateTickCount(),
 		CheckpointBytes: n.config.CheckpointBytes, RetainedLogBytes: n.config.RetainedLogBytes, PacedByteRate: n.config.PacedByteRate,

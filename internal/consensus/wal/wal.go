@@ -73,6 +73,15 @@ type Log struct {
 // Open passes each intact frame to replay, oldest first; replay may keep the payload.
 // It skips damaged frames and segments, and describes each in damage.
 func Open(fs vfs.FS, directory string, segmentBytes int, replay func(payload []byte) error) (log *Log, damage []string, err error) {
+	return replaySegments(fs, directory, segmentBytes, replay, true)
+}
+
+// Reopen is Open for a disk that has just failed. It returns a read error, which may pass, instead of skipping the segment.
+func Reopen(fs vfs.FS, directory string, segmentBytes int, replay func(payload []byte) error) (log *Log, damage []string, err error) {
+	return replaySegments(fs, directory, segmentBytes, replay, false)
+}
+
+func replaySegments(fs vfs.FS, directory string, segmentBytes int, replay func(payload []byte) error, skipsUnreadable bool) (log *Log, damage []string, err error) {
 	log = &Log{fs: fs, directory: directory, segmentBytes: segmentBytes}
 	if err := log.listSegments(); err != nil {
 		return nil, nil, err
@@ -82,7 +91,7 @@ func Open(fs vfs.FS, directory string, segmentBytes int, replay func(payload []b
 	for position, number := range log.segments {
 		path := log.getPath(number, segmentSuffix)
 		data, err := readFile(fs, path)
-		if errors.Is(err, syscall.EIO) {
+		if skipsUnreadable && errors.Is(err, syscall.EIO) {
 			damage = append(damage, err.Error())
 		} else if err != nil {
 			return nil, nil, err

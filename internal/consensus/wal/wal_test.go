@@ -142,12 +142,15 @@ func TestUnreadableSegmentIsDamage(t *testing.T) {
 	for number := range 10 {
 		appendPayload(t, log, number)
 	}
-	_, numbers, damage := openLog(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileRead && operation.Path == log.getPath(1, segmentSuffix) {
 			return syscall.EIO
 		}
 		return nil
-	})))
+	}))
+	_, _, err := Reopen(failing, testDirectory, testSegmentBytes, func([]byte) error { return nil })
+	require.ErrorIs(t, err, syscall.EIO)
+	_, numbers, damage := openLog(t, failing)
 	require.NotEmpty(t, damage)
 	require.NotContains(t, numbers, 0)
 	require.Contains(t, numbers, 9)
