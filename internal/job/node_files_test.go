@@ -188,6 +188,25 @@ func TestToolMismatchCoversSelectedDirectories(t *testing.T) {
 	}
 }
 
+func TestToolMismatchCoversUnusualNames(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	f.cluster.KillNode("west-storage-1")
+	for name, command := range map[string]string{
+		"envs/calls/data.txt": "T=%s; cd $T/envs/calls; cat data.txt", "ref/Genome": "cd %s/ref; cat Genome", "ref/wc": "cat %s/ref/wc", "ref@2/data": "cat %s/ref@2/data",
+	} {
+		require.NoError(t, os.Chmod(f.installTool(name, "1"), 0o644))
+		require.NoError(t, os.RemoveAll(f.gatePath))
+		id := f.submitJob(f.newSpec(mapPhase(fmt.Sprintf(command, filepath.Dir(f.gatePath)) + "; echo started >&2; " + f.gateCommand)))
+		f.waitForLog(id, "started")
+		f.installTool(name, "2")
+		f.openGate()
+		_, results := f.waitForEnd(id, api.JobFailed)
+		require.Equal(t, api.ToolMismatch, results[0].Error.Code, command)
+	}
+}
+
 func TestUnusedEnvironmentMayChange(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)

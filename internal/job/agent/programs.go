@@ -106,12 +106,12 @@ type programSearch struct {
 	agent                   *Agent
 	isVisited               map[string]bool
 	programs, absolutePaths []string
-	// words are the keys of isVisited in the order of their visits, and the paths of named environments.
+	// words are the keys of isVisited in the order of their visits, and the paths of named directories.
 	words []string
 }
 
 func isWordSeparator(character rune) bool {
-	return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("_-+./", character)
+	return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("_-+./@", character)
 }
 
 func (s *programSearch) addFile(name, path string) {
@@ -126,7 +126,7 @@ func (s *programSearch) visitText(text string) {
 	var programs []sandbox.File
 	s.words = append(s.words, s.agent.config.Sandboxes.ListEnvironments(text)...)
 	for word := range strings.FieldsFuncSeq(text, isWordSeparator) {
-		word = strings.TrimLeft(word, "-+") // As in ${NAME:-word}.
+		word = strings.TrimLeft(word, "-+@") // As in ${NAME:-word}.
 		if s.isVisited[word] || len(s.isVisited) >= maxSearchedWordCount {
 			continue
 		}
@@ -135,7 +135,8 @@ func (s *programSearch) visitText(text string) {
 		if path := s.agent.config.Sandboxes.LocateProgram(word); path != "" {
 			s.addFile(word, path)
 			programs, s.programs = append(programs, sandbox.File{Path: path}), append(s.programs, path)
-		} else if strings.HasPrefix(word, "/") {
+		}
+		if strings.HasPrefix(word, "/") {
 			s.absolutePaths = append(s.absolutePaths, word)
 		}
 	}
@@ -148,6 +149,11 @@ func (s *programSearch) visitText(text string) {
 func (s *programSearch) visitNamedDirectories() {
 	manager, isAdded := s.agent.config.Sandboxes, map[string]bool{}
 	visitWord := func(directory, word string) {
+		if _, name, _ := strings.Cut(word, "/"); name != "" {
+			if path := manager.LocateDirectory(filepath.Join(directory, name)); path != "" && !isAdded[path] {
+				isAdded[path], s.words, s.absolutePaths = true, append(s.words, path), append(s.absolutePaths, path)
+			}
+		}
 		for _, path := range sandbox.ResolveWord(directory, word) {
 			if !isAdded[path] && manager.IsInToolDirectory(path) {
 				isAdded[path], s.programs = true, append(s.programs, path)

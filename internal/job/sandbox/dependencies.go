@@ -61,7 +61,9 @@ func (m *Manager) FindLastChange(programs, paths []string, mayUseTools bool) tim
 
 // ListToolFiles returns the regular files in tool directories that are among paths, or that the programs load as shared libraries.
 func (m *Manager) ListToolFiles(programs, paths []string) []string {
-	search := changeSearch{isVisited: map[string]bool{}}
+	// A named directory may be in LD_LIBRARY_PATH.
+	directories := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return m.LocateDirectory(path) == "" })
+	search := changeSearch{isVisited: map[string]bool{}, libraryDirectories: directories}
 	for _, program := range programs {
 		if m.IsInToolDirectory(program) {
 			search.visitLibraries(resolvePath(program))

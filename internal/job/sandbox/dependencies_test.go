@@ -49,12 +49,14 @@ func TestToolFilesIncludeSharedLibraries(t *testing.T) {
 	directory, link := t.TempDir(), filepath.Join(t.TempDir(), "current")
 	require.NoError(t, os.Symlink(directory, link))
 	build := exec.Command("sh", "-ec", `mkdir bin lib; echo 'int call(void) { return 0; }' | gcc -xc - -shared -fPIC -o lib/libcall.so; cp lib/libcall.so lib/libunused.so
-		echo 'int call(void); int main(void) { return call(); }' | gcc -xc - -o bin/caller -Llib -lcall -Wl,-rpath,'$ORIGIN/../lib'`)
+		echo 'int call(void); int main(void) { return call(); }' | gcc -xc - -o bin/caller -Llib -lcall -Wl,-rpath,'$ORIGIN/../lib'
+		echo 'int call(void); int main(void) { return call(); }' | gcc -xc - -o bin/plain -Llib -lcall`)
 	build.Dir = directory
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	for _, root := range []string{directory, link} {
 		m := &Manager{config: Config{ToolDirectories: []string{root}}}
-		require.Equal(t, []string{root + "/lib/libcall.so"}, m.ListToolFiles([]string{root + "/bin/caller"}, []string{root + "/lib", root + "/absent", "/etc/passwd"}))
+		require.Equal(t, []string{root + "/lib/libcall.so"}, m.ListToolFiles([]string{root + "/bin/caller"}, []string{root + "/bin", root + "/absent", "/etc/passwd"}))
+		require.Equal(t, []string{root + "/lib/libcall.so"}, m.ListToolFiles([]string{root + "/bin/plain"}, []string{root + "/lib"}))
 	}
 }

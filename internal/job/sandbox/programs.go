@@ -120,7 +120,7 @@ func (m *Manager) LocateDirectory(word string) string {
 	return ""
 }
 
-// ResolveWord returns the programs, and the files with an extension, that word may name in directory. The word may start with the name of a variable.
+// ResolveWord returns the files that word may name in directory. The word may start with the name of a variable.
 func ResolveWord(directory, word string) (paths []string) {
 	names := []string{word, "bin/" + word}
 	if _, name, hasSlash := strings.Cut(word, "/"); hasSlash {
@@ -128,7 +128,7 @@ func ResolveWord(directory, word string) (paths []string) {
 	}
 	for _, name := range names {
 		path := filepath.Join(directory, name)
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && (info.Mode()&0o111 != 0 || filepath.Ext(path) != "") {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			paths = append(paths, path)
 		}
 	}
