@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func startSmallCluster(t *testing.T) *nodetest.Cluster {
@@ -48,4 +49,21 @@ func TestRunningJobsLeaveSpaceForWrites(t *testing.T) {
 	require.Equal(t, "000\n", f.runJob(f.newSpec(mapPhase("cat"), reducePhase("cat", 1))), "an inline output needs no space")
 	require.Len(t, f.runJob(f.newSpec(mapPhase("head -c 4M /dev/zero"))), 4<<20)
 	require.True(t, f.hasIntermediates(id))
+}
+
+func TestKnownBugEndedJobKeepsSpaceFromARunningOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startSmallCluster(t))
+	f.putNumbers(1)
+	f.runToEnd(f.newSpec(mapPhase("head -c 20M /dev/zero"), reducePhase("wc -c", 1)), api.JobSucceeded)
+	f.putObjects(map[string]string{"object": strings.Repeat("a", 20<<20)})
+	// The map keeps writing until the scheduler has measured the space.
+	id := f.submitJob(f.newSpec(mapPhase("head -c 16M /dev/zero; while [ $SECONDS -lt 45 ]; do sleep 0.2; echo; done"), reducePhase("wc -c", 1)))
+	var violation error
+	if f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State != api.JobRunning }).State == api.JobFailed {
+		_, results := f.waitForEnd(id, api.JobFailed)
+		require.Equal(t, api.OutOfSpace, results[0].Error.Code)
+		violation = fmt.Errorf("a job that needs 16 of the 44 MiB that objects leave failed: %s", results[0].Error.Message)
+	}
+	testenv.ExpectBug(t, "N279", violation)
 }

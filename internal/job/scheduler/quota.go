@@ -204,7 +204,7 @@ func (r *runner) getFreeSpaceQuota() *jobpb.OutputQuota {
 		return nil
 	}
 	return &jobpb.OutputQuota{RemainingBytes: (3*space.FreeBytes - space.IntermediateBytes) / 4, ReadId: space.ReadAt.UnixNano(), IsFreeSpace: true, Description: fmt.Sprintf(
-		"all jobs have %s of intermediate outputs, and %s are free", humanize.IBytes(uint64(space.IntermediateBytes)), humanize.IBytes(uint64(space.FreeBytes)))}
+		"all jobs have %s of intermediate outputs, and %s are free; `mobula job rm` frees those of an ended job", humanize.IBytes(uint64(space.IntermediateBytes)), humanize.IBytes(uint64(space.FreeBytes)))}
 }
 
 // getUserIntermediateQuota returns the room for the submitter's hidden outputs, or nil if there is no quota.
