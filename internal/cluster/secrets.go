@@ -3,13 +3,16 @@ package cluster
 // A control replica seals each secret key before it enters the log, and cannot open it again. See pki.Keyring.
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -27,6 +30,40 @@ func (m *Member) OpenSecret(key *clusterpb.AccessKey) (string, error) {
 		return key.Secret, nil
 	}
 	return m.keyring.OpenSecret(key.Id, key.SealedSecret)
+}
+
+// CheckBackupKeys fails if chunk has all access keys of a backup, and this gateway could authenticate none of their users after its restore.
+func (m *Member) CheckBackupKeys(chunk []byte) error {
+	var keys []*clusterpb.AccessKey
+	var hasEarlierRow, hasLaterRow bool
+	userIDs := map[uint64]bool{}
+	err := consensus.VisitBackupRows(chunk, func(key, value []byte) {
+		switch row := new(clusterpb.Row); {
+		case bytes.HasPrefix(key, []byte(rowPrefix)) && row.UnmarshalVT(value) == nil && row.GetAccessKey() != nil:
+			keys, userIDs[row.GetAccessKey().UserId] = append(keys, row.GetAccessKey()), true
+		case len(keys) == 0:
+			hasEarlierRow = true
+		default:
+			hasLaterRow = true
+		}
+	})
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "a chunk of the control group's backup is damaged: %w", err)
+	}
+	// A restore keeps the later keys of the backup's users.
+	for _, key := range m.GetMap().accessKeys {
+		if userIDs[key.UserId] {
+			keys = append(keys, key)
+		}
+	}
+	canOpen := func(key *clusterpb.AccessKey) bool {
+		_, err := m.OpenSecret(key)
+		return err == nil
+	}
+	if hasEarlierRow && hasLaterRow && !slices.ContainsFunc(keys, canOpen) {
+		return rpc.Errorf(rpc.Conflict, "this gateway's secrets.key opens no access key of the backup; append the secrets.key from the time of the backup on every gateway, and restart them")
+	}
+	return nil
 }
 
 // sealSecrets replaces every secret in command.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -109,6 +110,11 @@ func (a *Administrator) WriteRestoreChunk(ctx context.Context, backupID string, 
 	id, err := parseBackupID(backupID)
 	if err != nil {
 		return err
+	}
+	if group == uint32(cluster.ControlGroup) {
+		if err := a.member.CheckBackupKeys(chunk.Data); err != nil {
+			return err
+		}
 	}
 	_, err = consensus.RestoreChunkMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(chunk.Node),
 		&consensuspb.RestoreChunk{Group: group, BackupId: id, Number: chunk.Number, Data: chunk.Data, Last: chunk.Last})
