@@ -31,7 +31,7 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 	case *clusterpb.Command_RegisterNode:
 		return registerNode(m, operation.RegisterNode)
 	case *clusterpb.Command_SetNodeState:
-		return setNodeState(m, rpc.NodeID(operation.SetNodeState.Id), operation.SetNodeState.State)
+		return setNodeState(m, rpc.NodeID(operation.SetNodeState.Id), operation.SetNodeState.State, operation.SetNodeState.RemovedUnixMs)
 	case *clusterpb.Command_SetNodeCordon:
 		return setNodeCordon(m, operation.SetNodeCordon)
 	case *clusterpb.Command_SetReplicas:
@@ -122,7 +122,7 @@ func (m *Map) hasReplica(id rpc.NodeID) bool {
 	return false
 }
 
-func setNodeState(m *Map, id rpc.NodeID, state clusterpb.NodeState) ([]*clusterpb.Row, error) {
+func setNodeState(m *Map, id rpc.NodeID, state clusterpb.NodeState, removedUnixMs int64) ([]*clusterpb.Row, error) {
 	const removed = clusterpb.NodeState_NODE_STATE_REMOVED
 	existing := m.nodes[id]
 	switch {
@@ -136,7 +136,7 @@ func setNodeState(m *Map, id rpc.NodeID, state clusterpb.NodeState) ([]*clusterp
 		return nil, rpc.Errorf(rpc.Conflict, "node %q still holds Raft replicas", existing.Name)
 	}
 	node := proto.CloneOf(existing)
-	node.State = state
+	node.State, node.RemovedUnixMs = state, removedUnixMs
 	return []*clusterpb.Row{newNodeRow(node)}, nil
 }
 

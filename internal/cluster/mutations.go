@@ -143,6 +143,9 @@ func (m *Member) RevokeAccessKey(ctx context.Context, id string) error {
 // while the node has a Raft replica. The caller fences the shards and moves the node's copies.
 func (m *Member) SetNodeState(ctx context.Context, id rpc.NodeID, state clusterpb.NodeState) error {
 	node := &clusterpb.Node{Id: uint32(id), State: state}
+	if state == clusterpb.NodeState_NODE_STATE_REMOVED {
+		node.RemovedUnixMs = time.Now().UnixMilli()
+	}
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetNodeState{SetNodeState: node}})
 }
 

@@ -194,7 +194,9 @@ type Node struct {
 	// The build of the node's last start.
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	// An operator has stopped new tasks on the node.
-	Cordoned      bool `protobuf:"varint,61,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
+	Cordoned bool `protobuf:"varint,61,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
+	// The time of the removal, by the clock of its proposer. Absent before format version 3.
+	RemovedUnixMs int64 `protobuf:"varint,62,opt,name=removed_unix_ms,json=removedUnixMs,proto3" json:"removed_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *Node) GetCordoned() bool {
 		return x.Cordoned
 	}
 	return false
+}
+
+func (x *Node) GetRemovedUnixMs() int64 {
+	if x != nil {
+		return x.RemovedUnixMs
+	}
+	return 0
 }
 
 // NodeStatus travels in heartbeats and never enters a Raft log.
@@ -920,7 +929,7 @@ var File_internal_cluster_clusterpb_map_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
-	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\xe8\x02\n" +
+	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\x90\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -932,7 +941,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x11task_memory_bytes\x18\b \x01(\x04R\x0ftaskMemoryBytes\x12&\n" +
 	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1a\n" +
-	"\bcordoned\x18= \x01(\bR\bcordoned\"\xe1\x05\n" +
+	"\bcordoned\x18= \x01(\bR\bcordoned\x12&\n" +
+	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\"\xe1\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +

@@ -50,6 +50,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedUnixMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Cordoned {
 		i--
 		if m.Cordoned {
@@ -732,6 +739,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.Cordoned {
 		n += 3
 	}
+	if m.RemovedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1291,6 +1301,25 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Cordoned = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedUnixMs", wireType)
+			}
+			m.RemovedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3109,6 +3138,25 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Cordoned = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedUnixMs", wireType)
+			}
+			m.RemovedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -164,6 +164,9 @@ func (a *Administrator) planNodeRemoval(ctx context.Context, name string, reques
 	if d.node.State == clusterpb.NodeState_NODE_STATE_REMOVED {
 		return d, nil
 	}
+	if d.node.HasRole(clusterpb.Role_ROLE_GATEWAY) {
+		appendFormatted(&plan.Actions, "stop searching the audit records of %s, which lie only in its data directory", name)
+	}
 	replicaCount := plan.ReplicaCount
 	if report := d.reports[d.id]; report != nil && report.DiskProblem == "" {
 		// The node deletes a replica once its group has removed it.
