@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestInputIsSeekableAndReadOnly(t *testing.T) {
@@ -251,6 +252,29 @@ func TestToolWithoutItsInterpreterIsRefused(t *testing.T) {
 	for name, content := range map[string]string{"stale": "#!" + root + "/absent\n", "cycle": "#!" + root + "/cycle/bin/wc\n"} {
 		newFixture(t, Config{ToolDirectories: []string{createTool(name, content)}}).newSandbox(Spec{}).requireFailure("wc", api.NonZeroExit, "status 12")
 	}
+}
+
+func TestKnownBugUpgradedToolIsNotChecked(t *testing.T) {
+	t.Parallel()
+	root, err := os.MkdirTemp("/tmp", "mobula-tools")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(root) })
+	require.NoError(t, errors.Join(os.Chmod(root, 0o755), os.Symlink("/bin/sh", root+"/sh")))
+	installVersion := func(version, interpreter string) {
+		syscall.ForkLock.RLock() // A child with a copy of the descriptor would cause ETXTBSY.
+		defer syscall.ForkLock.RUnlock()
+		require.NoError(t, errors.Join(createDirectories(root, version+"/bin"), os.WriteFile(root+"/"+version+"/bin/wc", []byte("#!"+interpreter+"\necho "+version+"\n"), 0o755),
+			os.Symlink(version, root+"/next"), os.Rename(root+"/next", root+"/current")))
+	}
+	installVersion("v1", "/bin/sh")
+	f := newFixture(t, Config{ToolDirectories: []string{root + "/current"}, SpareCount: 2})
+	f.newSandbox(Spec{}).requireOutput("env wc", "v1\n")
+	installVersion("v2", root+"/sh")
+	var violation error
+	if stdout, failure := f.newSandbox(Spec{}).runTask(newTask("env wc -c", nil)); failure == nil && stdout == "0\n" {
+		violation = errors.New("the task ran the system's wc")
+	}
+	testenv.ExpectBug(t, "N270", violation)
 }
 
 func TestToolDirectoriesLeadPath(t *testing.T) {

@@ -1,9 +1,12 @@
 package shell
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestIgnoresHeader(t *testing.T) {
@@ -68,4 +71,12 @@ func TestRowWiseAwkIgnoresTheHeader(t *testing.T) {
 	} {
 		assert.Equal(t, expected, IgnoresHeader(command), command)
 	}
+}
+
+func TestKnownBugSplitRefusesAnAwkVariable(t *testing.T) {
+	var violation error
+	if !IgnoresHeader(`sample=A; awk -v s="$sample" '!/^#/ {print s, $2}'`) {
+		violation = errors.New("a map that needs no header counts as one that does")
+	}
+	testenv.ExpectBug(t, "N251", violation)
 }
