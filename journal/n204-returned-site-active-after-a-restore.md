@@ -10,6 +10,6 @@
 Comparing the backup with the time of the return was rejected: a shard's old replica has no version of the map.
 
 **Cost.** One scan after each restore of a cluster that has ever added a site. It ends only once the objects without bytes have been deleted.
-The change follows the promotions, so a restore that is interrupted between them, or warns, leaves the site `active`. A site that finished joining under version 2 is not recorded.
+An interrupted restore was [N232](n232-interrupted-restore-left-a-site-active.md). A site that finished joining under version 2 is [not recorded](n280-site-added-by-version-2.md).
 
 **Test.** `TestSiteThatReturnedAfterTheBackupJoinsAgain`.

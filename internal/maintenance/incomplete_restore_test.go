@@ -108,3 +108,22 @@ func TestKnownBugRestoreListsAStagedWriteThatWasNeverStored(t *testing.T) {
 	})
 	testenv.ExpectBug(t, "N14", violation)
 }
+
+// After a return under version 2, the map records no joining site, and the site lacks the copies that the backup names.
+func TestKnownBugRestoreLeavesASiteActiveThatVersion2Added(t *testing.T) {
+	const emptied = "west-storage-1"
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1}, maintenance.Config{Disabled: true}), t.TempDir()
+	f.putObject("key", []byte("data"))
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	f.StopNode(emptied)
+	require.NoError(t, os.RemoveAll(f.GetConfig(emptied).DataDirectory))
+	f.StartNode(emptied)
+	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	var violation error
+	if f.readStatus().TwoSiteDurability && f.GetNode(emptied).Store.GetUsage().CopyCount == 0 {
+		violation = errors.New("two_site_durability is true, and west has no copy")
+	}
+	testenv.ExpectBug(t, "N280", violation)
+}
