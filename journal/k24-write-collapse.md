@@ -52,6 +52,7 @@ capacity is probably near or below 85% of the first seconds' peak, and refusals 
 
 The pause script ran three more times on a quiet host, with 8ae5401 and version 2 in turn. This version passed all three without an error, at 16,754, 17,837 and 19,402 a second.
 Version 2 failed all three, at 19,084, 20,850 and 22,672. Each rate is 85% of that run's peak, so the fixes of this version cost about 14% of the peak.
+At a fixed 15,000 a second for 300 s, 3c6ea68 passed one run of three. One was overloaded for at least its second half, and one from 265 s on. The host took at most 14 s.
 
 ## Not kept
 
