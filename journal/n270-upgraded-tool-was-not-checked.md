@@ -6,6 +6,7 @@
 
 **Cause.** The check of N215 and N225 ran only at the node's start.
 
-**Still open.** Repeating the check before a new sandbox whenever the mounts have changed fixed this case in a trial. It has had no independent test, and can fail all of a node's tasks.
+**Fix.** It runs again before a new sandbox if the mounts or a `bin` directory have changed since it last passed. A file that is rewritten in place is not noticed.
+Cost: until the tool is repaired, every attempt on that node fails with the cause.
 
-**Test.** `TestKnownBugUpgradedToolIsNotChecked`.
+**Test.** `TestUpgradedToolIsCheckedAgain`.

@@ -64,6 +64,8 @@ type Manager struct {
 	hasGawk      atomic.Bool
 	// usesMetacopy is set if the trial task could read a file of createMetacopy.
 	usesMetacopy bool
+	// checkedMountSources is the result of describeMountSources with which checkToolPrograms last passed.
+	checkedMountSources atomic.Value
 
 	mutex sync.Mutex
 	// sandboxes is nil after Close.
@@ -142,6 +144,8 @@ func lockDirectory(path string, flags int) (*os.File, error) {
 	return directory, nil
 }
 
+var trialSpec = Spec{keepsPriority: true, Limits: Limits{CPU: 1, MemoryBytes: 256 << 20, DiskBytes: 1 << 20, Timeout: time.Hour}}
+
 // runTrialTask uses the normal priority, because the node's start waits for it, also on a machine with no idle CPU.
 func (m *Manager) runTrialTask() (err error) {
 	if err := m.cgroups.setCPUWeight(defaultCPUWeight); err != nil {
@@ -149,7 +153,7 @@ func (m *Manager) runTrialTask() (err error) {
 	}
 	defer func() { err = errors.Join(err, m.cgroups.setCPUWeight(minimumCPUWeight)) }()
 	ctx := context.Background()
-	sandbox, err := m.NewSandbox(ctx, Spec{keepsPriority: true, Limits: Limits{CPU: 1, MemoryBytes: 256 << 20, DiskBytes: 1 << 20, Timeout: time.Hour}})
+	sandbox, err := m.createSandbox(ctx, trialSpec)
 	if err != nil {
 		return err
 	}
@@ -162,6 +166,19 @@ func (m *Manager) runTrialTask() (err error) {
 	if err != nil {
 		return err
 	}
+	return m.checkToolPrograms(ctx, sandbox)
+}
+
+// checkChangedTools repeats checkToolPrograms unless that has passed with the present mounts.
+func (m *Manager) checkChangedTools(ctx context.Context) error {
+	if len(m.config.ToolDirectories) == 0 || m.checkedMountSources.Load() == m.describeMountSources() {
+		return nil
+	}
+	sandbox, err := m.createSandbox(ctx, trialSpec)
+	if err != nil {
+		return err
+	}
+	defer sandbox.Close()
 	return m.checkToolPrograms(ctx, sandbox)
 }
 
@@ -182,7 +199,13 @@ func (m *Manager) checkLinkedInput(ctx context.Context, sandbox *Sandbox) error 
 
 // checkToolPrograms refuses a program that tasks cannot execute, as when its link target or its interpreter is not mounted,
 // if their PATH would find another of its name.
-func (m *Manager) checkToolPrograms(ctx context.Context, sandbox *Sandbox) error {
+func (m *Manager) checkToolPrograms(ctx context.Context, sandbox *Sandbox) (err error) {
+	mountSources := sandbox.getMountSources()
+	defer func() {
+		if err == nil {
+			m.checkedMountSources.Store(mountSources)
+		}
+	}()
 	var paths []byte
 	isListed := map[string]bool{}
 	for _, directory := range toAbsolutePaths(m.config.ToolDirectories) {
@@ -214,12 +237,29 @@ func (m *Manager) checkToolPrograms(ctx context.Context, sandbox *Sandbox) error
 	return err
 }
 
+// getMountSources returns "" if the sandbox has no runner.
+func (s *Sandbox) getMountSources() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.runner == nil {
+		return ""
+	}
+	return s.runner.mountSources
+}
+
 // UsesCgroups reports whether cgroups enforce the CPU and memory limits.
 func (m *Manager) UsesCgroups() bool { return m.cgroups != nil }
 
 // NewSandbox creates the namespaces for one job's tasks, and runs or awaits Init. A File.Path among
 // the assets is linked at once, and may be removed after the call.
 func (m *Manager) NewSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
+	if err := m.checkChangedTools(ctx); err != nil {
+		return nil, err
+	}
+	return m.createSandbox(ctx, spec)
+}
+
+func (m *Manager) createSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
 	if limits := spec.Limits; !(limits.CPU > 0) || limits.MemoryBytes <= 0 || limits.DiskBytes <= 0 || limits.Timeout <= 0 {
 		return nil, fmt.Errorf("task limits must be positive: %+v", limits)
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestInputIsSeekableAndReadOnly(t *testing.T) {
@@ -254,7 +253,7 @@ func TestToolWithoutItsInterpreterIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugUpgradedToolIsNotChecked(t *testing.T) {
+func TestUpgradedToolIsCheckedAgain(t *testing.T) {
 	t.Parallel()
 	root, err := os.MkdirTemp("/tmp", "mobula-tools")
 	require.NoError(t, err)
@@ -270,11 +269,12 @@ func TestKnownBugUpgradedToolIsNotChecked(t *testing.T) {
 	f := newFixture(t, Config{ToolDirectories: []string{root + "/current"}, SpareCount: 2})
 	f.newSandbox(Spec{}).requireOutput("env wc", "v1\n")
 	installVersion("v2", root+"/sh")
-	var violation error
-	if stdout, failure := f.newSandbox(Spec{}).runTask(newTask("env wc -c", nil)); failure == nil && stdout == "0\n" {
-		violation = errors.New("the task ran the system's wc")
+	for range 2 {
+		_, err = f.manager.NewSandbox(t.Context(), Spec{Limits: defaultLimits})
+		require.ErrorIs(t, err, errUnusableTools)
 	}
-	testenv.ExpectBug(t, "N270", violation)
+	installVersion("v3", "/bin/sh")
+	f.newSandbox(Spec{}).requireOutput("env wc", "v3\n")
 }
 
 func TestToolDirectoriesLeadPath(t *testing.T) {
