@@ -14,7 +14,7 @@ would have kept a user with a full quota from sorting the stored data.
 **Second fix.** A task that found no space failed as `Internal`. Its node now reports that cause, and the task fails as `OutOfSpace`.
 
 **Third fix.** Without a quota, ten jobs of 32 MiB filled a site of 256 MiB: the last three failed, and so did a write. Now all users' intermediate outputs may take three quarters of the space that would be free without them,
-and those of ended jobs are deleted beyond half of it. All ten jobs and the write then succeeded. A fixed reserve was rejected, because on a cluster that objects have filled to it no job with a reduce could run.
+and those of ended jobs are deleted beyond half of it, which [N279](n279-ended-jobs-keep-space.md) lowered to a quarter. All ten jobs and the write then succeeded. A fixed reserve was rejected, because on a cluster that objects have filled to it no job with a reduce could run.
 A node that is down counts with its last report, so an outage fails no job.
 
 **Cost.** While a site is over half full, each scheduler reads the shards' counters every second. One output that is being written counts twice, so it can fail from about 43% of the free space.

@@ -4,9 +4,11 @@
 
 **Symptom.** With 126 MiB free, a job with 50 MiB of map output succeeded once, and then failed with `OutOfSpace` until `job rm`.
 
-**Cause.** Ended jobs may keep half of the space, and all jobs together three quarters. A refused output starts no deletion.
+**Cause.** Ended jobs could keep half of the space, and all jobs together three quarters. A refused output starts no deletion.
 
-**Still open.** No fix was tried; the message now names `job rm`. The shards count bytes by user and not by job, and deleting after each refusal would let one oversized job void everybody's reusable results.
+**Fix.** Ended jobs keep a quarter, which leaves running jobs half. The cost is that `--reuse` loses their outputs sooner.
+
+**Still open.** That quarter does not yield either; the message now names `job rm`. The shards count bytes by user and not by job, and deleting after each refusal would let one oversized job void everybody's reusable results.
 The limit stays, because without it such outputs made writes fail.
 
-**Test.** `TestKnownBugEndedJobKeepsSpaceFromARunningOne`.
+**Tests.** `TestEndedJobsYieldTheirSpaceToObjects`; `TestKnownBugEndedJobKeepsSpaceFromARunningOne`.

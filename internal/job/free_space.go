@@ -60,14 +60,14 @@ func MeasureLowSpace(ctx context.Context, objects *object.Service) (*LowSpace, e
 	return space, nil
 }
 
-// ReclaimSpace deletes what ended jobs keep, until intermediate outputs take half of the space that would be free without them.
+// ReclaimSpace deletes what ended jobs keep, until intermediate outputs take a quarter of the space that would be free without them.
 // It starts with the user who has the most.
 func ReclaimSpace(ctx context.Context, objects *object.Service) error {
 	space, err := MeasureLowSpace(ctx, objects)
 	if space == nil {
 		return err
 	}
-	excessBytes := (space.IntermediateBytes - space.FreeBytes) / 2
+	excessBytes := (3*space.IntermediateBytes - space.FreeBytes) / 4
 	for _, userID := range slices.SortedFunc(maps.Keys(space.byOwner), func(first, second uint64) int {
 		return cmp.Compare(space.byOwner[second].IntermediateBytes, space.byOwner[first].IntermediateBytes)
 	}) {

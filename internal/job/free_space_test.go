@@ -28,7 +28,7 @@ func TestEndedJobsYieldTheirSpaceToObjects(t *testing.T) {
 	small, _ := other.runToEnd(other.newSpec(mapPhase("head -c 2M /dev/zero"), reducePhase("wc -c", 1)), api.JobSucceeded)
 	spec := f.newSpec(mapPhase("head -c 24M /dev/zero"), reducePhase("wc -c", 1))
 	large, _ := f.runToEnd(spec, api.JobSucceeded)
-	f.putObjects(map[string]string{"first": strings.Repeat("a", 20<<20)})
+	f.putObjects(map[string]string{"first": strings.Repeat("a", 9<<20)})
 	f.waitUntil("the large job's outputs are evicted", func() bool { return !f.hasIntermediates(large.ID) })
 	require.True(t, other.hasIntermediates(small.ID))
 	require.Equal(t, fmt.Sprintln(24<<20), f.readOutputs(large.ID))
@@ -55,15 +55,15 @@ func TestKnownBugEndedJobKeepsSpaceFromARunningOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startSmallCluster(t))
 	f.putNumbers(1)
-	f.runToEnd(f.newSpec(mapPhase("head -c 20M /dev/zero"), reducePhase("wc -c", 1)), api.JobSucceeded)
-	f.putObjects(map[string]string{"object": strings.Repeat("a", 20<<20)})
+	f.runToEnd(f.newSpec(mapPhase("head -c 8M /dev/zero"), reducePhase("wc -c", 1)), api.JobSucceeded)
+	f.putObjects(map[string]string{"object": strings.Repeat("a", 26<<20)})
 	// The map keeps writing until the scheduler has measured the space.
-	id := f.submitJob(f.newSpec(mapPhase("head -c 16M /dev/zero; while [ $SECONDS -lt 45 ]; do sleep 0.2; echo; done"), reducePhase("wc -c", 1)))
+	id := f.submitJob(f.newSpec(mapPhase("head -c 15M /dev/zero; while [ $SECONDS -lt 45 ]; do sleep 0.2; echo; done"), reducePhase("wc -c", 1)))
 	var violation error
 	if f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State != api.JobRunning }).State == api.JobFailed {
 		_, results := f.waitForEnd(id, api.JobFailed)
 		require.Equal(t, api.OutOfSpace, results[0].Error.Code)
-		violation = fmt.Errorf("a job that needs 16 of the 44 MiB that objects leave failed: %s", results[0].Error.Message)
+		violation = fmt.Errorf("a job that needs 15 of the 38 MiB that objects leave failed: %s", results[0].Error.Message)
 	}
 	testenv.ExpectBug(t, "N279", violation)
 }

@@ -197,7 +197,7 @@ func (r *runner) getIntermediateQuota() *jobpb.OutputQuota {
 }
 
 // getFreeSpaceQuota lets all users' hidden outputs take three quarters of the space that would be free without them.
-// Ended jobs keep at most half of it. It returns nil unless space is low.
+// Ended jobs keep at most a quarter of it. It returns nil unless space is low.
 func (r *runner) getFreeSpaceQuota() *jobpb.OutputQuota {
 	space := r.lowSpace.Load()
 	if space == nil || len(r.initial.Plan.Stages) == 1 {
