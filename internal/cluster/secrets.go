@@ -35,10 +35,11 @@ func (m *Member) OpenSecret(key *clusterpb.AccessKey) (string, error) {
 // CheckBackupKeys fails if chunk has all access keys of a backup, and this gateway could authenticate none of their users after its restore.
 func (m *Member) CheckBackupKeys(chunk []byte) error {
 	var keys []*clusterpb.AccessKey
-	var hasEarlierRow, hasLaterRow bool
+	var hasEarlierRow, hasLaterRow, hasLaterRecovery bool
 	userIDs := map[uint64]bool{}
 	err := consensus.VisitBackupRows(chunk, func(key, value []byte) {
-		switch row := new(clusterpb.Row); {
+		row := new(clusterpb.Row)
+		switch {
 		case bytes.HasPrefix(key, []byte(rowPrefix)) && row.UnmarshalVT(value) == nil && row.GetAccessKey() != nil:
 			keys, userIDs[row.GetAccessKey().UserId] = append(keys, row.GetAccessKey()), true
 		case len(keys) == 0:
@@ -46,13 +47,16 @@ func (m *Member) CheckBackupKeys(chunk []byte) error {
 		default:
 			hasLaterRow = true
 		}
+		if settings := row.GetSettings(); settings != nil {
+			hasLaterRecovery = settings.RecoveryVersion != m.GetMap().settings.GetRecoveryVersion()
+		}
 	})
 	if err != nil {
 		return rpc.Errorf(rpc.Invalid, "a chunk of the control group's backup is damaged: %w", err)
 	}
-	// A restore keeps the later keys of the backup's users.
+	// A restore keeps the later keys of the backup's users, unless another recovery has followed the backup.
 	for _, key := range m.GetMap().accessKeys {
-		if userIDs[key.UserId] {
+		if userIDs[key.UserId] && !hasLaterRecovery {
 			keys = append(keys, key)
 		}
 	}

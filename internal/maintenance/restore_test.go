@@ -387,6 +387,11 @@ func TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage(t *testing.T) {
 		hasCopy := f.GetNode(name).Store.GetUsage().CopyCount > 0
 		require.Equal(t, hasCopy, strings.Contains(strings.Join(plan.Problems, "; "), "mobula admin salvage"), "the removal of %s", name)
 	}
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := f.client.RemoveSite(f.ctx, "west", api.ChangeRequest{})
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(plan.Problems, "; "), "mobula admin salvage")
+	})
 	var createdCount int64
 	for _, name := range f.listStorageNodes() {
 		report, err := f.client.SalvageCopies(f.ctx, api.SalvageRequest{Bucket: bucketName, Node: name})

@@ -12,9 +12,19 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-func TestGrantIsDowngradedButNotAddedWhileASiteIsLost(t *testing.T) {
+func TestGrantIsDowngradedButNotAddedWhileASiteIsLost(t *testing.T) { checkDowngradeWithoutASite(t) }
+
+func TestKnownBugRepeatedDowngradeNeedsBothSites(t *testing.T) {
+	repeatDowngrade := checkDowngradeWithoutASite(t)
+	err := repeatDowngrade()
+	testenv.ExpectBug(t, "N283", err)
+	require.ErrorContains(t, err, "ServiceUnavailable")
+}
+
+func checkDowngradeWithoutASite(t *testing.T) (repeatDowngrade func() error) {
 	c := nodetest.New(t, nodetest.Options{})
 	member, userID := c.GetGateway(clustertest.East).Member, c.CreateUser("alice").UserId
 	bucket, err := member.CreateBucket(t.Context(), "runs", cluster.AdministratorID)
@@ -35,4 +45,5 @@ func TestGrantIsDowngradedButNotAddedWhileASiteIsLost(t *testing.T) {
 	current := member.GetMap()
 	require.True(t, current.IsAllowed(current.GetUser(userID), bucket, "a/", cluster.PermissionRead))
 	require.False(t, current.IsAllowed(current.GetUser(userID), bucket, "a/", cluster.PermissionWrite))
+	return func() error { return putGrant("a/", api.PermissionRead) }
 }

@@ -176,6 +176,10 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 			plan.Warnings = append(plan.Warnings, finding) // The survivor already confirms writes alone.
 		}
 	}
+	if v.isDataSite(site) && a.hasKeptCopies(ctx, v, site) {
+		addDataLossRisk(plan, request, "site %q keeps copies that no record references, which may be the only ones of writes that the metadata has lost; "+
+			"run 'mobula admin salvage' and then 'mobula admin gc --delete-kept'", site)
+	}
 	appendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
 	plan.Actions = append(plan.Actions, v.describeChange(v.planSiteRemoval(survivingSite))...)
 	if v.isDataSite(site) {

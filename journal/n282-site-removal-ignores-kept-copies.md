@@ -1,0 +1,13 @@
+# N282: `site remove` ignored copies that awaited salvage
+
+**Found by** a model tester of the operator's fixes.
+
+**Symptom.** One site confirmed 20 writes alone, and a restore undid them. The other site was added, and the first removed without a warning. Salvage then found none of the 20.
+
+**Cause.** A joining site receives no kept copies, and only `node remove` looked for them.
+
+**Fix.** `site remove` asks the site's live storage nodes too. It skips those that do not answer in 3 s, because a lost site must stay removable.
+
+**Cost.** The planned removal of a site with kept copies needs a salvage and `gc --delete-kept` first, or `--accept-data-loss`.
+
+**Test.** `TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage`.
