@@ -6,6 +6,6 @@
 
 **Cause.** Every word counted as the name of an environment.
 
-**Fix.** Only a word after `activate`, an option that selects an environment, or an assignment does.
+**Failed attempt.** Only a word after `activate`, an option that selects an environment, or an assignment counted. That caused a wrong answer, [N284](n284-indirect-environment-name.md), so it was undone, and the bug is **open**.
 
-**Test.** `TestUnusedEnvironmentMayChange`.
+**Test.** `TestKnownBugUnusedEnvironmentFailsAJob`.

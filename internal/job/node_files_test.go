@@ -175,7 +175,7 @@ func TestToolMismatchCoversSelectedDirectories(t *testing.T) {
 	directory := filepath.Join(filepath.Dir(f.gatePath), "envs/variants")
 	for _, command := range []string{
 		"PATH=%s/bin:$PATH; aligner", "B=%s/bin; $B/aligner", "E=%s; ${E}/bin/aligner", "E=%s; PATH=$E/bin:$PATH aligner", "cd %s/bin; ./aligner",
-		"source %s/bin/activate; aligner", "conda run -n variants aligner",
+		"source %s/bin/activate; aligner", "conda run -n variants aligner", "for name in variants; do conda run -n $name aligner; done",
 	} {
 		f.installTool("envs/variants/bin/aligner", "#!/bin/sh\necho 1\n")
 		require.NoError(t, os.RemoveAll(f.gatePath))
@@ -207,7 +207,7 @@ func TestToolMismatchCoversUnusualNames(t *testing.T) {
 	}
 }
 
-func TestUnusedEnvironmentMayChange(t *testing.T) {
+func TestKnownBugUnusedEnvironmentFailsAJob(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
 	f.putNumbers(1)
@@ -217,8 +217,9 @@ func TestUnusedEnvironmentMayChange(t *testing.T) {
 	f.waitForLog(id, "started")
 	f.installTool("envs/aligner/bin/aligner", "#!/bin/sh\necho 3\n")
 	f.openGate()
-	f.waitForEnd(id, api.JobSucceeded)
-	require.Equal(t, "1\n", f.readOutputs(id))
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(t, api.ToolMismatch, results[0].Error.Code)
+	testenv.ExpectBug(t, "N273", fmt.Errorf("the task failed: %s", results[0].Error.Message))
 }
 
 func TestNoSandboxKeepsAReplacedToolDirectory(t *testing.T) {

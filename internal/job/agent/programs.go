@@ -124,12 +124,12 @@ func (s *programSearch) addFile(name, path string) {
 
 func (s *programSearch) visitText(text string) {
 	var programs []sandbox.File
-	s.words = append(s.words, s.agent.config.Sandboxes.ListEnvironments(text)...)
 	for word := range strings.FieldsFuncSeq(text, isWordSeparator) {
 		word = strings.TrimLeft(word, "-+@") // As in ${NAME:-word}.
 		if s.isVisited[word] || len(s.isVisited) >= maxSearchedWordCount {
 			continue
 		}
+		s.words = append(s.words, s.agent.config.Sandboxes.ListEnvironments(word)...)
 		word = strings.Clone(word)
 		s.isVisited[word], s.words = true, append(s.words, word)
 		if path := s.agent.config.Sandboxes.LocateProgram(word); path != "" {

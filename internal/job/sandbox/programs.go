@@ -94,16 +94,14 @@ func readInterpreter(path string) string {
 	return ""
 }
 
-// environmentNamePattern matches a word that may select a conda environment, directly or through a variable.
-var environmentNamePattern = regexp.MustCompile(`(?:(?:activate|\s-n|--name|--stack)\s+|=|:-)["']?(\w[\w.+-]*)`)
-
-// ListEnvironments returns the directories of the conda environments that text may select by name.
-func (m *Manager) ListEnvironments(text string) (paths []string) {
+// ListEnvironments returns the directories of the conda environments that have word as their name.
+func (m *Manager) ListEnvironments(word string) (paths []string) {
+	if strings.Contains(word, "/") || strings.Trim(word, ".") == "" {
+		return nil
+	}
 	for _, directory := range m.config.ToolDirectories {
-		for _, match := range environmentNamePattern.FindAllStringSubmatch(text, -1) {
-			if path := m.LocateDirectory(filepath.Join(directory, "envs", match[1])); path != "" {
-				paths = append(paths, path)
-			}
+		if path := m.LocateDirectory(filepath.Join(directory, "envs", word)); path != "" {
+			paths = append(paths, path)
 		}
 	}
 	return paths
