@@ -91,7 +91,10 @@ func replaySegments(fs vfs.FS, directory string, segmentBytes int, replay func(p
 	for position, number := range log.segments {
 		path := log.getPath(number, segmentSuffix)
 		data, err := readFile(fs, path)
-		if skipsUnreadable && errors.Is(err, syscall.EIO) {
+		if errors.Is(err, syscall.EIO) {
+			if !skipsUnreadable {
+				return nil, nil, fmt.Errorf("%w; if this persists, restart the node, which then skips the segment", err)
+			}
 			damage = append(damage, err.Error())
 		} else if err != nil {
 			return nil, nil, err

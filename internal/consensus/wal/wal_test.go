@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/testenv"
+
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/format"
 )
@@ -136,18 +138,29 @@ func TestDamageIsReportedAndSkipped(t *testing.T) {
 	require.Len(t, damage, 1)
 }
 
-func TestUnreadableSegmentIsDamage(t *testing.T) {
+func newLogWithUnreadableSegment(t *testing.T) vfs.FS {
 	disk := vfs.NewMem()
 	log, _, _ := openLog(t, disk)
 	for number := range 10 {
 		appendPayload(t, log, number)
 	}
-	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileRead && operation.Path == log.getPath(1, segmentSuffix) {
 			return syscall.EIO
 		}
 		return nil
 	}))
+}
+
+// After a write fault, a node repeats Reopen until it succeeds.
+func TestKnownBugUnreadableSegmentPreventsAReopen(t *testing.T) {
+	_, _, err := Reopen(newLogWithUnreadableSegment(t), testDirectory, testSegmentBytes, func([]byte) error { return nil })
+	testenv.ExpectBug(t, "N285", err)
+	require.ErrorContains(t, err, "restart the node")
+}
+
+func TestUnreadableSegmentIsDamage(t *testing.T) {
+	failing := newLogWithUnreadableSegment(t)
 	_, _, err := Reopen(failing, testDirectory, testSegmentBytes, func([]byte) error { return nil })
 	require.ErrorIs(t, err, syscall.EIO)
 	_, numbers, damage := openLog(t, failing)
