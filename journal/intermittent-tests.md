@@ -91,3 +91,8 @@ and passed 21 of 21 further runs. Spin now uses half the cores, and the test tak
 between fork and exec. That is the probable cause. A node now unlocks before it closes; `TestCopiedDescriptorDoesNotKeepTheLock` forces the case.
 
 In the same run, at a load average of 240, the machine's disk stalled for over 10 s. Two tests got `no majority` at that moment, and two others could not stop their nodes in time. They are unchanged.
+
+## A removed node's exit between two checks
+
+`TestNodesJoinAndRestartAfterAllInitialMetadataNodesAreReplaced` once failed in `dev up`, which asked whether a node had exited as removed, and then whether it had exited at all.
+An exit between the two counted as a failure. The order is now reversed. The test is unchanged, and none forces the race.

@@ -62,10 +62,10 @@ func (c *Cluster) waitForListener(ctx context.Context, name, address string) err
 		if err == nil {
 			err = connection.Close()
 		}
-		if c.isRemoved(name) {
-			return nil
-		}
 		if exited := c.checkRunning(name); exited != nil {
+			if c.isRemoved(name) {
+				return nil
+			}
 			return exited
 		}
 		return err
