@@ -83,3 +83,8 @@ and the check before a deletion. Each now has a test.
 - In its first 12-fault runs, one seed in six never finished a `site add`. A replica had logged that metadata was lost, so we took it for a false
   alarm of the marks. That line was spurious and stopped nothing. The real cause was that the restoration waited for copies of inline outputs, which have none.
   Both are fixed.
+
+## Reuse had dropped out of the simulation
+
+Once `--reuse` required a checksum of a result's programs, simulated tasks, which have none, were never reused. The checks of reuse then could not fail.
+The undetected mutant `no-reuse-fingerprint` showed that. Simulated tasks now have a constant checksum.

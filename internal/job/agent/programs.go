@@ -45,8 +45,11 @@ func (a *Agent) getPrograms(j *jobState, stage uint32) (jobPrograms, error) {
 	j.programMutex.Lock()
 	defer j.programMutex.Unlock()
 	commands := j.plan.Stages[stage].Commands
-	if programs, isKnown := j.programsByStage[stage]; isKnown || a.config.Sandboxes == nil || j.shell != nil || len(commands) == 0 {
+	if programs, isKnown := j.programsByStage[stage]; isKnown || j.shell != nil || len(commands) == 0 {
 		return programs, nil
+	}
+	if a.config.Sandboxes == nil { // A simulated task has no programs, but only a result with a checksum is reused.
+		return jobPrograms{checksum: 1, getChangeTime: func() time.Time { return time.Time{} }}, nil
 	}
 	assets, err := a.getAssets(j)
 	if err != nil {
