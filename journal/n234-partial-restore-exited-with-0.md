@@ -3,7 +3,7 @@
 **Found by** a model tester, as a lead. A model developer reproduced it on real processes.
 
 **Symptom.** All metadata disks were old and three nodes were down. The restore continued two of five groups and exited with 0, and the cluster stayed unavailable.
-The lead named changed addresses as the trigger. That was not reproduced, and has the same effect on a group as nodes that are down.
+The first report named changed addresses as the trigger. That was not reproduced, and has the same effect on a group as nodes that are down.
 
 **Cause.** A group of which only a minority answers cannot tell that it has lost metadata, so it is rightly left alone, but that was only a warning.
 
