@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -196,4 +197,35 @@ func TestResentCallKeepsItsRefusal(t *testing.T) {
 	require.NoError(t, err)
 	assert.NoError(t, c.AbortMultipartUpload(t.Context(), upload))
 	assert.True(t, client.IsNotFound(c.AbortMultipartUpload(t.Context(), upload)), "AbortMultipartUpload")
+}
+
+func TestSkipsGatewayWithInvalidCertificate(t *testing.T) {
+	t.Parallel()
+	_, bucket := newBucket(t)
+	untrusted := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the untrusted server received a request") }))
+	defer untrusted.Close()
+
+	_, err := newClient(t, client.Config{}, untrusted.URL, testCluster.WestURL).PutObject(t.Context(), bucket, "key", nil, client.PutOptions{})
+	require.NoError(t, err)
+
+	_, err = newClient(t, client.Config{RetryTimeout: time.Hour}, untrusted.URL, untrusted.URL).ListBuckets(t.Context())
+	assert.ErrorContains(t, err, "set AWS_CA_BUNDLE")
+	assert.False(t, client.IsTransient(err))
+}
+
+func TestErrorInsideStatus200HasTheStatusOfItsCode(t *testing.T) {
+	t.Parallel()
+	for code, expected := range map[string]int{
+		"PreconditionFailed": 412, "NoSuchKey": 404, "NoSuchVersion": 404, "NoSuchBucket": 404, "NoSuchUpload": 404,
+		"AccessDenied": 403, "QuotaExceeded": 403, "InvalidPart": 400, "SlowDown": 503, "InternalError": 500,
+	} {
+		endpoint := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, "  <Error><Code>"+code+"</Code></Error>")
+		})
+		upload := client.MultipartUpload{Bucket: "bucket", Key: "key", ID: "id"}
+		_, err := newClient(t, client.Config{DisableRetries: true}, endpoint).CompleteMultipartUpload(t.Context(), upload, nil, client.PutOptions{})
+		var reply *client.Error
+		require.ErrorAs(t, err, &reply, code)
+		assert.Equal(t, expected, reply.Status, code)
+	}
 }

@@ -58,6 +58,8 @@ type retrier struct {
 	failureCount       int
 	internalErrorCount int
 	resent             bool
+	// certificateErrorCount ends the call when it reaches the number of endpoints.
+	certificateErrorCount int
 	// invocationID and attemptCount let the cluster apply a write once, however often it is sent.
 	invocationID string
 	attemptCount int
@@ -101,7 +103,16 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 	reply := asReply(err)
 	reply.Resent = r.resent
 	if certificate, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		// Nothing was sent, and another gateway's certificate may be valid.
+		r.endpoint.failedAt.Store(readClock())
+		if r.certificateErrorCount++; r.certificateErrorCount < len(r.client.endpoints) && !r.client.config.DisableRetries {
+			return nil
+		}
 		return fmt.Errorf("gateway %s: %w; set AWS_CA_BUNDLE to the cluster's certificate authority", r.endpoint.host, certificate)
+	}
+	// Until some gateway has replied, the likely cause is the client's own list of authorities.
+	if r.client.hasConnected() {
+		r.certificateErrorCount = 0
 	}
 	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == "HTTP/" {
 		return fmt.Errorf("gateway %s serves plain HTTP, but the endpoint's scheme is https", r.endpoint.host)
@@ -185,6 +196,12 @@ func findEmbeddedError(body []byte) error {
 		reply.Status = http.StatusServiceUnavailable
 	case api.CodeInternalError:
 		reply.Status = http.StatusInternalServerError
+	case api.CodeNoSuchBucket, api.CodeNoSuchKey, "NoSuchVersion", "NoSuchUpload":
+		reply.Status = http.StatusNotFound
+	case api.CodeAccessDenied, "QuotaExceeded":
+		reply.Status = http.StatusForbidden
+	case "PreconditionFailed":
+		reply.Status = http.StatusPreconditionFailed
 	}
 	return reply
 }
