@@ -11,5 +11,5 @@ A stopped replica no longer counts as such a peer for [a failed apply](n27-apply
 
 **Cost.** Such a start waits up to 5 s for a peer.
 
-**Test.** `TestDiskErrorAtAStartDiscardsNoLastDatabase` fails each operation of a start in turn, except the sync of the directory, at which Pebble panics and the process ends.
+**Test.** `TestDiskErrorAtAStartDiscardsNoLastDatabase` fails each operation of a start in turn.
 `TestDatabaseThatCannotBeOpenedIsRebuiltFromAPeer` and `TestUnreadableSegmentIsDamage` cover the rest.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/durable"
 )
 
 const (
@@ -88,6 +91,17 @@ func (fs *spaceWaitingFS) MkdirAll(directory string, mode os.FileMode) error {
 	return fs.retryUntilSpace(func() error { return fs.FS.MkdirAll(directory, mode) })
 }
 
+// RemoveAll renames a directory that a damaged inode keeps from being removed, so that its name is free again.
+func (fs *spaceWaitingFS) RemoveAll(directory string) error {
+	err := fs.FS.RemoveAll(directory)
+	damagedPath := fs.PathJoin(fs.PathDir(directory), fmt.Sprintf("damaged-%016x", rand.Uint64()))
+	if !durable.IsDamageError(err) || fs.Rename(directory, damagedPath) != nil {
+		return err
+	}
+	fs.logger.Error("an unused directory cannot be removed; check the file system, and then delete it", "directory", damagedPath, "error", err)
+	return nil
+}
+
 func (fs *spaceWaitingFS) Unwrap() vfs.FS { return fs.FS }
 
 type spaceWaitingFile struct {
@@ -130,4 +144,32 @@ func (l databaseLogger) Fatalf(format string, values ...any) {
 		report(err)
 	}
 	select {}
+}
+
+// databaseFS makes a failed sync of a directory a fatal error of the database. Pebble would panic at some of them.
+type databaseFS struct {
+	vfs.FS
+	logger databaseLogger
+}
+
+func (fs databaseFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return databaseDirectory{directory, fs.logger}, nil
+}
+
+func (fs databaseFS) Unwrap() vfs.FS { return fs.FS }
+
+type databaseDirectory struct {
+	vfs.File
+	logger databaseLogger
+}
+
+func (d databaseDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.logger.Fatalf("directory sync failed: %v", err)
+	}
+	return nil
 }

@@ -136,7 +136,8 @@ func (s *store) openDatabase(name string) (*database, error) {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	options := NewDatabaseOptions()
 	options.MemTableSize = uint64(min(max(s.group.host.config.CacheBytes/cacheBytesPerMemtableByte, minMemtableBytes), maxMemtableBytes))
-	options.FS, options.Cache, options.Logger = s.fs, s.group.host.cache, databaseLogger{libraryLogger{s.group.logger}, s.group.host}
+	logger := databaseLogger{libraryLogger{s.group.logger}, s.group.host}
+	options.FS, options.Cache, options.Logger = databaseFS{s.fs, logger}, s.group.host.cache, logger
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { d.reportDamage(info.Details) },
 		BackgroundError: func(err error) {

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/durable"
 )
 
 // Each operation of a start fails in turn, on a copy of one intact disk, while no peer runs.
@@ -31,9 +33,7 @@ func TestDiskErrorAtAStartDiscardsNoLastDatabase(t *testing.T) {
 			Directory: "/data/raft", Transport: transport, DataSites: func() []string { return c.dataSites }, Logger: newTestLogger("east-1"),
 			OnFatalError: func(err error) { ended <- err },
 			FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				// Pebble panics if the sync of its directory fails.
-				isDirectorySync := operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, stateDirectory)
-				if strings.Contains(operation.Path, "/"+stateDirectory) && !isDirectorySync && count.Add(1) == faultIndex {
+				if strings.Contains(operation.Path, "/"+stateDirectory) && count.Add(1) == faultIndex {
 					failedOperation.Store(operation)
 					return syscall.EIO
 				}
@@ -87,4 +87,39 @@ func TestDatabaseThatCannotBeOpenedIsRebuiltFromAPeer(t *testing.T) {
 	c.start("west-1")
 	require.GreaterOrEqual(t, c.read("west-1", "key"), count)
 	require.True(t, c.hasDiscardedDatabase("west-1"))
+}
+
+// damagedInodeFS cannot remove a directory that contains the file damagedFileName.
+type damagedInodeFS struct{ vfs.FS }
+
+const damagedFileName = "damaged-inode"
+
+func (fs damagedInodeFS) RemoveAll(directory string) error {
+	if _, err := fs.Stat(fs.PathJoin(directory, damagedFileName)); err == nil {
+		return syscall.EUCLEAN
+	}
+	return fs.FS.RemoveAll(directory)
+}
+
+func TestDatabaseWithADamagedInodeIsReplacedByASnapshot(t *testing.T) {
+	c := startTestCluster(t, threeVoters, true)
+	node := c.nodes["witness-1"]
+	c.waitForLeader(threeVoters...)
+	c.crash(node.name)
+	c.writeRows("east-1", "row", 20, 10<<10)
+	c.waitForCompaction("east-1", "west-1")
+	require.NoError(t, durable.ReplaceFile(node.disk, "/data/raft/group-1/state/"+damagedFileName, nil))
+	var hasFailed atomic.Bool
+	node.setInjector(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, "MANIFEST") && !hasFailed.Swap(true) {
+			return syscall.EUCLEAN
+		}
+		return nil
+	})
+	c.adjustConfig = func(_ *testNode, config *Config) { config.FS = damagedInodeFS{config.FS} }
+	c.start(node.name)
+	require.Positive(t, c.read(node.name, "row19"))
+	c.waitUntil("a snapshot has replaced the discarded database", func() bool {
+		return node.getStatus().DiscardCount > 0 && node.getStatus().SnapshotCount > 0
+	})
 }

@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -45,4 +46,9 @@ func ReplaceFile(fs vfs.FS, path string, content []byte) error {
 		return err
 	}
 	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// IsDamageError reports whether err is a code with which file systems report an unreadable sector or a damaged inode.
+func IsDamageError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }

@@ -93,9 +93,12 @@ func (n *Node) runMetadataRole(ctx context.Context, report func(error)) error {
 			n.reportFailure(fmt.Errorf("the metadata disk works again, and its replicas require a restart of the process: %w", cause))
 		}
 	}
+	// A read error after a disk failure may pass, and all replicas may share it. So the log is needed until the groups serve without it.
+	requiresReadableLog := false
 	for {
-		role, err := n.openMetadataRole(disk, stopNode)
+		role, err := n.openMetadataRole(disk, requiresReadableLog, stopNode)
 		if err == nil {
+			requiresReadableLog = true
 			n.metadataRole.Store(role)
 			report(nil)
 			select {
@@ -120,12 +123,25 @@ func (n *Node) runMetadataRole(ctx context.Context, report func(error)) error {
 		}
 		n.logger.Error("the metadata role is not running; its start will be repeated", "error", err)
 		report(nil)
+		retryTimer := time.After(metadataRetryInterval)
+		requiresReadableLog = n.metadataRole.Load() != nil && !n.canReadAllGroups(ctx)
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(metadataRetryInterval):
+		case <-retryTimer:
 		}
 	}
+}
+
+// canReadAllGroups reports whether every group answers a linearizable read within metadataRetryInterval.
+func (n *Node) canReadAllGroups(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, metadataRetryInterval)
+	defer cancel()
+	if _, err := n.Member.RefreshMap(ctx); err != nil {
+		return false
+	}
+	_, _, err := n.records.GetUsage(ctx)
+	return err == nil
 }
 
 // waitForMetadataDisk returns true once synced writes have succeeded throughout period, and false if ctx ends first.
@@ -160,10 +176,10 @@ func (c *Config) getMinLateTickCount() uint32 {
 	}
 }
 
-func (n *Node) openMetadataRole(disk vfs.FS, onFatalError func(error)) (role *metadataRole, err error) {
+func (n *Node) openMetadataRole(disk vfs.FS, requiresReadableLog bool, onFatalError func(error)) (role *metadataRole, err error) {
 	role = &metadataRole{}
 	role.host, err = consensus.OpenHost(consensus.Config{
-		FS: disk, Directory: n.getDataPath(consensusDirectoryName), FollowsDiskFailure: n.metadataRole.Load() != nil,
+		FS: disk, Directory: n.getDataPath(consensusDirectoryName), FollowsDiskFailure: requiresReadableLog,
 		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true, OnFatalError: onFatalError,
 		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, MinLateTickCount: n.config.getMinLateTickCount(),
 		CheckpointBytes: n.config.CheckpointBytes, RetainedLogBytes: n.config.RetainedLogBytes, PacedByteRate: n.config.PacedByteRate,

@@ -23,7 +23,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,6 +55,8 @@ type Log struct {
 	fs           vfs.FS
 	directory    string
 	segmentBytes int
+	// unreadableSegments is constant after Open.
+	unreadableSegments []uint64
 
 	file   vfs.File
 	header segmentHeader
@@ -91,11 +92,11 @@ func replaySegments(fs vfs.FS, directory string, segmentBytes int, replay func(p
 	for position, number := range log.segments {
 		path := log.getPath(number, segmentSuffix)
 		data, err := readFile(fs, path)
-		if errors.Is(err, syscall.EIO) {
+		if durable.IsDamageError(err) {
 			if !skipsUnreadable {
-				return nil, nil, fmt.Errorf("%w; if this persists, restart the node, which then skips the segment", err)
+				return nil, nil, fmt.Errorf("%w; the segment is skipped once every group serves without this node, or after a restart of the node", err)
 			}
-			damage = append(damage, err.Error())
+			damage, log.unreadableSegments = append(damage, err.Error()), append(log.unreadableSegments, number)
 		} else if err != nil {
 			return nil, nil, err
 		}
@@ -152,7 +153,7 @@ func (l *Log) listSegments() error {
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
-			if err := l.fs.Remove(l.fs.PathJoin(l.directory, name)); err != nil {
+			if err := l.fs.Remove(l.fs.PathJoin(l.directory, name)); err != nil && !durable.IsDamageError(err) {
 				return err
 			}
 		} else if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64); err == nil {
@@ -279,9 +280,13 @@ func (l *Log) Truncate(firstSegment uint64) error {
 		}
 		path, sparePath := l.getPath(number, segmentSuffix), l.getPath(number, spareSuffix)
 		var err error
-		if recycle {
+		switch {
+		case slices.Contains(l.unreadableSegments, number):
+			recycle = false
+			_ = l.fs.Remove(path) // A file with a damaged inode cannot be removed, and the next Open skips it again.
+		case recycle:
 			err = l.fs.Rename(path, sparePath)
-		} else {
+		default:
 			err = l.fs.Remove(path)
 		}
 		if err != nil {

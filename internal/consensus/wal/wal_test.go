@@ -14,8 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mobula-store/mobula/internal/testenv"
-
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/format"
 )
@@ -152,21 +150,42 @@ func newLogWithUnreadableSegment(t *testing.T) vfs.FS {
 	}))
 }
 
-// After a write fault, a node repeats Reopen until it succeeds.
-func TestKnownBugUnreadableSegmentPreventsAReopen(t *testing.T) {
-	_, _, err := Reopen(newLogWithUnreadableSegment(t), testDirectory, testSegmentBytes, func([]byte) error { return nil })
-	testenv.ExpectBug(t, "N285", err)
-	require.ErrorContains(t, err, "restart the node")
+// A file with a damaged inode can be neither opened, renamed nor removed.
+func TestDamagedInodesPreventNeitherOpenNorTruncate(t *testing.T) {
+	for _, code := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN} {
+		disk := vfs.NewMem()
+		log, _, _ := openLog(t, disk)
+		for number := 0; log.header.number < 4; number++ {
+			appendPayload(t, log, number)
+		}
+		require.NoError(t, log.Truncate(2))
+		damagedPaths := []string{log.getPath(1, spareSuffix), log.getPath(2, segmentSuffix)}
+		failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if slices.Contains(damagedPaths, operation.Path) {
+				return code
+			}
+			return nil
+		}))
+		for range 2 {
+			log, numbers, damage := openLog(t, failing)
+			require.NotEmpty(t, numbers)
+			require.Contains(t, damage[0], code.Error())
+			require.NoError(t, log.Truncate(4))
+			require.Equal(t, []uint64{4}, log.segments)
+		}
+	}
 }
 
 func TestUnreadableSegmentIsDamage(t *testing.T) {
 	failing := newLogWithUnreadableSegment(t)
 	_, _, err := Reopen(failing, testDirectory, testSegmentBytes, func([]byte) error { return nil })
 	require.ErrorIs(t, err, syscall.EIO)
-	_, numbers, damage := openLog(t, failing)
+	log, numbers, damage := openLog(t, failing)
 	require.NotEmpty(t, damage)
 	require.NotContains(t, numbers, 0)
 	require.Contains(t, numbers, 9)
+	require.NoError(t, log.Truncate(2))
+	require.Empty(t, log.spares, "an unreadable file must not receive new frames")
 }
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {
