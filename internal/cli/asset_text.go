@@ -63,30 +63,43 @@ func hasUTF16Lines(sample []byte) bool {
 	})
 }
 
-// warnAboutStoredAsset inspects the object that asset names, or those under it.
-func warnAboutStoredAsset(in *invocation, asset string) {
+// warnAboutStoredAsset inspects the object that asset names, or those under it. It stops at the first transient error and returns that,
+// because the client would retry each further read for as long.
+func warnAboutStoredAsset(in *invocation, asset string) error {
 	urls := []string{asset}
 	if name, err := parseURL(asset); err == nil && name.isPrefix() {
 		urls = nil
 		for object, err := range in.client.ListObjects(in.ctx, name.bucket, client.ListOptions{Prefix: name.key}) {
+			if client.IsTransient(err) {
+				return err
+			}
 			if err != nil || len(urls) > api.MaxAssetFileCount {
-				return // The submission reports it.
+				return nil // The submission reports it.
 			}
 			urls = append(urls, client.FormatURL(name.bucket, object.Key))
 		}
 	}
 	warnings := make([]string, len(urls))
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(in.ctx)
 	group.SetLimit(maxAssetUploadCount)
 	for index, url := range urls {
-		group.Go(func() error { warnings[index] = inspectAssetText(in, url); return nil })
+		group.Go(func() (err error) {
+			if ctx.Err() == nil {
+				warnings[index], err = inspectAssetText(in, url)
+			}
+			if client.IsTransient(err) {
+				return err
+			}
+			return nil // The submission reports any other error.
+		})
 	}
-	_ = group.Wait()
+	err := group.Wait()
 	fmt.Fprint(in.stderr, strings.Join(warnings, ""))
+	return err
 }
 
 // inspectAssetText returns the warning, if any, about the local file or the object that asset names.
-func inspectAssetText(in *invocation, asset string) string {
+func inspectAssetText(in *invocation, asset string) (string, error) {
 	var reader io.ReadCloser
 	name, err := parseObjectURL(asset)
 	if err == nil {
@@ -95,11 +108,11 @@ func inspectAssetText(in *invocation, asset string) string {
 		reader, err = os.Open(asset)
 	}
 	if err != nil {
-		return "" // The upload or the submission reports it.
+		return "", err
 	}
 	defer reader.Close()
 	if defect := findTextDefect(reader); defect != "" {
-		return fmt.Sprintf("warning: --asset %s %s. Tasks see it unchanged, so a script fails and the patterns of grep -f miss\n", escapeText(asset), defect)
+		return fmt.Sprintf("warning: --asset %s %s. Tasks see it unchanged, so a script fails and the patterns of grep -f miss\n", escapeText(asset), defect), nil
 	}
-	return ""
+	return "", nil
 }

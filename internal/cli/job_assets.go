@@ -33,10 +33,15 @@ type assetFile struct {
 // resolveAssets uploads the local ones among assets, unless dryRun is set, and returns the stored ones.
 func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, error) {
 	var resolved []api.Asset
+	var inspectionErr error
 	getBucket := sync.OnceValues(func() (string, error) { return in.client.EnsureUserBucket(in.ctx) })
 	for _, asset := range assets {
 		if isURL(asset) {
-			warnAboutStoredAsset(in, asset)
+			if inspectionErr == nil {
+				if inspectionErr = warnAboutStoredAsset(in, asset); inspectionErr != nil {
+					fmt.Fprintf(in.stderr, "warning: --asset %s cannot be read now, so the check of stored assets' text is incomplete: %s\n", escapeText(asset), escapeText(inspectionErr.Error()))
+				}
+			}
 			resolved = append(resolved, api.Asset{URL: asset})
 			continue
 		}
@@ -51,7 +56,8 @@ func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, e
 			return nil, fmt.Errorf("--asset %s has no files", asset)
 		}
 		for _, file := range files {
-			fmt.Fprint(in.stderr, inspectAssetText(in, file.path))
+			warning, _ := inspectAssetText(in, file.path) // The upload reports an error.
+			fmt.Fprint(in.stderr, warning)
 		}
 		if dryRun {
 			continue
