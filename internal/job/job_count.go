@@ -38,7 +38,8 @@ func (s *Service) checkJobCount(ctx context.Context, ownerID uint64) error {
 	case totalCount >= maxRunningJobCount:
 		return rpc.Errorf(rpc.Conflict, message, errTooManyJobs, "cluster", totalCount, maxRunningJobCount)
 	case totalCount >= maxRunningJobCount-reservedJobCount && userCount >= reservedUserJobCount:
-		return rpc.Errorf(rpc.Conflict, message, errTooManyJobs, "cluster is nearly full, the user", userCount, reservedUserJobCount)
+		return rpc.Errorf(rpc.Conflict, "%w: the cluster is nearly full with %d of %d, and the rest are reserved for users with fewer than %d; "+
+			"the user has %d; wait for some to end, or submit one job over many inputs", errTooManyJobs, totalCount, maxRunningJobCount, reservedUserJobCount, userCount)
 	}
 	return err
 }

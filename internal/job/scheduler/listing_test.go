@@ -179,7 +179,7 @@ func TestRunningJobsAreLimited(t *testing.T) {
 	_, err = submitJob(administrator, "")
 	require.NoError(t, err)
 	_, err = submitJob(administrator, "")
-	require.ErrorContains(t, err, "the cluster is nearly full")
+	require.ErrorContains(t, err, "the cluster is nearly full with 3500 of 4000, and the rest are reserved for users with fewer than 5; the user has 500")
 	third, _, err := f.objects.Member.CreateUser(t.Context(), "third", true)
 	require.NoError(t, err)
 	addRunningJobs(third.Id+1, 499)
