@@ -6,7 +6,9 @@
 
 **Cause.** The check of N215 and N225 ran only at the node's start.
 
-**Fix.** It runs again before a new sandbox if the mounts or a `bin` directory have changed since it last passed. A file that is rewritten in place is not noticed.
-Cost: until the tool is repaired, every attempt on that node fails with the cause.
+**Fix.** It runs again before a new sandbox if the mounts or a file in a `bin` directory have changed since it last passed.
+The first fix watched only the directories, so after a program was rewritten in place, jobs still ran the system's.
+
+**Cost.** Each new sandbox takes a `stat` of every program in those directories. Until the tool is repaired, every attempt on that node fails with the cause.
 
 **Test.** `TestUpgradedToolIsCheckedAgain`.

@@ -1,6 +1,8 @@
 package job_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // cordonWest leaves one node for tasks, so that no second attempt runs.
@@ -54,4 +57,27 @@ func TestToolMismatchLeavesNoStagedFiles(t *testing.T) {
 		f.openGate()
 		f.requireNoStagedFiles(id)
 	}
+}
+
+func TestKnownBugCrashedNodeLeavesStagedFiles(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putObjects(map[string]string{"in/a": "first\n" + strings.Repeat("row\n", 1000) + "last\n", "in/b": "endless\n"})
+	f.cordonWest()
+	spec := f.newPublishingSpec(mapPhase(`case $(cat) in first*) seq 1000 >"$MOBULA_OUTPUT_DIR/rows";; *last) ` + f.gateCommand + `;; endless) sleep 1000;; esac`))
+	spec.SplitBytes, spec.RecordLines = 3<<10, 1
+	spec.Limits.CPU = 0.5 // Both pieces and the endless task, which prevents the sweep, run at once.
+	id := f.submitJob(spec)
+	listStagedKeys := func() []string { return f.listKeys(cluster.NewIntermediateBucket(cluster.IntermediateBucketID), id) }
+	var keys []string
+	f.waitUntil("the first piece has staged its file", func() bool { keys = listStagedKeys(); return len(keys) > 0 })
+	f.cluster.KillNode("east-storage-1")
+	f.cluster.StartNode("east-storage-1")
+	f.openGate()
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
+	var violation error
+	if slices.Contains(listStagedKeys(), keys[0]) {
+		violation = fmt.Errorf("%s remains in a bucket without a quota, although another attempt has been committed", keys[0])
+	}
+	testenv.ExpectBug(t, "K29", violation)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +42,23 @@ func TestReuseNeverMixesProgramVersions(t *testing.T) {
 	require.EqualValues(t, 1, status.ReusedCount)
 	f.installTool("bin/caller", "#!/bin/sh\necho version 2\n")
 	require.Equal(t, "version 2\n", f.runJob(spec))
+}
+
+func TestReuseCoversARelativeToolDirectory(t *testing.T) {
+	t.Parallel()
+	root := createToolDirectory(t)
+	workingDirectory, err := syscall.Getwd() // os.Getwd may return a path with symbolic links.
+	require.NoError(t, err)
+	relativePath, err := filepath.Rel(workingDirectory, root)
+	require.NoError(t, err)
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.ToolDirectories = []string{relativePath} }}))
+	f.putNumbers(1)
+	tools := gatedFixture{fixture: f, gatePath: root + "/open"}
+	spec := f.newSpec(mapPhase("cat " + tools.installTool("genome.fa", "old")))
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	spec.Reuse = status.ID
+	tools.installTool("genome.fa", "new")
+	require.Equal(t, "new", f.runJob(spec))
 }
 
 func TestReuseFindsToolsThatAreNamedIndirectly(t *testing.T) {
@@ -172,10 +190,14 @@ func TestToolMismatchCoversSelectedDirectories(t *testing.T) {
 	f.cluster.KillNode("west-storage-1")
 	f.installTool("envs/variants/bin/activate", "PATH=${BASH_SOURCE%/*}:$PATH\n")
 	f.installTool("bin/conda", "#!/bin/sh\n\"${0%/*}/../envs/$3/bin/$4\"\n")
+	f.installTool("bin/by-file", "#!/bin/sh\nexec \"$(dirname \"$0\")/../envs/variants/bin/aligner\"\n")
+	f.installTool("bin/by-path", "#!/bin/sh\nPATH=${0%/*}/../envs/variants/bin aligner\n")
+	f.installTool("bin/by-variable", "#!/bin/sh\nB=$(dirname $0); E=$B/../envs/variants; $E/bin/aligner\n")
 	directory := filepath.Join(filepath.Dir(f.gatePath), "envs/variants")
 	for _, command := range []string{
 		"PATH=%s/bin:$PATH; aligner", "B=%s/bin; $B/aligner", "E=%s; ${E}/bin/aligner", "E=%s; PATH=$E/bin:$PATH aligner", "cd %s/bin; ./aligner",
 		"source %s/bin/activate; aligner", "conda run -n variants aligner", "for name in variants; do conda run -n $name aligner; done",
+		"by-file", "by-path", "by-variable",
 	} {
 		f.installTool("envs/variants/bin/aligner", "#!/bin/sh\necho 1\n")
 		require.NoError(t, os.RemoveAll(f.gatePath))

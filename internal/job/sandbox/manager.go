@@ -64,7 +64,7 @@ type Manager struct {
 	hasGawk      atomic.Bool
 	// usesMetacopy is set if the trial task could read a file of createMetacopy.
 	usesMetacopy bool
-	// checkedMountSources is the result of describeMountSources with which checkToolPrograms last passed.
+	// checkedMountSources joins the results of describeMountSources and describeToolPrograms with which checkToolPrograms last passed.
 	checkedMountSources atomic.Value
 
 	mutex sync.Mutex
@@ -82,6 +82,11 @@ func NewManager(config Config) (*Manager, error) {
 		config.Logger = slog.Default()
 	}
 	m := &Manager{config: config, sandboxes: map[*Sandbox]struct{}{}}
+	// Tasks see each tool directory at its clean absolute path, so jobs name its files by that.
+	m.config.ToolDirectories = nil
+	for _, directory := range toAbsolutePaths(config.ToolDirectories) {
+		m.config.ToolDirectories = append(m.config.ToolDirectories, string(directory))
+	}
 	membership, _ := os.ReadFile("/proc/self/cgroup")
 	m.kills.path = findKillsPath(findOwnCgroup(string(membership), "memory"), findOwnCgroup(string(membership), ""))
 	m.spares.runners = make(chan spareRunner, config.SpareCount)
@@ -171,7 +176,7 @@ func (m *Manager) runTrialTask() (err error) {
 
 // checkChangedTools repeats checkToolPrograms unless that has passed with the present mounts.
 func (m *Manager) checkChangedTools(ctx context.Context) error {
-	if len(m.config.ToolDirectories) == 0 || m.checkedMountSources.Load() == m.describeMountSources() {
+	if len(m.config.ToolDirectories) == 0 || m.checkedMountSources.Load() == m.describeMountSources()+m.describeToolPrograms() {
 		return nil
 	}
 	sandbox, err := m.createSandbox(ctx, trialSpec)
@@ -200,7 +205,7 @@ func (m *Manager) checkLinkedInput(ctx context.Context, sandbox *Sandbox) error 
 // checkToolPrograms refuses a program that tasks cannot execute, as when its link target or its interpreter is not mounted,
 // if their PATH would find another of its name.
 func (m *Manager) checkToolPrograms(ctx context.Context, sandbox *Sandbox) (err error) {
-	mountSources := sandbox.getMountSources()
+	mountSources := sandbox.getMountSources() + m.describeToolPrograms()
 	defer func() {
 		if err == nil {
 			m.checkedMountSources.Store(mountSources)

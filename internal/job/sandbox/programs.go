@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"debug/elf"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -30,6 +31,20 @@ func (m *Manager) ScanPrograms() map[string]int64 {
 		}
 	}
 	return sizes
+}
+
+// describeToolPrograms changes whenever a file in a tool directory's bin does, also in place or as the target of a link.
+func (m *Manager) describeToolPrograms() string {
+	var description []byte
+	for _, directory := range m.config.ToolDirectories {
+		entries, _ := os.ReadDir(directory + "/bin") // An absent directory has no programs.
+		for _, entry := range entries {
+			var status unix.Stat_t
+			_ = unix.Stat(directory+"/bin/"+entry.Name(), &status) // A dangling link is described by zeros.
+			description = fmt.Appendln(description, status.Ino, status.Size, status.Ctim.Nano())
+		}
+	}
+	return string(description)
 }
 
 // isAwkGawk follows the tasks' PATH: the tool directories, and then the link to the system's gawk.
@@ -95,8 +110,11 @@ func readInterpreter(path string) string {
 }
 
 // ListEnvironments returns the directories of the conda environments that have word as their name.
+// For a path such as $(dirname "$0")/../envs/NAME/bin, it returns the envs directories, in which that word resolves.
 func (m *Manager) ListEnvironments(word string) (paths []string) {
-	if strings.Contains(word, "/") || strings.Trim(word, ".") == "" {
+	if strings.Contains(word, "/../envs/") {
+		word = ""
+	} else if strings.Contains(word, "/") || strings.Trim(word, ".") == "" {
 		return nil
 	}
 	for _, directory := range m.config.ToolDirectories {

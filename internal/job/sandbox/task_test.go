@@ -275,6 +275,9 @@ func TestUpgradedToolIsCheckedAgain(t *testing.T) {
 	}
 	installVersion("v3", "/bin/sh")
 	f.newSandbox(Spec{}).requireOutput("env wc", "v3\n")
+	installVersion("v3", root+"/sh") // It rewrites the program in place, which changes no directory.
+	_, err = f.manager.NewSandbox(t.Context(), Spec{Limits: defaultLimits})
+	require.ErrorIs(t, err, errUnusableTools)
 }
 
 func TestToolDirectoriesLeadPath(t *testing.T) {
