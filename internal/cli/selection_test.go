@@ -61,6 +61,14 @@ func TestGlobsAndCopies(t *testing.T) {
 		assert.Equal(t, "s1", listKeys("-r", "s3://globs/"))
 	})
 
+	t.Run("stored directory without its slash", func(t *testing.T) {
+		putKeys(t, "stored", "run1/a", "run2/b", "run{1,2}/log", "run[12]/log")
+		requireSuccess(t, "rm", "-r", "--glob", "s3://stored/run{1,2}")
+		assert.Equal(t, []string{"s3://stored/run1/a", "s3://stored/run2/b", "s3://stored/run[12]/log"}, listURLs(t, "-r", "s3://stored/"))
+		requireSuccess(t, "rm", "-r", "--glob", "s3://stored/run[12]")
+		assert.Equal(t, []string{"s3://stored/run1/a", "s3://stored/run2/b"}, listURLs(t, "-r", "s3://stored/"))
+	})
+
 	t.Run("overlapping prefixes", func(t *testing.T) {
 		putKeys(t, "overlap", "run/f", "run/run/f")
 		assert.Contains(t, requireFailure(t, exitFailure, "cp", "-r", "s3://overlap/run", "s3://overlap"), "inside source")

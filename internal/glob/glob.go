@@ -143,10 +143,17 @@ func ResolveUnambiguousFunc(text string, keys Keys, isSelected func(Selection, s
 	selections, resolveErr := Resolve(text, keys)
 	if resolveErr != nil && !errors.Is(resolveErr, ErrInvalid) {
 		return nil, resolveErr
-	} else if !strings.ContainsAny(text, wildcards) {
-		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys, isSelected))
 	}
 	literal := Selection{Prefix: text, Text: text}
+	if !strings.ContainsAny(text, wildcards) {
+		// Resolve has looked for the key text, but the caller may also take the directory of that name.
+		if IsPattern(text) && literal.IsKey() && isSelected(literal, text+"/name") {
+			if exists, err := HasPrefix(keys, text+"/"); exists || err != nil {
+				return []Selection{literal}, err
+			}
+		}
+		return selections, cmp.Or(resolveErr, checkLiteralBrackets(selections, keys, isSelected))
+	}
 	var exists bool
 	var err error
 	if literal.IsKey() {
