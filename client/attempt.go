@@ -190,7 +190,7 @@ func (a *attempt) openBody(r *request) io.ReadCloser {
 		return io.NopCloser(&bodyReader{attempt: a, source: io.NewSectionReader(r.section, 0, r.section.Size())})
 	}
 	if len(r.data) > smallBodyBytes {
-		return io.NopCloser(&bodyReader{attempt: a, source: bytes.NewReader(r.data)})
+		return io.NopCloser(&bodyReader{attempt: a, source: io.NewSectionReader(bytes.NewReader(r.data), 0, int64(len(r.data)))})
 	}
 	return io.NopCloser(bytes.NewReader(r.data))
 }
@@ -198,7 +198,7 @@ func (a *attempt) openBody(r *request) io.ReadCloser {
 // bodyReader counts each read of a request body as progress, and beyond socketBufferBytes as a reply from the gateway.
 type bodyReader struct {
 	attempt   *attempt
-	source    io.Reader
+	source    *io.SectionReader
 	readCount int64
 }
 
@@ -213,6 +213,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	if since := r.attempt.waitingSince.Load(); since != 0 {
 		r.attempt.waitingSince.CompareAndSwap(since, readClock())
+	}
+	if errors.Is(err, io.EOF) && r.readCount < r.source.Size() {
+		err = fmt.Errorf("%w: read %d bytes, expected %d", ErrChanged, r.readCount, r.source.Size())
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		r.attempt.sourceError.Store(&err)

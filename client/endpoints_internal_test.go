@@ -55,7 +55,7 @@ func TestFailedHealthCheckAppliesToAttemptsThatWereWaiting(t *testing.T) {
 
 func TestUploadBeyondTheSocketBuffersShowsThatTheGatewayIsAlive(t *testing.T) {
 	target := &endpoint{}
-	body := &bodyReader{attempt: &attempt{endpoint: target}, source: bytes.NewReader(make([]byte, socketBufferBytes+1))}
+	body := &bodyReader{attempt: &attempt{endpoint: target}, source: io.NewSectionReader(bytes.NewReader(make([]byte, socketBufferBytes+1)), 0, socketBufferBytes+1)}
 	_, err := io.CopyN(io.Discard, body, socketBufferBytes)
 	require.NoError(t, err)
 	require.Zero(t, target.lastReply.Load())

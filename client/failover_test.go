@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -228,4 +230,25 @@ func TestErrorInsideStatus200HasTheStatusOfItsCode(t *testing.T) {
 		require.ErrorAs(t, err, &reply, code)
 		assert.Equal(t, expected, reply.Status, code)
 	}
+}
+
+func TestSourceThatShrinksDuringItsUploadIsNoOutage(t *testing.T) {
+	t.Parallel()
+	direct, bucket := newBucket(t)
+	path := t.TempDir() + "/source"
+	require.NoError(t, os.WriteFile(path, generateBytes(3, 1<<20), 0o600))
+	source, err := os.Open(path)
+	require.NoError(t, err)
+	defer source.Close()
+	// The connection is opened between the computation of the checksum and the transmission.
+	c := newClient(t, client.Config{RetryTimeout: time.Millisecond, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		assert.NoError(t, os.Truncate(path, 4))
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}, testCluster.EastURL)
+
+	_, err = c.Upload(t.Context(), bucket, "key", source, 1<<20, client.UploadOptions{})
+	assert.ErrorIs(t, err, client.ErrChanged)
+	assert.False(t, client.IsTransient(err))
+	_, err = direct.HeadObject(t.Context(), bucket, "key")
+	assert.True(t, client.IsNotFound(err), err)
 }
