@@ -162,12 +162,7 @@ func (e *exchange) writeDocument(status int, d *document) {
 		text = text[len(xml.Header):]
 	} else {
 		e.setHeader("Content-Type", "application/xml")
-		if status >= http.StatusBadRequest && e.request.Method != http.MethodGet && strings.HasPrefix(e.request.UserAgent(), "htslib/") {
-			// htslib notices a failed upload only if the reply has no numeric header and ends its connection. See journal/n253-samtools-misses-a-failed-upload.md.
-			e.response.Header().Del("Retry-After")
-			e.setHeader("Connection", "close")
-			e.setHeader("Transfer-Encoding", "identity")
-		} else {
+		if status < http.StatusBadRequest || !e.setHTSlibFraming() {
 			e.setHeader("Content-Length", strconv.Itoa(len(text)))
 		}
 		e.response.WriteHeader(status)
@@ -177,6 +172,18 @@ func (e *exchange) writeDocument(status int, d *document) {
 	if cap(d.buffer) <= maxPooledDocumentBytes {
 		documentPool.Put(d)
 	}
+}
+
+// setHTSlibFraming prepares a reply that may hold an error, and reports whether the request is a write of htslib. That notices
+// a failed upload only if the reply has no numeric header and ends its connection. See journal/n253-samtools-misses-a-failed-upload.md.
+func (e *exchange) setHTSlibFraming() bool {
+	if e.request.Method == http.MethodGet || !strings.HasPrefix(e.request.UserAgent(), "htslib/") {
+		return false
+	}
+	e.response.Header().Del("Retry-After")
+	e.setHeader("Connection", "close")
+	e.setHeader("Transfer-Encoding", "identity")
+	return true
 }
 
 // runWithKeepAlive calls work, which must not use the response. If work is slow, it sends status 200 and then
@@ -204,6 +211,7 @@ func (e *exchange) runWithKeepAlive(writesVersion bool, work func() error) error
 			if !e.keptAlive {
 				e.setHeader("Content-Type", "application/xml")
 				e.setHeader("X-Accel-Buffering", "no") // Otherwise nginx holds the whitespace.
+				e.setHTSlibFraming()
 				if writesVersion && *versionID != "" {
 					e.sentVersionID = *versionID
 					e.setHeader(versionIDHeader, *versionID)

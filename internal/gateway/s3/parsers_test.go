@@ -223,6 +223,29 @@ func TestSlowWorkSendsWhitespaceBeforeItsError(t *testing.T) {
 	require.Regexp(t, `^<\?xml[^<]*<Error><Code>PreconditionFailed</Code>`, body.String())
 }
 
+func TestSlowReplyToHTSlibEndsItsConnection(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		e := &exchange{monitored: new(monitor.Request), Handler: &Handler{keepAliveDelay: time.Millisecond}, ctx: request.Context(), request: request, response: response}
+		e.ticket = admission.NewController().NewTicket(response)
+		e.attempt.Begin(request, time.Now())
+		e.writeError(e.runWithKeepAlive(false, func() error {
+			<-request.Context().Done()
+			return metadata.ErrPreconditionFailed
+		}))
+	}))
+	defer server.Close()
+	for userAgent, expectedClose := range map[string]bool{"htslib/1.16 libcurl/7.88.1": true, "curl/7.88.1": false} {
+		request, err := http.NewRequest(http.MethodPost, server.URL, nil)
+		require.NoError(t, err)
+		request.Header.Set("User-Agent", userAgent)
+		response, err := server.Client().Do(request)
+		require.NoError(t, err)
+		response.Body.Close()
+		require.Equal(t, expectedClose, response.Close, userAgent)
+		require.Equal(t, expectedClose, response.TransferEncoding == nil, userAgent)
+	}
+}
+
 func TestWriteConditionIsNeverDropped(t *testing.T) {
 	for _, header := range []http.Header{
 		{"If-Match": {""}}, {"If-Match": {`""`}}, {"If-Match": {`"a", "b"`}}, {"If-None-Match": {""}},
