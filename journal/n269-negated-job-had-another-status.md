@@ -1,4 +1,4 @@
-# N269: a negated background job had another status (partly open)
+# N269: a negated background job had another status
 
 **Found by** a model tester of the fix of N256, which made `time ! A &` reach this older bug.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A second `!` cancels it. The repair of N256 also knows line continuations and comments. No cost.
 
-Still open, and not attempted, since both fail explicitly: `time -- A`, and `]]` directly before a nested closing backquote.
+The parser took the `--` of `time -- A` for the program, so that is now masked; bash still sees it. The space after a `]]` is inserted before a backquote of any depth.
 
-**Test.** `TestNegatedJobHasTheStatusOfBash`, `TestSyntaxThatOnlyBashAcceptsIsRepaired`, `TestKnownBugRareSyntaxFails`.
+**Test.** `TestNegatedJobHasTheStatusOfBash`, `TestSyntaxThatOnlyBashAcceptsIsRepaired`, `TestRepairedSyntaxIsJudged`.

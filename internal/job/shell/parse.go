@@ -37,6 +37,10 @@ var (
 	// pipelinePrefixPattern matches the keywords before a pipeline. The parser accepts one ! there, as the first.
 	pipelinePrefixPattern = regexp.MustCompile(`((!|\btime([ \t]+-p)?\b)([ \t]|\\\n)*)+`)
 	negationErrorPattern  = regexp.MustCompile("cannot negate|`!` can")
+	// timeOptionsPattern matches the keyword time with the -- that ends its options. The parser takes that for a program.
+	timeOptionsPattern = regexp.MustCompile(`^time(?:[ \t]|\\\n)+(?:-p(?:[ \t]|\\\n)+)?(--)(?:$|[ \t\n;(<>])`)
+	// attachedBackquotePattern matches a ]] that touches a closing backquote of any depth.
+	attachedBackquotePattern = regexp.MustCompile("^]]\\\\*`")
 )
 
 func parseFile(text string) (*syntax.File, error) {
@@ -124,6 +128,10 @@ func (p parsedCommand) correctMisparse() *parsedCommand {
 			if end := int(node.End().Offset()); strings.HasPrefix(p.masked[min(end, len(p.masked)):], "#") {
 				return new(p.mask(end, end+1, '%'))
 			}
+		case *syntax.TimeClause:
+			if offset := p.findTimeOptionsEnd(int(node.Pos().Offset())); offset >= 0 {
+				return new(p.mask(offset, offset+len("--"), ' '))
+			}
 		case *syntax.FuncDecl:
 			// The parser takes all of f() { a; } && b for the definition.
 			body := node.Body
@@ -136,6 +144,14 @@ func (p parsedCommand) correctMisparse() *parsedCommand {
 		}
 	}
 	return nil
+}
+
+// findTimeOptionsEnd returns the offset of the -- in a match of timeOptionsPattern at start, or -1.
+func (p parsedCommand) findTimeOptionsEnd(start int) int {
+	if match := timeOptionsPattern.FindStringSubmatchIndex(p.masked[start:]); match != nil {
+		return start + match[2]
+	}
+	return -1
 }
 
 func getErrorOffset(err error) int {
@@ -167,12 +183,16 @@ func (p parsedCommand) listRepairs(err error) (repairs []func() parsedCommand) {
 	errorOffset := getErrorOffset(err)
 	base := max(0, errorOffset-maxRepairDistance)
 	window := p.masked[base:min(len(p.masked), errorOffset+maxRepairDistance)]
-	if strings.HasPrefix(p.masked[min(errorOffset, len(p.masked)):], "]]`") {
+	if attachedBackquotePattern.MatchString(p.masked[min(errorOffset, len(p.masked)):]) {
 		addInsertion(errorOffset+len("]]"), " ")
 	}
 	for _, match := range pipelinePrefixPattern.FindAllStringIndex(window, -1) {
 		if start, end := base+match[0], base+match[1]; start <= errorOffset && errorOffset < end && negationErrorPattern.MatchString(err.Error()) {
 			repairs = append(repairs, func() parsedCommand { return p.normalizePipelinePrefix(start, end) })
+		}
+		keywordOffset := base + match[0] + max(0, strings.LastIndex(window[match[0]:match[1]], "time"))
+		if offset := p.findTimeOptionsEnd(keywordOffset); 0 <= offset && offset <= errorOffset {
+			addMask(offset, offset+len("--"), ' ')
 		}
 	}
 	for _, match := range slices.Backward(constructPattern.FindAllStringIndex(window, -1)) {

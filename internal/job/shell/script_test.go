@@ -86,6 +86,11 @@ func TestSyntaxThatOnlyBashAcceptsIsRepaired(t *testing.T) {
 		"time ! false; echo $?; time -p ! echo a | { cat; }; echo $? 'time ! a'; ! time ! true; echo $?",
 		"!\t! echo a; ! ! ! true; echo $?; ! ! (exit 3) || echo $?", "true && !\necho $?; ! !; echo $?; time !; echo $?",
 		"time \\\n ! true; echo $?", "! # comment\necho $?",
+		"time -- echo a 'time -- b'; time -p -- x=1 printenv x | cat; time \\\n-- echo time -- c; time -->f echo d; cat f; time --; time --",
+		"time -p -- ! false; echo $?; ! time -- true; echo $?; time -- time -- echo a; time --a || echo $?",
+		"time -- { echo a; }; time -- (echo b); time -- for i in 1; do echo $i; done; time -- [[ a < b ]]",
+		"echo $(time -- echo a) `time -- echo b`; time -- echo c & wait; if time -- false; then echo d; fi",
+		"echo `echo \\`[[ a ]]\\` b`", "echo `x=\\`echo a; [[ a = b ]]\\` || echo $x ']]'`",
 	}, func(t *testing.T, text string) { requireSameAsBash(t, text, smallInput) })
 }
 

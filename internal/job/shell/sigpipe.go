@@ -28,6 +28,10 @@ var scriptWrappers = slices.Concat(programLaunchers, strings.Fields("command eva
 
 func hasScriptSuffix(word string) bool { return path.Ext(word) == ".sh" || path.Ext(word) == ".bash" }
 
+func mayCreateFIFO(text string) bool {
+	return strings.Contains(text, "mkfifo") || strings.Contains(text, "mknod")
+}
+
 // isScript is also true for any other program among the task's files.
 func isScript(program string) bool {
 	isTaskFile := strings.Contains(program, "/") && !path.IsAbs(program) || strings.HasPrefix(program, "/work/") || strings.HasPrefix(program, "/tmp/")
@@ -115,7 +119,7 @@ func hasSIGPIPEOnlyAtEnd(text string) bool {
 			}
 		case *syntax.CallExpr:
 			words := parsedCommand{masked: text}.listLiterals(node.Args)
-			if len(words) > 0 && (words[0] == "" && node.Args[0].Lit() != "[" || callsScript(words) || slices.Contains(evaluators, words[0]) || words[0] == "mkfifo") {
+			if len(words) > 0 && (words[0] == "" && node.Args[0].Lit() != "[" || callsScript(words) || slices.Contains(evaluators, words[0]) || mayCreateFIFO(words[0])) {
 				return false
 			}
 		}
@@ -146,7 +150,7 @@ func (b *scriptBuilder) planScript(plan stagePlan, stage *syntax.Stmt) stagePlan
 	}
 	words := stage.Cmd.(*syntax.CallExpr).Args
 	isOutput := func(substitution *syntax.ProcSubst) bool { return substitution.Op == syntax.CmdOut }
-	mayOpenPipe := strings.Contains(b.source, "mkfifo") || slices.ContainsFunc(findNodes[*syntax.ProcSubst](&syntax.Stmt{Cmd: stage.Cmd}), isOutput)
+	mayOpenPipe := mayCreateFIFO(b.source) || slices.ContainsFunc(findNodes[*syntax.ProcSubst](&syntax.Stmt{Cmd: stage.Cmd}), isOutput)
 	if mayOpenPipe && b.isPure(words[0]) && !slices.ContainsFunc(b.listLiterals(words), hasScriptSuffix) {
 		plan.binaryWord = cmp.Or(plan.nameWord, getSource(b.source, words[0]))
 	}

@@ -241,7 +241,7 @@ func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 		plan.kind = launchedStage
 		b.insert(call.Args[0].Pos().Offset(), "_mb_launch ")
 	}
-	if plan.kind == scriptStage && (strings.Contains(b.source, "mkfifo") || strings.HasPrefix(plan.outputWord, "/dev/")) {
+	if plan.kind == scriptStage && (mayCreateFIFO(b.source) || strings.HasPrefix(plan.outputWord, "/dev/")) {
 		plan.kind = programStage // _mb_reap sees only the shell's stdout.
 	}
 	b.addSubstitutions(last, position{tested: untested})

@@ -323,12 +323,19 @@ func TestNegatedJobHasTheStatusOfBash(t *testing.T) {
 	runRuleCases(t, cases)
 }
 
-func TestKnownBugRareSyntaxFails(t *testing.T) {
-	t.Parallel()
-	testenv.ExpectBug(t, "N269", Validate("echo `echo \\`[[ a ]]\\` b`"))
-	var violation error
-	if _, failure := runJudged(t, "time -p -- true", smallInput); failure != nil && failure.Status == 127 {
-		violation = fmt.Errorf("time took -- for a program: %s", failure)
-	}
-	testenv.ExpectBug(t, "N269", violation)
+func TestRepairedSyntaxIsJudged(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"time -- cat absent | wc -l", "cat (stage 1 of 2) exited with status 1"},
+		{"time -p -- { cat absent; echo a; }", "cat exited with status 1"},
+		{"time -- grep X /dev/null; echo a", ""},
+		{"echo `echo \\`cat absent; [[ a ]]\\` b`", "cat exited with status 1"},
+	})
+}
+
+func TestFIFOFromMknodCountsAsOneFromMkfifo(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"seq 200000 >f; mknod p p; head -1 p & SORT='sort -n'; $SORT -o p f; wait", ""},
+		{"mknod p p; sh -c yes >p & kill -0 $$; head -1 p; wait", ""},
+		{"bash -ec 'mknod p p; head -1 p & yes >p; echo end | cat'", "status 141"},
+	})
 }
