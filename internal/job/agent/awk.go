@@ -18,12 +18,15 @@ const awkWarning = "mobula: awk on this task's node is not gawk, and may print i
 // mangledIntegerPattern matches what an old mawk prints for an integer from 2^31 to 2^53: by default, and with %d.
 var mangledIntegerPattern = regexp.MustCompile(`\b([0-9](\.[0-9]{1,5})?e\+(09|1[0-5])|2147483647)\b`)
 
-// maxMangledIntegerSize exceeds the length of any match of mangledIntegerPattern.
+// embeddedIntegerPattern matches such a number inside a word, as in 2147483647bp. It requires a fraction before an exponent, because 3e+10 occurs in base64.
+var embeddedIntegerPattern = regexp.MustCompile(`[^0-9]([0-9]\.[0-9]{1,5}e\+(09|1[0-5])|2147483647)[^0-9]`)
+
+// maxMangledIntegerSize exceeds the length of any match of either pattern.
 const maxMangledIntegerSize = 16
 
-// mangledIntegerFinder searches the bytes that are written to it for mangledIntegerPattern.
+// mangledIntegerFinder searches the bytes that are written to it for either pattern.
 type mangledIntegerFinder struct {
-	// tail is the end of the bytes so far. The next write may continue a number in it.
+	// tail is the end of the bytes so far, from their last separator. The next write may continue a number in it.
 	tail  []byte
 	match string
 }
@@ -32,12 +35,19 @@ func (f *mangledIntegerFinder) Write(data []byte) (int, error) {
 	if f.match != "" {
 		return len(data), nil
 	}
+	if f.tail == nil {
+		f.tail = []byte("\n")
+	}
 	text := append(f.tail, data...)
 	end := bytes.LastIndexFunc(text, func(character rune) bool { return isWordSeparator(character) || character == '/' }) + 1
-	if bytes.Contains(text[:end], []byte("e+")) || bytes.Contains(text[:end], []byte("2147483647")) {
-		f.match = string(mangledIntegerPattern.Find(text[:end]))
+	if bytes.Contains(text, []byte("e+")) || bytes.Contains(text, []byte("2147483647")) {
+		if match := mangledIntegerPattern.Find(text[:end]); match != nil {
+			f.match = string(match)
+		} else if groups := embeddedIntegerPattern.FindSubmatch(text); groups != nil {
+			f.match = string(groups[1])
+		}
 	}
-	f.tail = append(text[:0], text[max(end, len(text)-maxMangledIntegerSize):]...)
+	f.tail = append(text[:0], text[max(0, end-1, len(text)-maxMangledIntegerSize):]...)
 	return len(data), nil
 }
 
