@@ -27,6 +27,10 @@ func (b *rootBuilder) addMonitors(root *sandboxpb.Root) {
 	for _, directory := range root.ToolDirectories {
 		tree, _ := filepath.EvalSymlinks(string(directory))
 		trees, searchPath = append(trees, tree), searchPath+":"+tree+"/bin"
+		environments, _ := os.ReadDir(tree + "/envs") // A task may activate any conda environment.
+		for _, environment := range environments {
+			searchPath += ":" + tree + "/envs/" + environment.Name() + "/bin"
+		}
 	}
 	programs, bashPath := findDecompressors(searchPath), findProgram(systemPathValue, "bash")
 	var monitored []string

@@ -3,9 +3,11 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,16 +114,53 @@ func TestMonitorKeepsTheStatusUnderLoad(t *testing.T) {
 
 func TestDecompressorOfAToolDirectoryIsMonitored(t *testing.T) {
 	t.Parallel()
-	directory, err := os.MkdirTemp("", "tools")
-	require.NoError(t, err)
-	defer os.RemoveAll(directory)
-	binary, err := os.ReadFile(findProgram(systemPathValue, "gzip"))
-	require.NoError(t, err)
-	require.NoError(t, os.Chmod(directory, 0o755))
-	require.NoError(t, os.Mkdir(filepath.Join(directory, "bin"), 0o755))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "bin", "pigz"), binary, 0o755))
+	directory := installGzipCopies(t, "bin/pigz")
 	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
 	s.requireFailure("sh -c 'seq 1000 | gzip | head -c 500 | pigz -d | wc -l'", api.NonZeroExit, "pigz "+damageMessage)
+}
+
+// installGzipCopies returns a tool directory with a copy of gzip at each of the relative paths.
+func installGzipCopies(t *testing.T, paths ...string) string {
+	directory, err := os.MkdirTemp("", "tools")
+	require.NoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	require.NoError(t, os.Chmod(directory, 0o755))
+	binary, err := os.ReadFile(findProgram(systemPathValue, "gzip"))
+	require.NoError(t, err)
+	syscall.ForkLock.RLock() // A child with a copy of the descriptor would cause ETXTBSY.
+	defer syscall.ForkLock.RUnlock()
+	for _, path := range paths {
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, filepath.Dir(path)), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), binary, 0o755))
+	}
+	return directory
+}
+
+func TestDecompressorOfACondaEnvironmentIsMonitored(t *testing.T) {
+	t.Parallel()
+	directory := installGzipCopies(t, "envs/qc/bin/gzip", "versions/2/bin/gzip")
+	for name, target := range map[string]string{"alias": "qc", "current": "../versions/2", "dangling": "absent", "file": "qc/bin/gzip"} {
+		require.NoError(t, os.Symlink(target, filepath.Join(directory, "envs", name)))
+	}
+	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
+	for _, name := range []string{"qc", "alias", "current"} {
+		activation := "PATH=" + directory + "/envs/" + name + "/bin:$PATH; "
+		s.requireOutput(activation+"seq 1000 | gzip | sh -c 'zcat | wc -l'", "1000\n")
+		s.requireFailure(activation+"seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, "gzip "+damageMessage)
+	}
+}
+
+func TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored(t *testing.T) {
+	t.Parallel()
+	directory := installGzipCopies(t, "gzip-1/bin/gzip")
+	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
+	reader := " | sh -c '" + directory + "/gzip-1/bin/gzip -d | wc -l'"
+	s.requireOutput("seq 1000 | gzip"+reader, "1000\n")
+	var violation error
+	if _, failure := s.runTask(newTask("seq 1000 | gzip | head -c 500"+reader, nil)); failure == nil {
+		violation = errors.New("the task succeeded on a truncated input")
+	}
+	testenv.ExpectBug(t, "K11", violation)
 }
 
 func TestUnwritableRecordFailsTheTask(t *testing.T) {
@@ -237,6 +276,36 @@ func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
 	s.requireTaskOutput(newTask("cat >&2", []byte("[E::bgzf_read] a line of a log\n")), "")
 }
 
+func TestCorruptionThatALibraryReportsFailsAScript(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("python3", "bwa", "bcftools", "bgzip")
+	const pythonWriter = `seq 5000 | python3 -c "import %s as codec, sys; sys.stdout.buffer.write(codec.compress(sys.stdin.buffer.read()))"`
+	const pythonReader = `python3 -c "import %s as codec, sys; codec.open(sys.stdin.buffer).read()"`
+	const vcfWriter = `{ printf '##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n'; printf 'c\t%s\t.\tA\tC\t.\t.\t.\n' {1..20000}; } | bgzip`
+	overwriteMiddle := func(data string) string { return data[:len(data)/2] + "XXXX" + data[len(data)/2+4:] }
+	overwriteCRC := func(data string) string { return data[:len(data)-8] + "XXXX" + data[len(data)-4:] }
+	truncateData := func(data string) string { return data[:len(data)-100] }
+	for _, test := range []struct {
+		name, writer, reader string
+		damageData           func(string) string
+	}{
+		{"a.xz", fmt.Sprintf(pythonWriter, "lzma"), fmt.Sprintf(pythonReader, "lzma"), overwriteMiddle},
+		{"a.bz2", fmt.Sprintf(pythonWriter, "bz2"), fmt.Sprintf(pythonReader, "bz2"), overwriteMiddle},
+		{"a.fa.gz", `printf '>c\nACGT\n' | gzip`, "bwa index -p index /input/a.fa.gz", overwriteCRC},
+		{"a.vcf.gz", vcfWriter, "bcftools concat --naive /input/a.vcf.gz", truncateData},
+	} {
+		intact, failure := s.runTask(newTask(test.writer, nil))
+		require.Nil(t, failure)
+		task := Task{Command: "sh -c '" + test.reader + " | wc -c >count'", Input: &File{Name: test.name, Data: []byte(intact)}}
+		s.requireTaskOutput(task, "")
+		task.Input.Data = []byte(test.damageData(intact))
+		_, failure = s.runTask(task)
+		require.NotNil(t, failure, test.name)
+		require.Contains(t, failure.Message, damageMessage, test.name)
+	}
+}
+
 func TestCRAMWithoutItsEndFailsTheTask(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
@@ -284,6 +353,18 @@ func TestDamagedCRAMFailsInAScript(t *testing.T) {
 	cram, failure = s.runTask(newTask(`printf '>c\nACGT\n' >c.fa; printf '@SQ\tSN:c\tLN:4\nr\t0\tc\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' | samtools view -C -T c.fa`, nil))
 	require.Nil(t, failure)
 	s.requireTaskOutput(newCRAMTask("samtools view || echo no reference", cram), "no reference\n")
+}
+
+func TestUnsortedCRAMIsNotDamaged(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
+	s.requirePrograms("samtools")
+	cram, failure := s.runTask(newTask(`{ printf '@SQ\tSN:%s\tLN:4\n' c d; printf 'r\t0\t%s\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' c d c; } | samtools view -O cram,no_ref=1`, nil))
+	require.Nil(t, failure)
+	const command = "sh -c 'samtools idxstats /input/a.cram || echo unsorted'"
+	file := File{Name: "a.cram", Data: []byte(cram)}
+	s.requireTaskOutput(Task{Command: command, Input: &file}, "unsorted\n")
+	s.requireTaskOutput(Task{Command: command, InputTree: []File{file}}, "unsorted\n")
 }
 
 func TestReducerOfTextMayQuoteALibraryMessage(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,17 +79,25 @@ var libraryMessages = []struct{ library, message string }{
 	{"htslib", "[E::bgzf_read"}, {"htslib", "[E::bgzf_uncompress]"}, {"htslib", "] No BGZF EOF marker"},
 	{"htslib", "[W::bam_hdr_read] EOF marker is absent"}, {"htslib", "[W::bgzf_read_block] EOF marker is absent"},
 	{"htslib", "[W::hts_close] EOF marker is absent"}, {"htslib", "] Block CRC32 failure"}, {"htslib", "] Container header CRC32 failure"},
-	{"bwa", "[gzclose] buffer error"},
+	{"htslib", "Could not parse the header of a bgzf block"},
+	{"bwa", "[gzclose] buffer error"}, {"bwa", "[gzread] "},
+	{"Python", "LZMAError: Corrupt input data"},
 	{"Python", "\nEOFError: Compressed file ended"}, {"Python", "BadGzipFile: CRC check failed"}, {"Python", "\nzlib.error: Error -3 while decompressing data: invalid"},
 	{"Java", "EOFException: Unexpected end of ZLIB input stream"}, {"Java", "ZipException: Corrupt GZIP trailer"},
 }
 
-// cramReadMessages are all that samtools prints for a CRAM that ends inside a container. With any other cause, such as a missing reference, htslib's message precedes them.
+// shortBlockPattern matches what bcftools concat --naive prints for a file that ends inside a block.
+var shortBlockPattern = regexp.MustCompile(`Could not read [0-9]+ bytes: `)
+
+// cramReadMessages are all that samtools prints for a CRAM that ends inside a container. With any other cause, one of otherCauseMessages precedes them.
 var cramReadMessages = []string{
 	"samtools view: error reading file", "samtools flagstat: error reading from", "samtools mpileup: error reading from", "samtools bam2fq: Failed to read bam record",
 	"samtools sort: truncated file", "Failure while decoding file", "samtools view: retrieval of region", `.cram" is truncated`,
 	"samtools idxstats: failed to process", "samtools merge: failed to read first record", "error: truncated input file",
 }
+
+// otherCauseMessages report a cause other than truncation, such as a missing reference, invalid SAM or unsorted reads.
+var otherCauseMessages = []string{"[E::", "[W::sam_read", "samtools idxstats: file is not position sorted"}
 
 // maxLibraryMessageBytes bounds the length of a message that FindLibraryDamage finds.
 const maxLibraryMessageBytes = 128
@@ -130,16 +139,23 @@ func (c *Command) FindLibraryDamage(inputName string, stderr []byte, newOffset i
 	if c.testsDamage || inputName != "" && !HasCompressedSuffix(inputName) {
 		return nil
 	}
-	isNew := func(message string) bool {
-		return bytes.Contains(stderr[max(0, newOffset-maxLibraryMessageBytes):], []byte(message))
-	}
+	newText := stderr[max(0, newOffset-maxLibraryMessageBytes):]
+	isNew := func(message string) bool { return bytes.Contains(newText, []byte(message)) }
 	for _, known := range libraryMessages {
 		if isNew(known.message) {
 			return newLibraryFailure(known.library)
 		}
 	}
+	if shortBlockPattern.Match(newText) {
+		return newLibraryFailure("htslib")
+	}
+	// Python's bz2 also prints this for an intact file of another format.
+	if path.Ext(inputName) == ".bz2" && isNew("\nOSError: Invalid data stream") {
+		return newLibraryFailure("Python")
+	}
 	mayBeCRAM := inputName == "" || path.Ext(inputName) == ".cram"
-	if mayBeCRAM && slices.ContainsFunc(cramReadMessages, isNew) && !bytes.Contains(stderr, []byte("[E::")) && !bytes.Contains(stderr, []byte("[W::sam_read")) {
+	isPresent := func(message string) bool { return bytes.Contains(stderr, []byte(message)) }
+	if mayBeCRAM && slices.ContainsFunc(cramReadMessages, isNew) && !slices.ContainsFunc(otherCauseMessages, isPresent) {
 		return newLibraryFailure("htslib")
 	}
 	return nil
