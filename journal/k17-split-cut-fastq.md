@@ -17,4 +17,4 @@ The first version refused such inputs for every map, which broke correct jobs su
 
 **Still open.** No fix exists for a script that skips a header which looks like its rows, as in one column of words: the same bytes are also a file without one. The patterns for awk and sed can miss a program that keeps the first line in a variable.
 
-**Tests.** `TestSplitNeverCutsFASTQByDefault`, `TestSplitRefusesAHeaderByDefault`, `TestCheckHeader`, `TestIgnoresHeader`; `TestKnownBugSplitMissesAHeaderThatLooksLikeARow`.
+**Tests.** `TestSplitNeverCutsFASTQByDefault`, `TestSplitRefusesAHeaderByDefault`, `TestCheckHeader`, `TestIgnoresHeader`; `TestKnownBugSplitMissesAHeaderThatLooksLikeARow`, `TestKnownBugSplitMissesAnIndirectUseOfTheHeader`.

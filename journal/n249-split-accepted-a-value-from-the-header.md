@@ -9,4 +9,4 @@
 **Fix.** One that selects a header's marker is refused in a substitution or with `-q`, and so is any grep of the input file in a substitution. Counts and `-v` still pass.
 Cost: such a map that needs no header needs `--record-lines 1`. A header that travels through a file is still missed, as part of K17.
 
-**Test.** `TestValueFromTheHeaderNeedsIt`.
+**Test.** `TestValueFromTheHeaderNeedsIt`, `TestKnownBugSplitMissesAnIndirectUseOfTheHeader`.

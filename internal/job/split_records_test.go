@@ -121,6 +121,25 @@ func TestKnownBugSplitMissesAHeaderThatLooksLikeARow(t *testing.T) {
 	testenv.ExpectBug(t, "K17", violation)
 }
 
+func TestKnownBugSplitMissesAnIndirectUseOfTheHeader(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": "##fileformat=VCFv4.2\n#CHROM\tS1\n" + strings.Repeat("chr1\t0/1\n", 1000)})
+	for _, command := range []string{
+		`grep '^#CHROM' "$MOBULA_INPUT_FILE" >header; grep -v '^#' | sed "s/^/$(cut -f2 header) /" | grep -c S1`,
+		`lines=$(wc -l) header_lines=2; echo $((lines - header_lines))`,
+	} {
+		spec := f.newSpec(mapPhase(command), reducePhase(sumNumbers, 1))
+		require.Equal(t, "1000\n", f.runJob(spec), command)
+		spec.SplitBytes = 3 << 10
+		var violation error
+		if output := f.runJob(spec); output != "1000\n" {
+			violation = fmt.Errorf("%s counted %q rows, expected 1000", command, output)
+		}
+		testenv.ExpectBug(t, "K17", violation)
+	}
+}
+
 func TestJoinRefusesPiecesThatCouldBeBinary(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
