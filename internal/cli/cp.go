@@ -31,7 +31,18 @@ const (
 	minLargeFileCount = 4
 	// maxQueuedTransfers bounds how far enumeration runs ahead, which gives the progress bar its total.
 	maxQueuedTransfers = 1 << 17
+	// descriptorsPerTransfer covers a file, its connection and idle connections.
+	descriptorsPerTransfer = 4
 )
+
+// getDefaultParallelism returns as much of defaultParallelism as the limit of open files allows.
+func getDefaultParallelism() int64 {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return defaultParallelism
+	}
+	return int64(max(1, min(defaultParallelism, limit.Cur/descriptorsPerTransfer)))
+}
 
 // schemePattern matches a mistyped or foreign URL, which would otherwise become a local directory.
 var schemePattern = regexp.MustCompile(`^(?i:s3:/|[a-z][a-z0-9+]*://)`)
@@ -81,7 +92,7 @@ against a checksum. To resume an interrupted copy of a large file, repeat the co
 	}
 	command.Flags().BoolVarP(&options.recursive, "recursive", "r", false, "copy everything under a directory or prefix")
 	command.Flags().BoolVar(&options.skipIdentical, "skip-identical", false, "skip files whose destination has the same size and checksum")
-	command.Flags().Int64Var(&options.parallelism, "parallel", defaultParallelism, "number of small files in flight")
+	command.Flags().Int64Var(&options.parallelism, "parallel", getDefaultParallelism(), "number of small files in flight")
 	return command
 }
 
