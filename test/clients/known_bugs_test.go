@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -88,4 +89,17 @@ func TestKnownBugS5cmdMixesTwoVersions(t *testing.T) {
 		violation = errors.New("s5cmd exited 0 with one range of each version")
 	}
 	testenv.ExpectBug(t, "N312", violation)
+}
+
+func TestKnownBugS5cmdSyncIgnoresAFailedListing(t *testing.T) {
+	s := startS5cmdSession(t)
+	require.NoError(t, s.cluster.Kill(t.Context(), west, devcluster.Witness))
+	require.Eventually(t, func() bool { return s.newCommand(east, `s5cmd --retry-count 0 ls s3://$BUCKET/`).Run() != nil }, recoveryTimeout, time.Millisecond)
+	output, err := s.newCommand(east, `mkdir copy; s5cmd --retry-count 0 sync "s3://$BUCKET/*" copy/`).CombinedOutput()
+	require.Contains(t, string(output), "ServiceUnavailable")
+	var violation error
+	if err == nil {
+		violation = fmt.Errorf("s5cmd exited 0 after %s", output)
+	}
+	testenv.ExpectBug(t, "N321", violation)
 }
