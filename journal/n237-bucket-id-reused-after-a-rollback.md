@@ -13,6 +13,10 @@ An offset of the IDs would break the comparisons of IDs with versions in a resto
 
 **Cost.** CreateBucket of a new name gets 503 while a shard does not serve, like a listing. It reads one row for each bucket from each shard, unless its gateway has done so in the last 0.5 s.
 
-**Not covered,** as part of K5, and not reproduced: a creation that is in progress during the rollback, and the IDs of users, which their jobs record.
+**User IDs** repeat too: on real processes, a new user listed a lost user's job and read its logs. A job is now visible only if its owner's name matches as well, at no cost.
+Skipping the IDs that jobs record was rejected, by reasoning: `admin user add` would read every job and need every shard, and a removed job's record has no owner ID.
 
-**Test.** `TestNewBucketDoesNotGetTheIDOfARolledBackOne`.
+**Still open,** as part of K5. By reading, the new user's quota counts the lost one's intermediate outputs, a job that still runs has the new user's rights, and `stat` shows the commands of
+those outputs that the new user may read. A bucket's creation that is in progress during the rollback was not reproduced.
+
+**Tests.** `TestNewBucketDoesNotGetTheIDOfARolledBackOne`, `TestUserWithARepeatedIDSeesNoJobOfItsPredecessor`, `TestKnownBugNewUserGetsTheIDOfARolledBackOne`.

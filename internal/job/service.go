@@ -40,8 +40,9 @@ func NewService(objects *object.Service, logger *slog.Logger) *Service {
 	return &Service{objects: objects, logger: logger}
 }
 
+// isVisible also compares the owner's name, because an unnoticed rollback of the control group repeats user IDs.
 func isVisible(record *jobpb.Record, user *clusterpb.User) bool {
-	return record.State >= jobpb.State_STATE_RUNNING && !record.Removed && (user.Administrator || record.Plan.OwnerId == user.Id)
+	return record.State >= jobpb.State_STATE_RUNNING && !record.Removed && (user.Administrator || record.Plan.OwnerId == user.Id && record.OwnerName == user.Name)
 }
 
 // getVisibleRecord reports another user's job as absent.

@@ -202,13 +202,17 @@ func TestShardsKeepTheBucketsOfAnEmptiedControlGroup(t *testing.T) {
 }
 
 // newFixtureWithLostBucket rolls the control group back to before a bucket that has an object. No node has a mark that shows that, so the group continues.
-func newFixtureWithLostBucket(t *testing.T) (*fixture, *clusterpb.Bucket) {
+// lostChanges are rolled back too.
+func newFixtureWithLostBucket(t *testing.T, lostChanges ...func(*fixture)) (*fixture, *clusterpb.Bucket) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	backup := t.TempDir()
 	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
 		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(filepath.Join(directory, "consensus", "group-0"))))
 	})
 	f.WaitReady()
+	for _, applyChange := range lostChanges {
+		applyChange(f)
+	}
 	require.NoError(t, f.client.CreateBucket(f.ctx, "lost"))
 	lostBucket := f.objects.Member.GetMap().GetBucket("lost")
 	_, err := f.client.PutObject(f.ctx, "lost", "key", []byte("data"), client.PutOptions{})
