@@ -9,8 +9,11 @@
 **Fix.** The gateway reads the access keys as it uploads the control group, and refuses the restore before any change if it can open none and knows no later key of their users.
 The procedure now takes a new backup, and keeps the old block with the earlier ones.
 
-**Limits.** Keys that straddle two chunks of 2 MiB are not checked, and one usable key of any user passes. The old block then still restores access. Without it, such a backup cannot be used.
+The first fix skipped keys that straddle two chunks of 2 MiB, as a backup with 14,000 users showed on real processes. The gateway now keeps the result between chunks, and decides at the last.
+
+**Still open.** A gateway that has missed a chunk, because the client changed gateways, does not refuse. One usable key of any user passes on purpose: without the old block, a refusal would take the data from that user too.
+In both cases the old block restores access.
 
 **Cost.** The gateway decompresses the control group's backup.
 
-**Test.** `TestRestoreRefusesABackupWhoseKeysCannotBeOpened`.
+**Test.** `TestRestoreRefusesABackupWhoseKeysCannotBeOpened`, `TestRestoreChecksTheKeysOfAllChunks`, `TestKnownBugUploadThroughTwoGatewaysSkipsTheKeyCheck`.

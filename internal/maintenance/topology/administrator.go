@@ -21,7 +21,8 @@ type Administrator struct {
 	objects *object.Service
 	member  *cluster.Member
 	// copyScan is shared by the calls of GetStatus.
-	copyScan atomic.Pointer[copyScan]
+	copyScan      atomic.Pointer[copyScan]
+	backupKeyScan cluster.BackupKeyScan
 }
 
 // NewAdministrator returns the Administrator of a gateway.

@@ -111,12 +111,12 @@ func (a *Administrator) WriteRestoreChunk(ctx context.Context, backupID string, 
 	if err != nil {
 		return err
 	}
+	request := &consensuspb.RestoreChunk{Group: group, BackupId: id, Number: chunk.Number, Data: chunk.Data, Last: chunk.Last}
 	if group == uint32(cluster.ControlGroup) {
-		if err := a.member.CheckBackupKeys(chunk.Data); err != nil {
+		if err := a.member.CheckBackupKeys(&a.backupKeyScan, request); err != nil {
 			return err
 		}
 	}
-	_, err = consensus.RestoreChunkMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(chunk.Node),
-		&consensuspb.RestoreChunk{Group: group, BackupId: id, Number: chunk.Number, Data: chunk.Data, Last: chunk.Last})
+	_, err = consensus.RestoreChunkMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(chunk.Node), request)
 	return err
 }
