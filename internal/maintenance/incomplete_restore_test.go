@@ -110,20 +110,48 @@ func TestKnownBugRestoreListsAStagedWriteThatWasNeverStored(t *testing.T) {
 }
 
 // After a return under version 2, the map records no joining site, and the site lacks the copies that the backup names.
-func TestKnownBugRestoreLeavesASiteActiveThatVersion2Added(t *testing.T) {
+func TestRestoreReportsNoDurabilityWhileANodeLacksCopies(t *testing.T) {
 	const emptied = "west-storage-1"
-	f, directory := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1}, maintenance.Config{Disabled: true}), t.TempDir()
-	f.putObject("key", []byte("data"))
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1}, maintenance.Config{RepairBandwidth: 1}), t.TempDir()
+	f.putObjects("key", 4)
 	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
 	f.StopNode(emptied)
 	require.NoError(t, os.RemoveAll(f.GetConfig(emptied).DataDirectory))
 	f.StartNode(emptied)
-	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	f.restoreAllGroups(directory)
+	f.waitUntil(func(c *assert.CollectT) {
+		status := f.readStatus()
+		assert.Contains(c, status.Problems, "copies await repair on: "+emptied)
+		assert.False(c, status.TwoSiteDurability)
+	})
+}
+
+func (f *fixture) restoreAllGroups(directory string) {
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+		require.NoError(c, err)
+		assert.True(c, plan.Applied, "%q", plan.Problems)
+	})
+}
+
+// SetDataSites records no joining site, like version 2. The backup then has the state that a restore of the shards alone leaves.
+func TestKnownBugRestoreLeavesASiteActiveThatVersion2Added(t *testing.T) {
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
+	require.NoError(t, f.objects.Member.SetDataSites(f.ctx, []string{"east"}))
+	f.putObject("key", []byte("data"))
+	require.NoError(t, f.objects.Member.SetDataSites(f.ctx, []string{"east", "west"}))
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
+	f.restoreAllGroups(directory)
 	var violation error
-	if f.readStatus().TwoSiteDurability && f.GetNode(emptied).Store.GetUsage().CopyCount == 0 {
-		violation = errors.New("two_site_durability is true, and west has no copy")
-	}
+	f.waitUntil(func(c *assert.CollectT) {
+		status := f.readStatus()
+		require.Equal(c, api.HealthHealthy, status.Health, "%q", status.Problems)
+		hasCopies, err := maintenance.HasCopiesInSite(f.ctx, f.objects, 0, "west")
+		if assert.NoError(c, err) && status.TwoSiteDurability && !hasCopies {
+			violation = errors.New("two_site_durability is true, and west has no copy")
+		}
+	})
 	testenv.ExpectBug(t, "N280", violation)
 }

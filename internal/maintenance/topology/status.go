@@ -59,6 +59,10 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		}
 		status.Sites = append(status.Sites, summary)
 	}
+	// Format version 2 did not record the return of a site, so a restore cannot make that site join again.
+	if v.GetLastJoiningSite() == "" && v.sumShardGenerations() > 0 && (holdersErr != nil || slices.ContainsFunc(status.Nodes, mayLackCopies)) {
+		status.TwoSiteDurability = false
+	}
 	status.ToolWarnings = a.describeTools(ctx, v)
 	if !slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return node.TaskState != "" }) {
 		status.ToolWarnings = append(status.ToolWarnings, "jobs cannot run: no storage node has joined without --no-tasks")
@@ -71,6 +75,11 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		status.Health, status.Problems = api.HealthDegraded, []string{"the records' copies could not be checked: " + holdersErr.Error()}
 	}
 	return status
+}
+
+func mayLackCopies(node api.NodeStatus) bool {
+	isStorageNode := node.State != api.StateRemoved && slices.Contains(node.Roles, clusterpb.FormatRole(clusterpb.Role_ROLE_STORAGE))
+	return node.PendingRepairCount > 0 || isStorageNode && (!node.Live || node.Problem != "")
 }
 
 // listStorageShortages names the data sites in which some bucket's writes do not find enough nodes.
