@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -59,7 +58,7 @@ func (w *shardWorker) observeCluster(context.Context) error {
 		w.policy = policy
 	}
 	// Without both sites, no change of a record could be confirmed.
-	isActive := w.isLeader() && !slices.ContainsFunc(t.dataSites, func(site string) bool { return !member.IsSiteReachable(site) })
+	isActive := w.isLeader() && w.canConfirmMoves()
 	if isActive {
 		w.audit.collectResult(maxAuditInterval)
 		w.startIfDue(w.audit, w.auditRecords)

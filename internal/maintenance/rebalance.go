@@ -88,10 +88,15 @@ func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
 	return site
 }
 
-// canConfirmMoves reports whether all data sites are reachable. Otherwise a move's copy would stay as an orphan.
-func (w *storageWorker) canConfirmMoves() bool {
-	member := w.objects.Member
-	return !slices.ContainsFunc(member.GetMap().GetDataSites(), func(site string) bool { return !member.IsSiteReachable(site) })
+// canConfirmMoves reports whether every data site has a live metadata node. Otherwise a move's copy would stay as an orphan.
+func (s *Service) canConfirmMoves() bool {
+	member := s.objects.Member
+	clusterMap := member.GetMap()
+	isSiteLive := map[string]bool{}
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		isSiteLive[node.Site] = isSiteLive[node.Site] || member.IsLive(rpc.NodeID(node.Id))
+	}
+	return !slices.ContainsFunc(clusterMap.GetDataSites(), func(site string) bool { return !isSiteLive[site] })
 }
 
 // rebalanceCopies is one round. It moves only copies that keep their blob on a pair of partners.

@@ -29,6 +29,9 @@ const (
 	maxConcurrentLookups = 64
 	// maxRestorationRate bounds the bytes per second that one node fetches for itself.
 	maxRestorationRate = 128 << 20
+	// minSourceCheckBytes is the size from which a repair first asks for its sources. Its transfer takes much longer than that round trip.
+	minSourceCheckBytes = 16 << 20
+	sourceCheckTimeout  = time.Second
 )
 
 // repairQueue holds the local copies that may be damaged, until they are intact or unreferenced. A copy that
@@ -166,12 +169,20 @@ func (w *storageWorker) startClaimedRestoration(ctx context.Context, pool *trans
 		_ = w.repairs.finishRepair(record.Copy.Id, 0, errNoSource)
 		return nil
 	}
+	// The pool charges the whole size in advance, which would delay the other repairs although no byte can move.
+	if record.Blob.Size >= minSourceCheckBytes && w.objects.Blobs.AreAllCopiesAbsent(ctx, record.Blob, sourceCheckTimeout) {
+		_ = w.repairs.finishRepair(record.Copy.Id, record.Blob.Size, errAllCopiesAbsent)
+		return nil
+	}
 	return pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
 		return w.repairs.finishRepair(record.Copy.Id, record.Blob.Size, w.restoreCopy(ctx, record))
 	})
 }
 
-var errNoSource = rpc.Errorf(rpc.Unreachable, "no other copy is on a live node")
+var (
+	errNoSource        = rpc.Errorf(rpc.Unreachable, "no other copy is on a live node")
+	errAllCopiesAbsent = rpc.Errorf(rpc.Absent, "every copy is absent")
+)
 
 // repairQueuedCopies looks up each reported copy, because a reader also reports one that was rightly deleted.
 func (w *storageWorker) repairQueuedCopies(ctx context.Context) error {
