@@ -6,7 +6,11 @@
 
 **Cause.** The job's record returned to the backup too, so the sweep keeps its outputs.
 
-**Not fixed.** This is a case of [K7](k7-restore-revived-keys.md): no record of the deletion survives, and deleting whatever has no copy would hide real losses.
-The remedy, which the tester verified, is a second `job rm`.
+**Fix.** After it has applied a backup, the gateway deletes those hidden objects of ended jobs for which every holder reports an absent copy. That hides no loss, unlike the same for
+[users' objects](k7-restore-revived-keys.md): a quota may evict them at any time. On real processes, `--reuse` and `job retry` then ran those tasks again, and still reused the outputs of a job that was not removed.
 
-**Test.** `TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob`.
+**Cost.** One lookup and one or two checks for each such object, in the background, for at most 10 minutes.
+
+**Still open.** A job that was running at the backup keeps its records, as does one whose holders do not answer or whose check is interrupted. The remedy is `job cancel` and `job rm`.
+
+**Tests.** `TestRestoreEvictsTheLostIntermediateOutputsOfAnEndedJob`, `TestOnlyIntermediatesWithoutAnyCopyAreEvicted`, `TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob`.

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
 	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
@@ -68,19 +67,29 @@ func TestRestoreFromOldReplicasRevivesNoJobThatOverwrites(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob(t *testing.T) {
+// restoreRemovedJob backs up a job with an intermediate output, removes the job and restores the backup.
+// It returns a function that counts the missing copies of that output.
+func restoreRemovedJob(t *testing.T, isRunning bool) func(require.TestingT) int64 {
 	c, ctx, directory := harness.StartCluster(t, devcluster.Options{ShardCount: 1, StorageNodes: 1}), t.Context(), t.TempDir()
 	require.NoError(t, c.East.CreateBucket(ctx, bucket))
-	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("data")})
+	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("0"), "slow": []byte("3000")})
+	inputs, expectedRecordCount := []string{"s3://runs/input"}, 3
+	if isRunning {
+		inputs, expectedRecordCount = append(inputs, "s3://runs/slow"), 2
+	}
 	id, err := c.East.SubmitJob(ctx, &api.JobSpec{
-		Phases: []api.Phase{{Type: api.Map, Command: "seq 3000"}, {Type: api.Reduce, Command: "wc -l"}}, Inputs: []string{"s3://runs/input"},
+		Phases: []api.Phase{{Type: api.Map, Command: "sleep $(cat); seq 3000"}, {Type: api.Reduce, Command: "wc -l"}}, Inputs: inputs,
 	})
 	require.NoError(t, err)
-	_, err = c.East.WaitJob(ctx, id, client.WaitOptions{})
-	require.NoError(t, err)
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		status, err := c.East.GetJobStatus(ctx, id)
+		require.NoError(t, err)
+		assert.True(t, status.SucceededCount == 1 && (isRunning || status.State == api.JobSucceeded), "%+v", status)
+	})
 	_, err = c.East.BackUpMetadata(ctx, directory)
 	require.NoError(t, err)
-	require.NoError(t, c.East.RemoveJob(ctx, id))
+	require.NoError(t, c.East.CancelJob(ctx, id))
+	harness.WaitUntil(t, func(t *assert.CollectT) { assert.NoError(t, c.East.RemoveJob(ctx, id)) })
 	countRecords := func(t require.TestingT) (recordCount, lostCount int64) {
 		summary, err := c.East.CheckCopies(ctx, false, func(problem *api.FsckProblem) error {
 			if problem.Kind == api.ProblemMissing && problem.IntactCopyCount == 0 && strings.HasPrefix(problem.URL, "s3://_intermediate/"+id) {
@@ -94,16 +103,29 @@ func TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob(t *testing.T)
 	}
 	harness.WaitUntil(t, func(t *assert.CollectT) {
 		recordCount, _ := countRecords(t)
-		require.EqualValues(t, 2, recordCount, "the input and the final output remain")
+		require.EqualValues(t, expectedRecordCount, recordCount, "the inputs and any final output remain")
 		report, err := c.East.CollectGarbage(ctx)
 		require.NoError(t, err)
 		require.Empty(t, report.SkippedNodes)
 	})
 	_, err = c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
 	require.NoError(t, err)
+	return func(t require.TestingT) int64 {
+		_, lostCount := countRecords(t)
+		return lostCount
+	}
+}
+
+func TestRestoreEvictsTheLostIntermediateOutputsOfAnEndedJob(t *testing.T) {
+	countMissingCopies := restoreRemovedJob(t, false)
+	harness.WaitUntil(t, func(t *assert.CollectT) { assert.Zero(t, countMissingCopies(t)) })
+}
+
+func TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob(t *testing.T) {
+	countMissingCopies := restoreRemovedJob(t, true)
 	var violation error
 	harness.WaitUntil(t, func(t *assert.CollectT) {
-		if _, lostCount := countRecords(t); lostCount > 0 {
+		if lostCount := countMissingCopies(t); lostCount > 0 {
 			violation = fmt.Errorf("%d copies of the removed job's intermediate outputs are missing", lostCount)
 		}
 	})

@@ -3,12 +3,16 @@ package api
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const backupChunksPath = "admin/backups/{id}/groups/{group}/chunks"
+
+// evictionTimeout bounds the check of intermediate outputs that follows a restore.
+const evictionTimeout = 10 * time.Minute
 
 func (h *handler) listBackupRoutes() []route {
 	return []route{
@@ -52,5 +56,13 @@ func (h *handler) writeRestoreChunk(c *call, chunk *api.RestoreChunk) (*api.Back
 func (h *handler) restoreBackup(c *call, request *api.RestoreRequest) (*api.RestorePlan, error) {
 	ctx, cancel := context.WithTimeout(c.Context(), changeTimeout)
 	defer cancel()
-	return h.administrator.RestoreBackup(ctx, request)
+	plan, err := h.administrator.RestoreBackup(ctx, request)
+	if err == nil && plan.Plan.Applied {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), evictionTimeout)
+			defer cancel()
+			h.jobs.EvictLostIntermediates(ctx)
+		}()
+	}
+	return plan, err
 }
