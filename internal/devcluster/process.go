@@ -63,6 +63,15 @@ func (c *Cluster) getPID(name string) (pid int) {
 }
 
 func (c *Cluster) startProcess(name string, arguments ...string) error {
+	// Without the lock, two commands start the process twice, and the PID file may name the one that exits.
+	lock, err := os.OpenFile(filepath.Join(c.directory, "run", "start.lock"), os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", lock.Name(), err)
+	}
 	if c.getPID(name) != 0 {
 		return nil
 	}
