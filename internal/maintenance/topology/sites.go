@@ -25,6 +25,7 @@ const (
 	electionTimeout      = 4 * time.Second
 	electionPollInterval = 250 * time.Millisecond
 	loneSiteCopyCount    = 2
+	voterRemovalTimeout  = 10 * time.Second
 )
 
 // refreshView returns a view even if there is no majority, with the error of reading the map.
@@ -157,6 +158,9 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	}
 	if request.Force {
 		v.describePromotions(plan, request, leaderless, survivingSite)
+		if slices.Contains(leaderless, cluster.ControlGroup) {
+			appendFormatted(&plan.Warnings, "revocations of keys, grants and memberships that site %q has not received are undone; repeat those since it last had a quorum", survivingSite)
+		}
 		if len(leaderless) > 0 && !a.member.IsSiteReachable(site) && !a.member.IsSiteReachable(v.GetWitnessSite()) {
 			appendFormatted(&plan.Warnings, "if site %q is only cut off, it serves stale reads, and if it removes %q too, the sites diverge and cannot be merged", site, survivingSite)
 		}
@@ -176,9 +180,8 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 			plan.Warnings = append(plan.Warnings, finding) // The survivor already confirms writes alone.
 		}
 	}
-	if v.isDataSite(site) && a.hasKeptCopies(ctx, v, site) {
-		addDataLossRisk(plan, request, "site %q keeps copies that no record references, which may be the only ones of writes that the metadata has lost; "+
-			"run 'mobula admin salvage' and then 'mobula admin gc --delete-kept'", site)
+	if v.isDataSite(site) {
+		a.describeKeptCopies(ctx, plan, request, v, site)
 	}
 	appendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
 	plan.Actions = append(plan.Actions, v.describeChange(v.planSiteRemoval(survivingSite))...)
@@ -201,8 +204,40 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 		}
 		change := current.planSiteRemoval(survivingSite)
 		change.Forced = request.Force
-		return a.changeAndFence(ctx, func(ctx context.Context) error { return a.member.ChangeTopology(ctx, change) })
+		if err := a.changeAndFence(ctx, func(ctx context.Context) error { return a.member.ChangeTopology(ctx, change) }); err != nil {
+			return err
+		}
+		if !a.waitForVoterRemoval(ctx, site) {
+			appendFormatted(&plan.Warnings, "some Raft groups may still have voters in site %q; stop no metadata node while 'mobula admin status' shows replicas there", site)
+		}
+		return nil
 	})
+}
+
+// waitForVoterRemoval reports whether, within voterRemovalTimeout, no replica outside site counts a voter in site.
+// Until then, a restart of those replicas leaves their group without a quorum.
+func (a *Administrator) waitForVoterRemoval(ctx context.Context, site string) bool {
+	for deadline := time.Now().Add(voterRemovalTimeout); ; {
+		clusterMap := a.member.GetMap()
+		var hosts []rpc.NodeID
+		for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_METADATA) {
+			if node.Site != site {
+				hosts = append(hosts, rpc.NodeID(node.Id))
+			}
+		}
+		v := view{clusterMap, a.member.InspectHosts(ctx, hosts, nil)}
+		hasVoterInSite := func(replica survivor) bool {
+			return slices.ContainsFunc(replica.Voters, func(id uint32) bool { return v.GetNode(rpc.NodeID(id)).GetSite() == site })
+		}
+		if !slices.ContainsFunc(v.ListGroups(), func(group consensus.GroupID) bool {
+			return v.findLeader(group) == nil || slices.ContainsFunc(v.listReplicas(group), hasVoterInSite)
+		}) {
+			return true
+		}
+		if time.Now().After(deadline) || wait.Sleep(ctx, electionPollInterval) != nil {
+			return false
+		}
+	}
 }
 
 // promoteSurvivors suspends the groups, so that no write is confirmed after their logs are compared, and promotes a replica of each.

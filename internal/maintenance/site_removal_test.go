@@ -1,0 +1,122 @@
+package maintenance_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/link"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+// newFixtureWithKeptCopiesInEast undoes a write that east has confirmed alone, and adds west again.
+func newFixtureWithKeptCopiesInEast(t *testing.T) *fixture {
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 2}, maintenance.Config{Disabled: true}), t.TempDir()
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{})
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	f.putObject("key", []byte("data"))
+	f.restoreAllGroups(directory)
+	f.applyChange((*topology.Administrator).AddSite, "west", api.ChangeRequest{})
+	f.waitUntil(func(c *assert.CollectT) { assert.True(c, f.readStatus().TwoSiteDurability) })
+	return f
+}
+
+func (f *fixture) formatEastRemovalProblems(t require.TestingT) string {
+	plan, err := topology.NewAdministrator(f.GetGateway("west").Objects).RemoveSite(f.ctx, "east", &api.ChangeRequest{})
+	require.NoError(t, err)
+	return strings.Join(plan.Problems, "; ")
+}
+
+func TestSiteRemovalIsRefusedIfItsKeptCopiesCannotBeChecked(t *testing.T) {
+	f := newFixtureWithKeptCopiesInEast(t)
+	f.Links.SetCuts(link.Direction{From: "west-gateway-1", To: "east-storage-1"}, link.Direction{From: "west-gateway-1", To: "east-storage-2"})
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Contains(c, f.formatEastRemovalProblems(c), "could not be checked within")
+	})
+	f.cutLink("east", "west")
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Empty(c, f.formatEastRemovalProblems(c), "a site that is cut off stays removable")
+	})
+}
+
+func TestKnownBugSiteRemovalIgnoresTheKeptCopiesOfStoppedNodes(t *testing.T) {
+	f := newFixtureWithKeptCopiesInEast(t)
+	f.waitUntil(func(c *assert.CollectT) { assert.Contains(c, f.formatEastRemovalProblems(c), "keeps copies") })
+	for _, name := range []string{"east-storage-1", "east-storage-2"} {
+		f.StopNode(name)
+		f.waitUntil(func(c *assert.CollectT) { assert.False(c, f.GetGateway("west").Member.IsLive(rpc.ComputeNodeID(name))) })
+	}
+	var violation error
+	if !strings.Contains(f.formatEastRemovalProblems(t), "mobula admin salvage") {
+		violation = errors.New("the plan does not mention the only copies of a confirmed write")
+	}
+	testenv.ExpectBug(t, "N282", violation)
+}
+
+func TestSiteRemovalReturnsAfterItsVotersHaveLeft(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := f.client.RemoveSite(f.ctx, "west", api.ChangeRequest{Apply: true})
+		require.NoError(c, err)
+		assert.NotContains(c, strings.Join(plan.Warnings, "; "), "may still have voters")
+	})
+	clusterMap := f.objects.Member.GetMap()
+	var hosts []rpc.NodeID
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		if node.Site != "west" {
+			hosts = append(hosts, rpc.NodeID(node.Id))
+		}
+	}
+	voterSites := map[string]bool{}
+	f.waitUntil(func(c *assert.CollectT) {
+		for _, report := range f.objects.Member.InspectHosts(f.ctx, hosts, nil) {
+			for _, group := range clusterMap.ListGroups() {
+				for _, id := range report.FindReplica(uint32(group)).GetVoters() {
+					voterSites[clusterMap.GetNode(rpc.NodeID(id)).Site] = true
+				}
+			}
+		}
+		assert.NotEmpty(c, voterSites)
+	})
+	require.NotContains(t, voterSites, "west")
+}
+
+func TestKnownBugForcedRemovalRevivesARevokedKey(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	key, west := f.CreateUser("alice"), f.GetGateway("west").Objects
+	f.Links.SetCuts(link.Direction{From: "east", To: "west"}, link.Direction{From: "west", To: "east"},
+		link.Direction{From: "witness", To: "west"}, link.Direction{From: "west", To: "witness"})
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Contains(c, []rpc.Code{rpc.OK, rpc.Absent}, rpc.GetCode(f.objects.Member.RevokeAccessKey(f.ctx, key.Id)))
+	})
+	for _, name := range f.ListNodeNames() {
+		if f.GetConfig(name).Site != "west" {
+			f.KillNode(name)
+		}
+	}
+	administrator, request := topology.NewAdministrator(west), &api.ChangeRequest{Force: true}
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := administrator.RemoveSite(f.ctx, "east", request)
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(plan.Warnings, "; "), "revocations")
+	})
+	f.objects = west
+	f.applyChange((*topology.Administrator).RemoveSite, "east", *request)
+	var violation error
+	f.waitUntil(func(c *assert.CollectT) {
+		if clusterMap, err := west.RefreshMap(f.ctx); assert.NoError(c, err) && len(clusterMap.ListAccessKeys(key.UserId)) > 0 {
+			violation = errors.New("the map has the revoked key")
+		}
+	})
+	testenv.ExpectBug(t, "N316", violation)
+}
