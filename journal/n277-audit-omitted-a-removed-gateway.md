@@ -11,4 +11,4 @@ They are not moved to another gateway, and a lookup without `--since` does not r
 
 **Cost.** None.
 
-**Test.** `TestAuditReportsAGatewayThatWasRemovedInItsPeriod`.
+**Test.** `TestAuditReportsAGatewayThatWasRemovedInItsPeriod`; `TestKnownBugAuditOmitsAGatewayWithoutAWarning` for the rest.
