@@ -31,7 +31,7 @@ type ClusterStatus struct {
 	MoreMayBeUnreadable bool  `json:"more_may_be_unreadable,omitempty"`
 	// DivergedNodes names the metadata nodes of the other half, after each site has removed the other.
 	DivergedNodes []string `json:"diverged_nodes,omitempty"`
-	// TwoSiteDurability is false from the removal of a site until its restoration has ended.
+	// TwoSiteDurability is false from the removal of a site until its restoration has ended. After a restore, it can also be false while copies may be missing.
 	TwoSiteDurability bool `json:"two_site_durability"`
 	// Warning is set if the gateway reaches no majority and reports its cached map.
 	Warning    string        `json:"warning,omitempty"`

@@ -929,7 +929,7 @@ components:
         problems: {type: array, items: {type: string}, description: The most severe first.}
         tool_warnings: {type: array, items: {type: string}, description: "Nodes that lack gawk, or whose tasks see other programs than most."}
         diverged_nodes: {type: array, items: {type: string}, description: Metadata nodes of the other half after each site has removed the other.}
-        two_site_durability: {type: boolean, description: False from the removal of a site until its restoration has ended.}
+        two_site_durability: {type: boolean, description: False from the removal of a site until its restoration has ended. After a restore it can also be false while copies may be missing.}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         map_version: {type: integer}
         shard_count: {type: integer}
