@@ -15,3 +15,5 @@ So the scheduler did as designed, and the test's premise failed: that no node is
 `TestLongOutageAndSlowTasksCauseNoRetry` checks the scheduler's part in simulated time.
 
 The simulation's four default seeds passed `timing` in 72 of 72 further runs, with three copies on two cores.
+
+**Test.** `TestKnownBugSilentNodeFailsTheMetadataOutageTest` runs the same scenario, and cuts the storage nodes from the schedulers before the outage. It shows the retries, and not the tasks that get no CPU time.

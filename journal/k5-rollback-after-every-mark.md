@@ -17,10 +17,12 @@ then deleted as orphans, and a fifth replica that still had the writes was overw
 file grows by about 20 bytes for each writer and shard of its copies.
 
 **Still open.** The records of those writes are lost, and the group answers without them. No rule at the restart can prevent that, because the disks equal those of
-a run in which the last writes stored their copies and were never proposed. Two options were reasoned and not built:
+a run in which the last writes stored their copies and were never proposed. Two options were built as prototypes, and not kept:
 
-- A gateway could sync its mark before each reply. That helps only if every election also waits for every gateway, so one dead gateway would stop a restart.
-- An election could wait for all five replicas. Then one dead metadata node would stop a restart.
+- A gateway synced its marks before it answered a PUT. On real processes, all nodes were killed directly after a PUT, and the metadata and the other nodes' marks were rolled back by 1 s.
+  The GET then got 503 instead of the old bytes. It still returned the old bytes if that gateway stayed down, or if its disk was rolled back too, as by the same accident.
+  So the option restores no write and detects only some losses, and every mutation would wait for its gateway's disk.
+- A replica that no running peer vouches for waited for all five. That cannot help if all five are rolled back, and one dead node then stops a restart: `TestFullRestartWithOneNodeDown` and two other tests failed.
 
 The fifth replica is protected only for entries that it knew to be committed: a longer log is normal after a power loss. An append does not show the conflict if
 the rolled-back group repeats the term of that entry.

@@ -21,5 +21,4 @@
 The other models have a fixed membership, so `TestJointQuorumsIntersectProbesAndLeaseMajorities` checks the intersections that they assume.
 
 **Review.** A second model read every use of the voters, and found [N228](n228-removed-replica-held-its-sites-only-copy.md) and [N242](n242-probe-used-an-old-membership.md).
-`joint.pml` shows that the survivors of a site loss are a quorum, and not that one of them wins. By reasoning, none does if only the outgoing voter has heard of its removal, and has the longest log.
-The leader's site would have to fail between two packets of one iteration; a forced removal would then lose nothing.
+`joint.pml` shows that the survivors of a site loss are a quorum, and not that one of them wins. In [N313](n313-removed-voter-blocks-an-election.md), none does.

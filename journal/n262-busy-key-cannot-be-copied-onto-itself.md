@@ -6,9 +6,10 @@
 
 **Cause.** Since [N85](n85-self-copy-undid-a-write.md), the commit requires that the source is still current, and the gateway gives up after five attempts.
 
+**Attempt.** With 100 attempts, 1 of 8 copies failed against three writers, instead of 8 of 8. Against 16 writers all 8 still failed, after 6 s instead of 0.3 s. Each attempt copies the whole object, so this was not kept.
+
 | Considered, and not built | Why |
 | --- | --- |
-| More attempts | Each takes two round trips between the sites, so enough writers defeat any number. |
 | Report success without writing, as if the copy had come just before the other write | That write may be a tagging or another such copy, whose result would then lack this one's change. A versioned bucket would lack a version. |
 | Change the attributes in the shard | It is a new operation, which needs the source's conditions and checksums at apply. Two versions cannot share a blob, so it would not serve versioned buckets. |
 

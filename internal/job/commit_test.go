@@ -2,6 +2,7 @@ package job_test
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -11,10 +12,12 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // waitWithoutCommitRetries waits for the job's success, and fails if an agent reports that it repeats a commit.
@@ -89,11 +92,37 @@ func TestOutputThatFitsOnNoNodeFailsItsTask(t *testing.T) {
 // While no write can be confirmed, finished attempts wait and none is repeated.
 func TestMetadataOutageExpiresNoTask(t *testing.T) {
 	t.Parallel()
+	require.Zero(t, newGatedFixture(t).countRetriesAcrossMetadataOutage(func(string) {}))
+}
+
+// TestMetadataOutageExpiresNoTask also counts the retries for a node that is silent for 2 s, as on a starved machine. Here a cut causes that silence.
+func TestKnownBugSilentNodeFailsTheMetadataOutageTest(t *testing.T) {
+	t.Parallel()
 	f := newGatedFixture(t)
+	retryCount := f.countRetriesAcrossMetadataOutage(func(id string) {
+		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 39 && status.RunningCount > 0 })
+		var cuts []link.Direction
+		for _, site := range []string{clustertest.East, clustertest.West} {
+			scheduler := f.cluster.GetGateway(site).Member.GetTransport().Self().Name
+			cuts = append(cuts, link.Direction{From: "east-storage-1", To: scheduler}, link.Direction{From: "west-storage-1", To: scheduler})
+		}
+		f.cluster.Links.SetCuts(cuts...)
+		defer f.cluster.Links.SetCuts()
+		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RetryCount > 0 })
+	})
+	var violation error
+	if retryCount > 0 {
+		violation = fmt.Errorf("the test counts %d retries that the outage did not cause", retryCount)
+	}
+	testenv.ExpectBug(t, "K40", violation)
+}
+
+func (f gatedFixture) countRetriesAcrossMetadataOutage(beforeOutage func(jobID string)) int64 {
 	numbers := f.putNumbers(40)
 	// The last input keeps the job from ending before the outage.
 	id := f.submitJob(f.newSpec(mapPhase(randomOutput + "; if [ $n = 039 ]; then " + f.gateCommand + "; fi")))
 	f.waitForStatus(id, isUnderWay)
+	beforeOutage(id)
 	replicas := []string{"west-metadata-1", "west-metadata-2"}
 	for _, name := range replicas {
 		f.cluster.KillNode(name)
@@ -103,7 +132,7 @@ func TestMetadataOutageExpiresNoTask(t *testing.T) {
 	for _, name := range replicas {
 		f.cluster.StartNode(name)
 	}
-	require.Zero(t, f.requireOneOutputPerInput(id, numbers).RetryCount)
+	return f.requireOneOutputPerInput(id, numbers).RetryCount
 }
 
 func TestRepeatedCancellationWaitsForBothSites(t *testing.T) {
