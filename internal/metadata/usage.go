@@ -20,6 +20,8 @@ type Usage struct {
 	DeletedOwnerID uint64
 	// UncertainPartBytes is the share of PartBytes that may belong to removed uploads, until their cleanup ends.
 	UncertainPartBytes int64
+	// StagedBytes is the share of ObjectBytes that belongs to staged writes, which may be aborted.
+	StagedBytes int64
 }
 
 func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
@@ -31,7 +33,7 @@ func (u Usage) addBucket(bucket *metadatapb.BucketState) Usage {
 		u.RetainedCount + bucket.RetainedCount, u.RetainedBytes + bucket.RetainedBytes,
 		u.PartCount + bucket.PartCount, u.PartBytes + bucket.PartBytes,
 		u.NoncurrentCount + bucket.NoncurrentCount, u.NoncurrentBytes + bucket.NoncurrentBytes,
-		0, u.UncertainPartBytes,
+		0, u.UncertainPartBytes, u.StagedBytes + bucket.StagedBytes,
 	}
 }
 
@@ -42,6 +44,7 @@ func (u Usage) Add(other Usage) Usage {
 	u.PartCount, u.PartBytes = u.PartCount+other.PartCount, u.PartBytes+other.PartBytes
 	u.NoncurrentCount, u.NoncurrentBytes = u.NoncurrentCount+other.NoncurrentCount, u.NoncurrentBytes+other.NoncurrentBytes
 	u.UncertainPartBytes += other.UncertainPartBytes
+	u.StagedBytes += other.StagedBytes
 	return u
 }
 

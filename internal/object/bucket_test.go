@@ -55,6 +55,21 @@ func TestWriteThatFitsIsNotRefusedPermanently(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestUndecidedWriteCausesNoPermanentRefusal(t *testing.T) {
+	f := newStagingFixture(t)
+	f.KillNode(eastStore)
+	f.KillNode(westStore)
+	f.abandonWrite("key", "data").ticket.Close()
+	quota := &clusterpb.Quota{UserId: f.bucket.OwnerId, StorageBytes: new(int64(8))}
+	require.NoError(t, f.east.Member.ChangeAccess(t.Context(), &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_SetQuota{SetQuota: quota}}))
+	_, err := f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 5)
+	require.True(t, rpc.IsTransient(err), "error: %v", err)
+	_, err = f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 9)
+	require.ErrorIs(t, err, object.ErrQuotaExceeded)
+	_, err = f.east.ReserveQuota(t.Context(), f.bucket.OwnerId, 4)
+	require.NoError(t, err)
+}
+
 func TestRetryRecognizesADeletionThatAnotherRequestFinished(t *testing.T) {
 	f := newStagingFixture(t)
 	beginAttempt := func(invocationID, number string) context.Context {

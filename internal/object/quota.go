@@ -162,7 +162,7 @@ func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) 
 		}
 		t := s.usage
 		t.mutex.Lock()
-		usedBytes, storedBytes := t.getUsedBytes(ownerID), t.storedBytes[ownerID]-t.byOwner[ownerID].UncertainPartBytes
+		usedBytes, storedBytes := t.getUsedBytes(ownerID), t.storedBytes[ownerID]-t.byOwner[ownerID].UncertainPartBytes-t.byOwner[ownerID].StagedBytes
 		isAdmitted := size <= limit-usedBytes && (isFresh || time.Since(t.readAt) <= maxUsageAge)
 		if isAdmitted {
 			t.reservedBytes[ownerID] += size

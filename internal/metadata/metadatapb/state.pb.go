@@ -528,8 +528,10 @@ type BucketState struct {
 	OwnerId uint64 `protobuf:"varint,25,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	// Set in answers only: part_count and part_bytes still include parts of removed uploads.
 	HasRemovedUploads bool `protobuf:"varint,26,opt,name=has_removed_uploads,json=hasRemovedUploads,proto3" json:"has_removed_uploads,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set in answers only: the share of object_bytes that belongs to staged writes, which may be aborted.
+	StagedBytes   int64 `protobuf:"varint,27,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketState) Reset() {
@@ -665,6 +667,13 @@ func (x *BucketState) GetHasRemovedUploads() bool {
 		return x.HasRemovedUploads
 	}
 	return false
+}
+
+func (x *BucketState) GetStagedBytes() int64 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
 }
 
 // JobState says whether a shard accepts a job's results.
@@ -1396,7 +1405,7 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x12-\n" +
 	"\x13last_active_unix_ms\x18\x03 \x01(\x03R\x10lastActiveUnixMs\x125\n" +
 	"\bprogress\x18\x04 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x16\n" +
-	"\x06states\x18\x05 \x01(\fR\x06states\"\xbd\x04\n" +
+	"\x06states\x18\x05 \x01(\fR\x06states\"\xe0\x04\n" +
 	"\vBucketState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11fenced_generation\x18\x02 \x01(\x04R\x10fencedGeneration\x12!\n" +
@@ -1414,7 +1423,8 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\flast_ordinal\x18\x17 \x01(\x04R\vlastOrdinal\x12+\n" +
 	"\x12last_signed_unix_s\x18\x18 \x01(\x03R\x0flastSignedUnixS\x12\x19\n" +
 	"\bowner_id\x18\x19 \x01(\x04R\aownerId\x12.\n" +
-	"\x13has_removed_uploads\x18\x1a \x01(\bR\x11hasRemovedUploads\"\x81\x01\n" +
+	"\x13has_removed_uploads\x18\x1a \x01(\bR\x11hasRemovedUploads\x12!\n" +
+	"\fstaged_bytes\x18\x1b \x01(\x03R\vstagedBytes\"\x81\x01\n" +
 	"\bJobState\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +

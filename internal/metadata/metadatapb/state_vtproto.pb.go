@@ -398,6 +398,13 @@ func (m *BucketState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StagedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.HasRemovedUploads {
 		i--
 		if m.HasRemovedUploads {
@@ -1337,6 +1344,9 @@ func (m *BucketState) SizeVT() (n int) {
 	}
 	if m.HasRemovedUploads {
 		n += 3
+	}
+	if m.StagedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2800,6 +2810,25 @@ func (m *BucketState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasRemovedUploads = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedBytes", wireType)
+			}
+			m.StagedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5591,6 +5620,25 @@ func (m *BucketState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasRemovedUploads = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedBytes", wireType)
+			}
+			m.StagedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -62,6 +62,7 @@ func AddStagedBytes(query *metadatapb.Query, answer *metadatapb.Answer, blockers
 			index, answer.Buckets = len(answer.Buckets), append(answer.Buckets, &metadatapb.BucketState{Id: write.BucketID})
 		}
 		answer.Buckets[index].ObjectBytes += write.Blob.Size
+		answer.Buckets[index].StagedBytes += write.Blob.Size
 	}
 }
 
