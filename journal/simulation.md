@@ -88,3 +88,6 @@ and the check before a deletion. Each now has a test.
 
 Once `--reuse` required a checksum of a result's programs, simulated tasks, which have none, were never reused. The checks of reuse then could not fail.
 The undetected mutant `no-reuse-fingerprint` showed that. Simulated tasks now have a constant checksum.
+
+`coverage` now requires a reused result. One of six seeds had none, because its writers changed their directory between any two jobs, so jobs keep their directory until one has reused a result.
+Without the constant checksum, the first seed then fails.

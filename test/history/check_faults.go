@@ -123,6 +123,7 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 	for subject, isMatch := range map[string]func(*Job) bool{
 		"ended jobs with published files": func(job *Job) bool { return len(job.Published) > 0 },
 		"ended jobs with a split input":   func(job *Job) bool { return job.Text != "" && job.Error == "" },
+		"ended jobs with a reused result": (*Job).hasReusedResult,
 	} {
 		if withJobs && !slices.ContainsFunc(h.Jobs, isMatch) {
 			requireCount(0, 1, subject)

@@ -239,7 +239,7 @@ func TestThinTrafficFails(t *testing.T) {
 		require.Equal(t, CheckCoverage, violation.Check)
 		report.WriteString(violation.Detail)
 	}
-	for _, subject := range []string{"successes of list", "through http://west", "other site's writes", "jobs with 3 reducers", "of the minority", "no final pass"} {
+	for _, subject := range []string{"successes of list", "through http://west", "other site's writes", "jobs with 3 reducers", "a reused result", "of the minority", "no final pass"} {
 		require.Contains(t, report.String(), subject)
 	}
 }

@@ -27,13 +27,18 @@ var (
 // startPipelineClients starts a client whose jobs publish files, and each reuse the previous one, and a client whose jobs split a text.
 func (w *Workload) startPipelineClients(g *group) {
 	bucket, previousID := w.recorder.history.Bucket, ""
+	directory, hasReused := "", false
 	w.startClient(jobInterval, func(random *rand.Rand) bool {
 		job := w.newJob(filesShape)
-		job.Spec.Inputs = []string{client.FormatURL(bucket, g.getDirectory())}
+		// Jobs keep their directory until one has reused a result. The writers leave it, so that does not depend on their speed.
+		if hasReused || previousID == "" {
+			directory = g.getDirectory()
+		}
+		job.Spec.Inputs = []string{client.FormatURL(bucket, directory)}
 		job.Spec.Publish, job.Spec.Reuse = client.FormatURL(bucket, w.newUniqueKey(OutputPrefix, "published")+"/"), previousID
 		isAccepted := w.completeJob(job, random)
 		if previousID = ""; isAccepted && job.Error == "" {
-			previousID = job.ID
+			previousID, hasReused = job.ID, hasReused || job.hasReusedResult()
 		}
 		return isAccepted
 	})
@@ -51,6 +56,8 @@ func (w *Workload) startPipelineClients(g *group) {
 		return w.completeJob(job, random)
 	})
 }
+
+func (job *Job) hasReusedResult() bool { return job.Error == "" && job.Status.ReusedCount > 0 }
 
 // readFiles reads the files that the job's results name, and lists those that it has published.
 func (r *Recorder) readFiles(ctx context.Context, job *Job) (err error) {
