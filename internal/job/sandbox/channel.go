@@ -72,7 +72,18 @@ func tryTransfer(call uintptr, socket int, data, control []byte, flags uintptr) 
 	if errno != 0 {
 		return 0, 0, errno
 	}
-	return int(result), int(header.Controllen), nil
+	return int(result), int(header.Controllen), checkRights(control[:header.Controllen], int(header.Flags))
+}
+
+var errDescriptorsDropped = errors.New("the descriptors of a message were not received: too many open files")
+
+// checkRights closes the descriptors in control if the kernel has dropped others. recvmsg reports that only in its flags.
+func checkRights(control []byte, flags int) error {
+	if flags&unix.MSG_CTRUNC == 0 {
+		return nil
+	}
+	closeAll(parseRights(control)...)
+	return errDescriptorsDropped
 }
 
 // frameReader receives frames. It relies on the protocol: a frame is followed at once by
@@ -129,7 +140,10 @@ func parseRights(control []byte) []int {
 
 func receiveMessage(socket int, data, control []byte) (count, controlCount int, err error) {
 	for {
-		count, controlCount, _, _, err = unix.Recvmsg(socket, data, control, unix.MSG_CMSG_CLOEXEC)
+		var flags int
+		if count, controlCount, flags, _, err = unix.Recvmsg(socket, data, control, unix.MSG_CMSG_CLOEXEC); err == nil {
+			err = checkRights(control[:controlCount], flags)
+		}
 		if !errors.Is(err, unix.EINTR) {
 			return count, controlCount, err
 		}

@@ -113,6 +113,9 @@ func serveLaunches() {
 	directory, control := make([]byte, unix.PathMax), make([]byte, unix.CmsgSpace(4*maxFrameDescriptors))
 	for {
 		count, controlCount, err := receiveMessage(0, directory, control)
+		if errors.Is(err, errDescriptorsDropped) {
+			continue // The node sees the end of that runner's sockets.
+		}
 		if err != nil || count == 0 {
 			return
 		}
