@@ -259,7 +259,7 @@ func (s *Service) notifyScheduler(ctx context.Context, record *jobpb.Record) err
 
 // DryRunJob describes the inputs that spec selects now, and runs nothing.
 func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api.JobSpec) (*api.DryRun, error) {
-	pinContext, cancelPin := context.WithTimeout(ctx, getSubmitTimeout(spec))
+	pinContext, cancelPin := object.WithTotalTimeout(ctx, getSubmitTimeout(spec))
 	defer cancelPin()
 	id, err := computeJobID(user, "")
 	if err != nil {
