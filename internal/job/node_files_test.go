@@ -122,7 +122,7 @@ func TestReuseNoticesChangedDataFiles(t *testing.T) {
 	f.putNumbers(1)
 	library := f.installTool("lib/version", "1")
 	f.installTool("bin/reader", "#!/bin/sh\ncat \"${0%/*}\"/../l?b/*\n")
-	for _, command := range []string{"cat " + filepath.Dir(library) + "/*", "reader"} {
+	for _, command := range []string{"cat " + filepath.Dir(library) + "/*", "reader", "env -C" + filepath.Dir(library) + " cat version"} {
 		f.installTool("lib/version", "1")
 		spec := f.newSpec(mapPhase(command))
 		status, _ := f.runToEnd(spec, api.JobSucceeded)
@@ -148,6 +148,62 @@ func TestToolThatIsReplacedDuringAJobFailsItsTasks(t *testing.T) {
 	require.NoError(t, err)
 	f.waitForEnd(retryID, api.JobSucceeded)
 	require.Equal(t, "version 2\nversion 2\n", f.readOutputs(retryID))
+}
+
+func TestToolThatShadowsASystemProgramDuringAJobFailsItsTasks(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	f.cluster.KillNode("west-storage-1")
+	for command, expectedState := range map[string]api.JobState{"cksum": api.JobFailed, "/usr/bin/cksum": api.JobSucceeded, "wc": api.JobSucceeded} {
+		id := f.submitJob(f.newSpec(mapPhase("echo started >&2; " + f.gateCommand + "; " + command)))
+		f.waitForLog(id, "started")
+		path := f.installTool("bin/cksum", "#!/bin/sh\necho new\n")
+		f.openGate()
+		if _, results := f.waitForEnd(id, expectedState); expectedState == api.JobFailed {
+			require.Equal(t, api.ToolMismatch, results[0].Error.Code)
+		}
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Remove(f.gatePath))
+	}
+}
+
+func TestReuseNoticesASwitchedLinkAboveAToolDirectory(t *testing.T) {
+	t.Parallel()
+	root := createToolDirectory(t)
+	tools := gatedFixture{fixture: &fixture{T: t}, gatePath: root + "/open"}
+	for link, version := range map[string]string{"stable": "v1", "next": "v2"} {
+		tools.installTool(version+"/bio/data", version)
+		require.NoError(t, os.Symlink(version, root+"/"+link))
+	}
+	require.NoError(t, os.Symlink("stable", root+"/current"))
+	directory := root + "/current/bio"
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.ToolDirectories = []string{directory} }}))
+	f.putNumbers(1)
+	spec := f.newSpec(mapPhase("cat " + directory + "/*"))
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	spec.Reuse = status.ID
+	require.NoError(t, os.Rename(root+"/next", root+"/stable"))
+	require.Equal(t, "v2", f.runJob(spec))
+}
+
+func TestKnownBugJobMissesAProgramThatIsAddedToItsEnvironment(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(2)
+	f.cluster.KillNode("west-storage-1")
+	directory := filepath.Dir(f.installTool("envs/calls/bin/other", "#!/bin/sh\n"))
+	f.installTool("bin/aligner", "echo 1\n")
+	id := f.submitJob(f.newSpec(mapPhase("if grep -q 001; then " + f.gateCommand + "; fi; PATH=" + directory + ":$PATH bash aligner")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
+	f.installTool("envs/calls/bin/aligner", "echo 2\n")
+	f.openGate()
+	f.waitForEnd(id, api.JobSucceeded)
+	var violation error
+	if output := f.readOutputs(id); output == "1\n2\n" {
+		violation = fmt.Errorf("the output %q comes from two programs", output)
+	}
+	testenv.ExpectBug(t, "K14", violation)
 }
 
 func TestJobNeverMixesTheVersionsOfANamedFile(t *testing.T) {

@@ -34,6 +34,7 @@ type programVersion struct {
 type jobPrograms struct {
 	checksum uint64
 	// toolChecksum covers only toolChecksums, which has those of the programs, their libraries and the named files in tool directories by path.
+	// toolChecksums also has a zero for each absent file that would take precedence over a named program.
 	toolChecksum  uint32
 	toolChecksums map[string]uint64
 	// getChangeTime returns when a library or a data file of theirs last changed. It searches once.
@@ -138,9 +139,13 @@ func (s *programSearch) visitText(text string) {
 		if path := s.agent.config.Sandboxes.LocateProgram(word); path != "" {
 			s.addFile(word, path)
 			programs, s.programs = append(programs, sandbox.File{Path: path}), append(s.programs, path)
+			for _, absentPath := range s.agent.config.Sandboxes.ListPrecedingPaths(word) {
+				s.toolChecksums[absentPath] = 0
+			}
 		}
-		if strings.HasPrefix(word, "/") {
-			s.absolutePaths = append(s.absolutePaths, word)
+		// A path may follow an option, as in -I/PATH.
+		if index := strings.Index(word, "/"); index == 0 || index > 0 && s.agent.config.Sandboxes.IsInToolDirectory(word[index:]) {
+			s.absolutePaths = append(s.absolutePaths, word[index:])
 		}
 	}
 	for _, program := range programs {

@@ -53,6 +53,7 @@ func (m *Manager) FindLastChange(programs, paths []string, mayUseTools bool) tim
 	}
 	if mayUseTools || slices.ContainsFunc(programs, m.IsInToolDirectory) || slices.ContainsFunc(paths, m.IsInToolDirectory) {
 		for _, directory := range m.config.ToolDirectories {
+			search.visitLinks(directory, maxLinkDepth)
 			search.visitTree(directory)
 		}
 	}
@@ -121,6 +122,22 @@ func (s *changeSearch) recordChange(info fs.FileInfo, err error) {
 	}
 	if changeTime := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()); changeTime.After(s.lastChange) {
 		s.lastChange = changeTime
+	}
+}
+
+// maxLinkDepth ends a cycle of symbolic links.
+const maxLinkDepth = 8
+
+// visitLinks records the changes of the symbolic links that lead to the clean absolute path.
+func (s *changeSearch) visitLinks(path string, remainingDepth int) {
+	for ; path != filepath.Dir(path) && remainingDepth > 0; path = filepath.Dir(path) {
+		if target, err := os.Readlink(path); err == nil {
+			s.recordChange(os.Lstat(path))
+			if !filepath.IsAbs(target) {
+				target = resolvePath(filepath.Dir(path)) + "/" + target
+			}
+			s.visitLinks(filepath.Clean(target), remainingDepth-1)
+		}
 	}
 }
 

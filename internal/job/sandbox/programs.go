@@ -80,6 +80,20 @@ func (m *Manager) LocateProgram(word string) string {
 	return findProgram(m.getToolPath()+systemPathValue, name)
 }
 
+// ListPrecedingPaths returns the absent files in tool directories that a search of PATH for word tries before it finds a program.
+func (m *Manager) ListPrecedingPaths(word string) (paths []string) {
+	for _, directory := range m.config.ToolDirectories {
+		path := directory + "/bin/" + word
+		if strings.Contains(word, "/") || isExecutable(path) {
+			break
+		}
+		if _, err := os.Stat(path); err != nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
 // listExecutedFiles returns path and the chain of its interpreters, as far as the node itself can execute them.
 func listExecutedFiles(path string) (paths []string) {
 	for ; filepath.IsAbs(path) && isExecutable(path) && !slices.Contains(paths, path); path = readInterpreter(path) {
