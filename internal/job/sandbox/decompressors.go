@@ -27,9 +27,8 @@ func (b *rootBuilder) addMonitors(root *sandboxpb.Root) {
 	for _, directory := range root.ToolDirectories {
 		tree, _ := filepath.EvalSymlinks(string(directory))
 		trees, searchPath = append(trees, tree), searchPath+":"+tree+"/bin"
-		environments, _ := os.ReadDir(tree + "/envs") // A task may activate any conda environment.
-		for _, environment := range environments {
-			searchPath += ":" + tree + "/envs/" + environment.Name() + "/bin"
+		for _, path := range listEnvironmentBinPaths(tree) {
+			searchPath += ":" + path
 		}
 	}
 	programs, bashPath := findDecompressors(searchPath), findProgram(systemPathValue, "bash")
@@ -48,6 +47,17 @@ func (b *rootBuilder) addMonitors(root *sandboxpb.Root) {
 	}
 }
 
+// listEnvironmentBinPaths returns the bin directory of each conda environment in toolDirectories. A task may activate any of them.
+func listEnvironmentBinPaths(toolDirectories ...string) (paths []string) {
+	for _, directory := range toolDirectories {
+		environments, _ := os.ReadDir(directory + "/envs")
+		for _, environment := range environments {
+			paths = append(paths, directory+"/envs/"+environment.Name()+"/bin")
+		}
+	}
+	return paths
+}
+
 // findDecompressors returns the resolved paths of the binaries. A script such as zcat calls one of them.
 func findDecompressors(searchPath string) (paths []string) {
 	for directory := range strings.SplitSeq(searchPath, ":") {
@@ -56,7 +66,9 @@ func findDecompressors(searchPath string) (paths []string) {
 				continue
 			}
 			path, _ := filepath.EvalSymlinks(directory + "/" + name)
-			if shell.IsDecompressor(path) && !slices.Contains(paths, path) && readHeader(path, int64(len(elfMagic))) == elfMagic {
+			// A link may lead to pigz-2.8, but also to busybox, which is more than a decompressor.
+			isDecompressor := shell.IsDecompressor(path) || strings.HasPrefix(filepath.Base(path), name)
+			if isDecompressor && !slices.Contains(paths, path) && readHeader(path, int64(len(elfMagic))) == elfMagic {
 				paths = append(paths, path)
 			}
 		}
@@ -68,7 +80,7 @@ func findDecompressors(searchPath string) (paths []string) {
 // status itself, which shows all damage, except that bgzip only warns of a file that ends after a block.
 func bypassMonitor(path string) string {
 	resolved, _ := filepath.EvalSymlinks(path)
-	if filepath.Base(resolved) != "bgzip" && isExecutable(monitorRootPath+resolved) {
+	if !strings.HasPrefix(filepath.Base(resolved), "bgzip") && isExecutable(monitorRootPath+resolved) {
 		return originalRootPath + resolved
 	}
 	return path

@@ -150,6 +150,32 @@ func TestDecompressorOfACondaEnvironmentIsMonitored(t *testing.T) {
 	}
 }
 
+func TestSpareSandboxMonitorsANewCondaEnvironment(t *testing.T) {
+	t.Parallel()
+	directory := installGzipCopies(t, "envs/old/bin/gzip", "staging/qc/bin/gzip")
+	f := newFixture(t, Config{ToolDirectories: []string{directory}, SpareCount: 1})
+	f.manager.prepareSpare()
+	require.NoError(t, os.Rename(directory+"/staging/qc", directory+"/envs/qc"))
+	f.newSandbox(Spec{}).requireFailure("PATH="+directory+"/envs/qc/bin:$PATH; seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, damageMessage)
+}
+
+func TestDecompressorWithAVersionSuffixIsMonitored(t *testing.T) {
+	t.Parallel()
+	directory := installGzipCopies(t, "bin/gzip-1.12")
+	require.NoError(t, os.Symlink("gzip-1.12", directory+"/bin/gzip"))
+	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
+	for _, reader := range []string{"gzip -d", "zcat", "gzip-1.12 -d"} {
+		for range 3 { // Later runs may take shortcuts.
+			s.requireOutput("seq 1000 | gzip | "+reader+" | wc -l", "1000\n")
+			command, input := "bash -c '"+reader+" | wc -l'", compressBytes(generateReads(1, 100))
+			s.requireTaskOutput(newTask(command, input), "100\n")
+			_, failure := s.runTask(newTask(command, input[:500]))
+			require.NotNil(t, failure, command)
+			require.Contains(t, failure.Message, damageMessage, command)
+		}
+	}
+}
+
 func TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored(t *testing.T) {
 	t.Parallel()
 	directory := installGzipCopies(t, "gzip-1/bin/gzip")
