@@ -16,7 +16,16 @@ It first replaces the staged object of the conflicting file. Otherwise a success
 **Still open.** Readers can see some of the files for a moment, and no server can prevent that. S3 has no request that reads two objects, or one that ties the pages of a listing to an instant.
 Whatever instant a publication had, a GET of the index before it must find none, a GET of the BAM after it must find that, and the server cannot tell that they have one reader.
 
-A transaction across shards could give less: whoever has seen one file sees all in later requests. It was not built. Every read and write of such a key, and every listing over it, would wait for another shard's decision,
-and one listing could still be partial, because it reads each shard at another instant.
+**Failed attempt.** A server can give less: whoever has seen one file sees all in later requests. In a prototype, a GET or a listing that found a file waited until the file's claim was released, which follows the task's last copy, and a listing then started again.
+A client listed the prefix during a job of 400 tasks with two files each, in one run of each build on real processes:
+
+| | Without the wait | With it |
+| --- | --- | --- |
+| Partial listings | 89 of 320 | 0 of 87 |
+| Slowest listing | 0.04 s | 0.75 s |
+| A listing after the data sites were cut from each other during such a job | 200 | 503 |
+
+A publication needs both sites, so its claims stay as long as the cut, and the reads that must then continue stop. A transaction across shards would wait for its decision in the same way.
+A listing could also still be partial, if the claims were released between its read of the shards and its check. The prototype was dropped.
 
 **Tests.** `TestOverwritingJobsNeverInterleaveTheirFiles`, `TestRacingWriteWithdrawsTheOtherFiles`; `TestKnownBugFilesAppearOneByOne`.

@@ -10,6 +10,8 @@
 
 **Cost.** Up to a twentieth of a core for each job with assets on a node. Its tasks that end during a verification wait for it.
 
-**Still open.** A task that ends within that wait is not covered. Covering each would read a genome's gigabytes for every task of a few milliseconds.
+**Still open.** A task that ends within that wait is not covered.
+
+**Failed attempt.** A verification after every task. With an asset of 128 MiB, 400 short tasks took 2.4 to 2.6 s instead of 0.4 to 0.7 s, in four runs each. That cost grows with the asset, and a genome has gigabytes.
 
 **Tests.** `TestAssetThatIsDamagedDuringATaskGivesNoWrongAnswer`; `TestKnownBugAssetDamageBetweenVerificationsIsMissed`.

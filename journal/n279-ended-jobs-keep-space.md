@@ -11,4 +11,7 @@
 **Still open.** That quarter does not yield either; the message now names `job rm`. The shards count bytes by user and not by job, and deleting after each refusal would let one oversized job void everybody's reusable results.
 The limit stays, because without it such outputs made writes fail.
 
+**Failed attempt.** Ended jobs kept nothing on a site that is over half full. That deleted another user's 2 MiB too, so `--reuse` would never find a map's output there.
+The known bug's job still failed, since nothing makes a task wait for the periodic deletion.
+
 **Tests.** `TestEndedJobsYieldTheirSpaceToObjects`; `TestKnownBugEndedJobKeepsSpaceFromARunningOne`.
