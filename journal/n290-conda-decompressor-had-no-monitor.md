@@ -12,4 +12,4 @@ Cost: a mount for each, when a sandbox is created. With 200 environments of nine
 Still open, as part of K11: other subdirectories, and a link to a file of another name. Searching whole tool directories for each sandbox was rejected (reasoned), since they hold reference data of any size.
 A file of another name may be a program such as busybox, which is more than a decompressor.
 
-**Test.** `TestDecompressorOfACondaEnvironmentIsMonitored`, `TestDecompressorWithAVersionSuffixIsMonitored`, `TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored`.
+**Test.** `TestDecompressorOfACondaEnvironmentIsMonitored`, `TestDecompressorWithAVersionSuffixIsMonitored`, `TestInterpreterLeavesAFailedDecompressorToBash`, `TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored`.

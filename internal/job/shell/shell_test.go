@@ -83,3 +83,20 @@ func TestTextThatBashRejectsIsNotInterpreted(t *testing.T) {
 		require.False(t, command.Interpret(Variables{Environment: map[string]string{"LC_ALL": "C"}}, Channels{{}, {}, {}}, nil, 1<<30), text)
 	}
 }
+
+// failingHost gives every program status 1.
+type failingHost struct{ Host }
+
+func (failingHost) FindScript([]string) (*Script, []string) { return nil, nil }
+
+func (failingHost) RunPipeline([]Stage, bool) ([]int, bool) { return []int{1}, true }
+
+// The interpreter bypasses the monitors, which alone can tell damage from other failures.
+func TestInterpreterLeavesAFailedDecompressorToBash(t *testing.T) {
+	for program, isInterpreted := range map[string]bool{"sort": true, "pigz": false, "pigz-2.8": false, "/opt/envs/qc/bin/gzip": false} {
+		command, err := Parse(program + " -d || true")
+		require.NoError(t, err)
+		variables := Variables{Environment: map[string]string{"LC_ALL": "C"}}
+		require.Equal(t, isInterpreted, command.Interpret(variables, Channels{{}, {}, {}}, failingHost{}, 1<<30), program)
+	}
+}
