@@ -7,9 +7,12 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 type attemptKey struct{}
@@ -69,6 +72,9 @@ func (s *Service) voidSubmission(ctx context.Context, id string) (*jobpb.Record,
 	})
 }
 
+// computeSnapshotFenceID returns the key in Record.RejectedAttempts that keeps a job from starting over this snapshot.
+func computeSnapshotFenceID(snapshotID string) uint64 { return xxhash.Sum64String(snapshotID) }
+
 // createRecord stores record if its job has none, or one that only voids other attempts than ctx's. It returns the job's record.
 func (s *Service) createRecord(ctx context.Context, record *jobpb.Record) (*jobpb.Record, error) {
 	attempt := getAttempt(ctx)
@@ -77,6 +83,9 @@ func (s *Service) createRecord(ctx context.Context, record *jobpb.Record) (*jobp
 			return record, err
 		}
 		existing, err := GetRecord(ctx, s.objects.Metadata, record.Plan.Id)
+		if _, isReleased := existing.GetRejectedAttempts()[computeSnapshotFenceID(record.Plan.SnapshotId)]; isReleased {
+			return nil, rpc.Errorf(rpc.NotReady, "snapshot %s was released before its job started; repeat the submission", record.Plan.SnapshotId)
+		}
 		number, isRejected := existing.GetRejectedAttempts()[attempt.ID]
 		if len(existing.GetRejectedAttempts()) == 0 || isRejected && attempt.Number <= number {
 			return existing, err

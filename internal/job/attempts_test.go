@@ -2,7 +2,9 @@ package job_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
@@ -33,5 +35,28 @@ func TestRejectionVoidsEarlierAttemptsOfASubmission(t *testing.T) {
 	require.Empty(t, jobs)
 	id, err := submitAttempt(3, 1)
 	require.NoError(t, err, "a new call may use the token")
+	f.waitForEnd(id, api.JobSucceeded)
+}
+
+func TestReleaseOfAnAbandonedSnapshotLeavesTheTokenUsable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	request := &api.SubmitRequest{Token: "token", Spec: f.newSpec(mapPhase("cat"))}
+	var slowStarts []func() error
+	for range 2 {
+		startJob, err := f.jobs.PrepareSubmission(t.Context(), f.user, request)
+		require.NoError(t, err)
+		slowStarts = append(slowStarts, startJob)
+	}
+	require.NoError(t, job.ReleaseAbandonedSnapshots(t.Context(), f.objects.Metadata, time.Now().Add(time.Hour), func(string) bool { return true }))
+	snapshots, err := f.objects.Metadata.ListSnapshots(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, snapshots)
+	for _, startJob := range slowStarts {
+		assert.True(t, rpc.IsTransient(startJob()), "a job must not start over a released snapshot")
+	}
+	id, err := f.jobs.SubmitJob(t.Context(), f.user, request)
+	require.NoError(t, err)
 	f.waitForEnd(id, api.JobSucceeded)
 }

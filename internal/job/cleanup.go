@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -137,7 +138,7 @@ func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Re
 
 // ReleaseAbandonedSnapshots releases the snapshots of submissions that were interrupted before they started a job, and
 // cleans up the jobs whose retention has ended. It considers the snapshots that isSelected accepts.
-// A slow submission is fenced first, by a rejected record under its job's ID.
+// A slow submission is fenced first, by a rejected record under its job's ID. A submission with another snapshot may replace that.
 func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(snapshotID string) bool) error {
 	snapshots, err := records.ListSnapshots(ctx)
 	if err != nil {
@@ -150,7 +151,9 @@ func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, no
 		}
 		record, err := GetRecord(ctx, records, jobID)
 		if errors.Is(err, metadata.ErrNoSuchJob) || len(record.GetRejectedAttempts()) > 0 {
-			record = &jobpb.Record{Revision: record.GetRevision(), Plan: &jobpb.Plan{Id: jobID}, State: jobpb.State_STATE_REJECTED, CleanedUp: true}
+			rejections := map[uint64]uint32{computeSnapshotFenceID(snapshot.ID): 0}
+			maps.Copy(rejections, record.GetRejectedAttempts())
+			record = &jobpb.Record{Revision: record.GetRevision(), Plan: &jobpb.Plan{Id: jobID}, State: jobpb.State_STATE_REJECTED, RejectedAttempts: rejections, CleanedUp: true}
 			err = PutRecord(ctx, records, record)
 		}
 		if err == nil && record.Plan.SnapshotId != snapshot.ID {
