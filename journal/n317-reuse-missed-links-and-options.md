@@ -9,4 +9,4 @@
 **Fix.** Every link that leads to a tool directory counts, and so does a path in a tool directory from a word's first slash. A parent directory that is replaced by a rename remains part of [K14](k14-reuse-mixed-program-versions.md):
 its change time also moves with every unrelated entry.
 
-**Tests.** `TestReuseNoticesASwitchedLinkAboveAToolDirectory` and `TestReuseNoticesChangedDataFiles`.
+**Tests.** `TestReuseNoticesASwitchedLinkAboveAToolDirectory` and `TestReuseNoticesChangedDataFiles`; `TestKnownBugReuseMissesARenamedParentOfAToolDirectory`.

@@ -187,6 +187,26 @@ func TestReuseNoticesASwitchedLinkAboveAToolDirectory(t *testing.T) {
 	require.Equal(t, "v2", f.runJob(spec))
 }
 
+func TestKnownBugReuseMissesARenamedParentOfAToolDirectory(t *testing.T) {
+	t.Parallel()
+	root := createToolDirectory(t)
+	tools := gatedFixture{fixture: &fixture{T: t}, gatePath: root + "/open"}
+	tools.installTool("next/bio/data", "v2")
+	directory := filepath.Dir(tools.installTool("current/bio/data", "v1"))
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) { config.ToolDirectories = []string{directory} }}))
+	f.putNumbers(1)
+	spec := f.newSpec(mapPhase("cat " + directory + "/*"))
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	require.NoError(t, os.Rename(root+"/current", root+"/previous"))
+	require.NoError(t, os.Rename(root+"/next", root+"/current"))
+	spec.Reuse = status.ID
+	var violation error
+	if output := f.runJob(spec); output == "v1" {
+		violation = fmt.Errorf("the output %q of the replaced file was reused", output)
+	}
+	testenv.ExpectBug(t, "K14", violation)
+}
+
 func TestKnownBugJobMissesAProgramThatIsAddedToItsEnvironment(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
