@@ -6,6 +6,6 @@
 
 **Cause.** The withdrawal follows the commit of the task's row, which never changes.
 
-**Fix.** The final record lists such tasks, up to 10,000. Its counts and the results show them as failed with `OutputConflict`. Until the job ends they still show as succeeded, so a reduce phase reads their stdout, which is intact. The job fails all the same.
+**Fix.** The final record lists such tasks, up to 10,000. Its counts and the results show them as failed with `OutputConflict`. Until the job ends they still show as succeeded. Reducers [no longer read them](n327-withdrawn-task-fed-its-reducer.md).
 
 **Test.** `TestTaskWhoseFilesWereWithdrawnCountsAsFailed`.

@@ -97,6 +97,8 @@ type StageRange struct {
 	RowCount int64
 	// Offset is the number of leading bytes to skip.
 	Offset int64
+	// withdrawnTaskHashes is the ended job's list of tasks that count as failed despite their rows.
+	withdrawnTaskHashes []uint64
 }
 
 // CopyStageOutputs writes the selected bytes to output. It is the input of reducers and of `job cat`.
@@ -148,7 +150,7 @@ func (s StageRange) listExtents(ctx context.Context, records *metadata.Client, r
 	partitionCount := GetPartitionCount(s.Plan, s.Stage)
 	extents := make([]Extent, 0, len(rows))
 	for _, row := range rows {
-		if row.Failed {
+		if row.Failed || isWithdrawnRow(s.withdrawnTaskHashes, s.Stage, row) {
 			continue
 		}
 		source := outputSource{s.Plan, row}

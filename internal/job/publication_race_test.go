@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -112,6 +113,36 @@ func TestTaskWhoseFilesWereWithdrawnCountsAsFailed(t *testing.T) {
 	status, results := f.waitForEnd(status.ID, api.JobFailed)
 	require.EqualValues(t, 1, status.FailedCount)
 	require.Equal(t, api.OutputConflict, results[0].Error.Code)
+}
+
+func TestWithdrawnTaskFeedsNoReducerAndNoOutput(t *testing.T) {
+	t.Parallel()
+	for _, reducePhases := range [][]api.Phase{nil, {reducePhase("cat", 1)}} {
+		f := newGatedFixture(t)
+		f.putObjects(map[string]string{"in/a": "first\n" + strings.Repeat("row\n", 1000), "in/b": "other\n"})
+		f.cordonWest()
+		command := `case $(cat) in first*) echo withdrawn | tee "$MOBULA_OUTPUT_DIR/bam";; other) echo kept;; *) ` + f.gateCommand + ";; esac"
+		spec := f.newPublishingSpec(append([]api.Phase{mapPhase(command)}, reducePhases...)...)
+		spec.SplitBytes, spec.RecordLines, spec.Overwrite = 3<<10, 1, true
+		id := f.submitJob(spec)
+		// The first piece's file is staged while the second piece waits. Other bytes there are the marker that a racing write leaves.
+		var stagedKeys []string
+		f.waitUntil("the file is staged", func() bool {
+			stagedKeys = f.listKeys(cluster.NewIntermediateBucket(cluster.IntermediateBucketID), id+"/0/files/")
+			return len(stagedKeys) > 0
+		})
+		marker, err := job.StageFile(t.Context(), f.objects, f.getRecord(id).Plan, 0, "marker", strings.NewReader("1"), 1)
+		require.NoError(t, err)
+		f.copyIntermediate(id+"/0/files/"+marker.StagedId, stagedKeys[0])
+		f.openGate()
+		status := f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State != api.JobRunning })
+		require.Contains(t, status.Error, "withdrawn")
+		require.EqualValues(t, 1, status.FailedCount)
+		require.EqualValues(t, len(reducePhases), status.FailedReducerCount)
+		if reducePhases == nil {
+			require.Equal(t, "kept\n", f.readOutputs(id))
+		}
+	}
 }
 
 func TestKnownBugFilesAppearOneByOne(t *testing.T) {

@@ -83,6 +83,19 @@ func computeTaskHash(stage uint32, rowKey []byte) uint64 {
 	return checksum.Update(uint64(stage), rowKey)
 }
 
+// isWithdrawnRow reports whether hashes, a record's WithdrawnTaskHashes, has the task of row.
+func isWithdrawnRow(hashes []uint64, stage uint32, row *metadatapb.TaskResult) bool {
+	_, isFound := slices.BinarySearch(hashes, computeTaskHash(stage, row.Task))
+	return isFound
+}
+
+// HasWithdrawnTasks reports whether a task will count as failed although its row says that it has succeeded.
+func (p *Publisher) HasWithdrawnTasks() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.withdrawnStages) > 0
+}
+
 // MarkWithdrawnTasks makes the final record count the tasks whose files were withdrawn as failed.
 func (p *Publisher) MarkWithdrawnTasks(record *jobpb.Record) {
 	p.mutex.Lock()

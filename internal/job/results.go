@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -29,7 +28,7 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 		err := scanRows(ctx, s.objects.Metadata, id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			rowCount += int64(len(rows))
 			for _, row := range rows {
-				_, isWithdrawn := slices.BinarySearch(record.WithdrawnTaskHashes, computeTaskHash(stage, row.Task))
+				isWithdrawn := isWithdrawnRow(record.WithdrawnTaskHashes, stage, row)
 				if failedOnly && !row.Failed && !isWithdrawn {
 					continue
 				}
@@ -143,7 +142,8 @@ func (s *Service) WriteOutputs(ctx context.Context, user *clusterpb.User, id str
 		return err
 	}
 	stage := uint32(len(plan.Stages) - 1)
-	err = CopyStageOutputs(ctx, s.objects, StageRange{Plan: plan, Stage: stage, RowCount: CountTasks(record, stage), Offset: offset}, output)
+	selection := StageRange{Plan: plan, Stage: stage, RowCount: CountTasks(record, stage), Offset: offset, withdrawnTaskHashes: record.WithdrawnTaskHashes}
+	err = CopyStageOutputs(ctx, s.objects, selection, output)
 	if errors.Is(err, ErrUnavailable) {
 		return rpc.Errorf(rpc.Conflict, "%w", err)
 	}

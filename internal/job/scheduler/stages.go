@@ -170,6 +170,9 @@ func (r *runner) runStages() error {
 			}
 		}
 		switch failedCount := counts[stage].failed; {
+		case upstreamFailure == nil && r.publisher.HasWithdrawnTasks():
+			// Reducers read every successful row, so AllowPartial could not leave these tasks out.
+			upstreamFailure = job.NewFailure(api.UpstreamFailed, "not run, because the files of an earlier task were withdrawn; retry the job")
 		case failedCount == 0 || upstreamFailure != nil:
 		case stage > 0:
 			upstreamFailure = job.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)
