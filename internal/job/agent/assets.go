@@ -165,7 +165,7 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 	return entry.file.getFile(""), nil
 }
 
-// verifyAssets follows a task that ended at endedAt. It fails if the job has been dropped, as for a damaged asset.
+// verifyAssets follows a task that ended at endedAt. It fails if the job has been dropped, as for a damaged asset or file of its init command.
 func (a *Agent) verifyAssets(j *jobState, endedAt time.Time) error {
 	j.assetMutex.Lock()
 	defer j.assetMutex.Unlock()
@@ -178,6 +178,15 @@ func (a *Agent) verifyAssets(j *jobState, endedAt time.Time) error {
 			a.verifyAsset(entry, j.assetFiles[index].Name)
 			duration += time.Since(start)
 			entry.fetchMutex.Unlock()
+		}
+		if start := time.Now(); j.jobFiles != nil {
+			if err := j.jobFiles.VerifyInitFiles(j.ctx); err != nil && j.ctx.Err() == nil {
+				a.config.Logger.Warn("files of the init command fail their verification, so it runs again", "job", j.plan.Id, "error", err)
+				a.mutex.Lock()
+				a.dropJob(j)
+				a.mutex.Unlock()
+			}
+			duration += time.Since(start)
 		}
 		j.assetsTrustedUntil = time.Now().Add(assetVerificationFactor * duration)
 	}

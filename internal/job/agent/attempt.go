@@ -111,7 +111,7 @@ func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, erro
 	source := t.task.Input.GetObject().GetBlob()
 	isMap := len(t.job.plan.Stages[0].Commands) > 0
 	result.RemoteInput = isMap && source.GetSize() > 0 && !source.IsInline() && a.findLocalCopy(source) == nil
-	if err == nil && len(t.job.plan.Assets) > 0 {
+	if err == nil && (len(t.job.plan.Assets) > 0 || t.job.plan.Init != "") {
 		err = a.verifyAssets(t.job, time.Now())
 	}
 	if err == nil && result.Failure == nil {

@@ -39,6 +39,8 @@ type execution struct {
 	// files are the commands' output files on this node.
 	files    []sandbox.File
 	fileSize int64
+	// fileChecksums has the checksum that each of files had at the end of its command.
+	fileChecksums []uint64
 	// stdout counts what the task prints.
 	stdout        countingWriter
 	leftWorkFiles bool
@@ -306,7 +308,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			return &jobpb.Failure{Code: string(taskError.Code), ExitCode: int32(taskError.ExitCode), Message: taskError.Message, Stderr: taskError.Stderr}, nil
 		}
 		if intermediate != nil {
-			if err := intermediate.finish(0o444); err != nil {
+			if err := errors.Join(intermediate.finish(0o444), e.recordFileChecksums()); err != nil {
 				return nil, err
 			}
 			next.Input, next.Stdin, next.InputTree = new(intermediate.getFile(inputName)), nil, nil

@@ -52,6 +52,18 @@ func (e *execution) addReport(report *sandbox.Report) {
 	}
 }
 
+// recordFileChecksums extends fileChecksums to the files of the command that has just ended.
+func (e *execution) recordFileChecksums() error {
+	for _, file := range e.files[len(e.fileChecksums):] {
+		var writer checksumWriter
+		if err := copyFile(file, contextWriter{e.attempt.ctx, &writer}); err != nil {
+			return err
+		}
+		e.fileChecksums = append(e.fileChecksums, writer.sum)
+	}
+	return nil
+}
+
 // stageFiles stores the files of a successful task, and lists them in result, or fails it.
 func (e *execution) stageFiles(result *jobpb.Result) error {
 	t := e.attempt
@@ -70,12 +82,16 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 			return nil
 		}
 	}
-	if t.markFinished(); e.piece == nil && e.fileSize <= maxDetachedSize {
+	t.markFinished()
+	if err := e.recordFileChecksums(); err != nil {
+		return err
+	}
+	if e.piece == nil && e.fileSize <= maxDetachedSize {
 		<-e.agent.joinStoreBatch(t, e.fileSize)
 	}
 	files := make([]*jobpb.OutputFile, len(e.files))
 	err := transferFiles(t.ctx, len(files), func(ctx context.Context, index int) (err error) {
-		files[index], err = e.agent.stageFile(ctx, t, e.files[index])
+		files[index], err = e.agent.stageFile(ctx, t, e.files[index], e.fileChecksums[index])
 		return err
 	})
 	if t.stagedFiles = append(files, t.stagedFiles...); err != nil {
@@ -87,12 +103,16 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 }
 
 // stageFile outlasts the outage of a site, so that finished work is not repeated.
-func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File) (staged *jobpb.OutputFile, err error) {
+// If the stored bytes lack expectedChecksum, it returns the staged file, for its deletion, and an error.
+func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File, expectedChecksum uint64) (staged *jobpb.OutputFile, err error) {
 	for lastOutage := time.Now(); ; {
 		err := readFile(file, func(content *io.SectionReader) (err error) {
 			staged, err = job.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, content, content.Size())
 			return err
 		})
+		if err == nil && staged.Checksum != expectedChecksum {
+			return staged, fmt.Errorf("output file %q fails its checksum", file.Name)
+		}
 		if !rpc.IsTransient(err) {
 			return staged, err
 		}

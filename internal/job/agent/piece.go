@@ -212,7 +212,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 		err = a.recordPrograms(j, 0, response.Result)
 	}
 	if file := output.getFile("stdout"); err == nil && file.Path != "" {
-		response.StagedOutput, err = a.stageFile(ctx, &attempt{job: j}, file)
+		response.StagedOutput, err = a.stageFile(ctx, &attempt{job: j}, file, output.checksum)
 	} else {
 		response.Output = file.Data
 	}

@@ -26,6 +26,8 @@ type JobFiles struct {
 	manager        *Manager
 	name           string
 	referenceCount atomic.Int64
+	// initChecksum is nil until Init has succeeded.
+	initChecksum atomic.Pointer[initChecksum]
 
 	// lock is held while the files are prepared, and guards the fields below.
 	lock       chan struct{}
@@ -97,6 +99,8 @@ func (s *Sandbox) prepareJobFiles(ctx context.Context) error {
 		}
 		if files.failure = failure; failure != nil {
 			failure.Message = "init command: " + failure.Message
+		} else if err := files.recordInitChecksum(ctx, s.spec.Limits.DiskBytes); err != nil {
+			return err
 		}
 	}
 	files.isPrepared = true
