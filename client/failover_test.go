@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -209,6 +211,20 @@ func TestSkipsGatewayWithInvalidCertificate(t *testing.T) {
 
 	_, err := newClient(t, client.Config{}, untrusted.URL, testCluster.WestURL).PutObject(t.Context(), bucket, "key", nil, client.PutOptions{})
 	require.NoError(t, err)
+
+	newRefusedClient := func(refusalCount int64, retryTimeout time.Duration) *client.Client {
+		var dialCount atomic.Int64
+		return newClient(t, client.Config{RetryTimeout: retryTimeout, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != untrusted.Listener.Addr().String() && dialCount.Add(1) <= refusalCount {
+				return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}}, untrusted.URL, testCluster.WestURL)
+	}
+	_, err = newRefusedClient(3, time.Hour).ListBuckets(t.Context())
+	assert.NoError(t, err, "the call outlasts a restart of the valid gateway")
+	_, err = newRefusedClient(math.MaxInt64, time.Millisecond).ListBuckets(t.Context())
+	assert.ErrorContains(t, err, "set AWS_CA_BUNDLE")
 
 	_, err = newClient(t, client.Config{RetryTimeout: time.Hour}, untrusted.URL, untrusted.URL).ListBuckets(t.Context())
 	assert.ErrorContains(t, err, "set AWS_CA_BUNDLE")

@@ -58,8 +58,9 @@ type retrier struct {
 	failureCount       int
 	internalErrorCount int
 	resent             bool
-	// certificateErrorCount ends the call when it reaches the number of endpoints.
+	// certificateErrorCount counts consecutive errors, and ends the call at the number of endpoints. certificateError is the last one.
 	certificateErrorCount int
+	certificateError      error
 	// invocationID and attemptCount let the cluster apply a write once, however often it is sent.
 	invocationID string
 	attemptCount int
@@ -105,15 +106,13 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 	if certificate, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		// Nothing was sent, and another gateway's certificate may be valid.
 		r.endpoint.failedAt.Store(readClock())
+		r.certificateError = fmt.Errorf("gateway %s: %w; set AWS_CA_BUNDLE to the cluster's certificate authority", r.endpoint.host, certificate)
 		if r.certificateErrorCount++; r.certificateErrorCount < len(r.client.endpoints) && !r.client.config.DisableRetries {
 			return nil
 		}
-		return fmt.Errorf("gateway %s: %w; set AWS_CA_BUNDLE to the cluster's certificate authority", r.endpoint.host, certificate)
+		return r.certificateError
 	}
-	// Until some gateway has replied, the likely cause is the client's own list of authorities.
-	if r.client.hasConnected() {
-		r.certificateErrorCount = 0
-	}
+	r.certificateErrorCount = 0
 	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == "HTTP/" {
 		return fmt.Errorf("gateway %s serves plain HTTP, but the endpoint's scheme is https", r.endpoint.host)
 	}
@@ -136,6 +135,9 @@ func (r *retrier) prepareRetry(ctx context.Context, err error) error {
 	// Every endpoint is tried once without a delay, and the backoff doubles with each further round.
 	round, overloadDelay := r.failureCount/len(r.client.endpoints), min(reply.getOverloadDelay()<<min(r.failureCount-1, maxOverloadDoublingCount), r.client.config.RetryTimeout)
 	if r.client.config.DisableRetries || (round > 0 || overloadDelay > 0) && time.Since(r.firstFailure) >= r.client.config.RetryTimeout {
+		if r.certificateError != nil {
+			return fmt.Errorf("%w; %w", err, r.certificateError)
+		}
 		return err
 	}
 	// Another gateway has the same servers behind it, so an early retry would add to their overload.

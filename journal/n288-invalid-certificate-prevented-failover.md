@@ -6,8 +6,8 @@
 
 **Cause.** The client took every verification error for a mistake in its own configuration, and ended the call.
 
-**Fix.** The endpoint counts as failed, and the next one is tried. The call ends with the advice on `AWS_CA_BUNDLE` after as many such errors as there are endpoints.
-Other errors reset that count once any gateway has replied, so a 503 of the valid gateway is still retried for the whole retry timeout.
+**Fix.** The endpoint counts as failed, and the next one is tried. The call ends with the advice on `AWS_CA_BUNDLE` after as many consecutive such errors as there are endpoints.
+The first version had a [gap](n331-invalid-certificate-shortened-retries.md).
 
 **Cost.** A client without the authority makes one handshake with each endpoint before it fails.
 
