@@ -31,8 +31,8 @@ const (
 	minLargeFileCount = 4
 	// maxQueuedTransfers bounds how far enumeration runs ahead, which gives the progress bar its total.
 	maxQueuedTransfers = 1 << 17
-	// descriptorsPerTransfer covers a file, its connection and idle connections.
-	descriptorsPerTransfer = 4
+	// descriptorsPerTransfer covers a directory, an old and a new file and a connection, and as many again for idle connections and parts.
+	descriptorsPerTransfer = 8
 )
 
 // getDefaultParallelism returns as much of defaultParallelism as the limit of open files allows.
