@@ -2,7 +2,6 @@ package job_test
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -431,21 +430,7 @@ func TestAssetThatIsDamagedDuringATaskGivesNoWrongAnswer(t *testing.T) {
 	require.Equal(t, "GATTACA", f.readOutputs(id))
 }
 
-func (f *fixture) damageCachedAssets() {
-	t, damagedCount := f.T, 0
-	for _, name := range []string{"east-storage-1", "west-storage-1"} {
-		// The ended job's sandboxes are being deleted, so the walk ignores errors.
-		_ = filepath.WalkDir(f.cluster.GetConfig(name).DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-			if strings.HasPrefix(filepath.Base(path), "spool-") {
-				require.NoError(t, os.Chmod(path, 0o755))
-				require.NoError(t, os.WriteFile(path, []byte("CATTACA"), 0))
-				damagedCount++
-			}
-			return nil
-		})
-	}
-	require.Positive(t, damagedCount)
-}
+func (f *fixture) damageCachedAssets() { f.damageNodeFiles("spool-") }
 
 func TestReduceFilesRefusesALongBaseName(t *testing.T) {
 	t.Parallel()
