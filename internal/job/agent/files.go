@@ -146,7 +146,7 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 		return replacementError{replacement}
 	}
 	programs, err := a.getPrograms(t.job, 0)
-	if rpc.IsTransient(err) {
+	if rpc.IsTransient(err) || sandbox.IsReadFault(err) {
 		return nil, err
 	}
 	if expected := reused.Result.ProgramChecksum; expected != 0 && programs.checksum != expected ||

@@ -4,6 +4,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"os"
 	"path/filepath"
@@ -65,8 +66,12 @@ func (a *Agent) getPrograms(j *jobState, stage uint32) (jobPrograms, error) {
 		}
 	}
 	search.visitNamedDirectories()
-	for _, path := range a.config.Sandboxes.ListToolFiles(search.programs, search.absolutePaths) {
+	toolFiles, err := a.config.Sandboxes.ListToolFiles(search.programs, search.absolutePaths)
+	for _, path := range toolFiles {
 		search.addFile(filepath.Base(path), path)
+	}
+	if err := cmp.Or(err, search.readFault); err != nil {
+		return jobPrograms{}, err
 	}
 	found, programs, paths, isIncomplete := search.jobPrograms, search.programs, search.absolutePaths, len(search.isVisited) >= maxSearchedWordCount
 	found.toolChecksum |= 1
@@ -85,7 +90,9 @@ func (a *Agent) recordPrograms(j *jobState, stage uint32, result *jobpb.Result) 
 	programs, err := a.getPrograms(j, stage)
 	result.ProgramChecksum, result.ToolChecksum = programs.checksum, programs.toolChecksum
 	for path, expected := range programs.toolChecksums {
-		if a.readProgramChecksum(path) != expected {
+		if sum, err := a.readProgramChecksum(path); sandbox.IsReadFault(err) {
+			return err
+		} else if sum != expected {
 			result.Failure = job.NewFailure(api.ToolMismatch, "%s was replaced on node %s while the job ran; retry the job once all nodes have the same tools", path, a.self.Name)
 			result.Files, result.PartitionSizes = nil, nil
 		}
@@ -111,7 +118,8 @@ type programSearch struct {
 	isVisited               map[string]bool
 	programs, absolutePaths []string
 	// words are the keys of isVisited in the order of their visits, and the paths of named directories.
-	words []string
+	words     []string
+	readFault error
 }
 
 func isWordSeparator(character rune) bool {
@@ -119,7 +127,10 @@ func isWordSeparator(character rune) bool {
 }
 
 func (s *programSearch) addFile(name, path string) {
-	contentChecksum := s.agent.readProgramChecksum(path)
+	contentChecksum, err := s.agent.readProgramChecksum(path)
+	if sandbox.IsReadFault(err) {
+		s.readFault = err
+	}
 	term := checksum.Update(contentChecksum, []byte(name))
 	if s.checksum += term; s.agent.config.Sandboxes.IsInToolDirectory(path) {
 		s.toolChecksum, s.toolChecksums[path] = s.toolChecksum+uint32(term), contentChecksum
@@ -184,16 +195,19 @@ func (s *programSearch) visitNamedDirectories() {
 	}
 }
 
-// visitScript ignores a file that is no script, or that cannot be read: no task can run that either.
+// visitScript ignores a file that is no script, or that cannot be read without a read fault being the cause: no task can run that either.
 func (s *programSearch) visitScript(file sandbox.File, hasScriptName bool) {
 	var text []byte
-	_ = readFile(file, func(content *io.SectionReader) (err error) {
+	err := readFile(file, func(content *io.SectionReader) (err error) {
 		magic := make([]byte, 2)
 		if _, err = content.ReadAt(magic, 0); bytes.Equal(magic, []byte("#!")) || hasScriptName {
 			text, err = io.ReadAll(io.LimitReader(content, blob.MaxSmallSize))
 		}
 		return err
 	})
+	if sandbox.IsReadFault(err) {
+		s.readFault = err
+	}
 	if bytes.IndexByte(text, 0) < 0 || bytes.HasPrefix(text, []byte("#!")) {
 		s.visitText(string(text))
 	}
@@ -203,15 +217,15 @@ func (s *programSearch) visitScript(file sandbox.File, hasScriptName bool) {
 const maxComparedSize = 256 << 20
 
 // readProgramChecksum reads each version of a program once. It returns 0 for a file that cannot be read.
-func (a *Agent) readProgramChecksum(path string) uint64 {
+func (a *Agent) readProgramChecksum(path string) (uint64, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	status := info.Sys().(*syscall.Stat_t)
 	version := programVersion{path, status.Ino, status.Ctim}
 	if sum, isCached := a.programChecksums.Load(version); isCached {
-		return sum.(uint64)
+		return sum.(uint64), nil
 	}
 	writer := checksumWriter{sum: uint64(max(0, info.Size()-maxComparedSize))}
 	err = readFile(sandbox.File{Path: path}, func(content *io.SectionReader) error {
@@ -219,8 +233,8 @@ func (a *Agent) readProgramChecksum(path string) uint64 {
 		return err
 	})
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	a.programChecksums.Store(version, writer.sum)
-	return writer.sum
+	return writer.sum, nil
 }

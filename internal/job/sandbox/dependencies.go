@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"debug/elf"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,9 +29,11 @@ func (m *Manager) IsInToolDirectory(path string) bool {
 
 // FindLastChange returns the last change of the programs, and of what they or a command that names these paths can be expected to read: shared libraries,
 // directories named after a program, named paths below /usr, and the tool directories if any is used or mayUseTools is set.
+// After a read fault it returns a time in the far future, because a change may have been missed.
 func (m *Manager) FindLastChange(programs, paths []string, mayUseTools bool) time.Time {
-	search := changeSearch{isVisited: map[string]bool{}, libraryDirectories: expandPatterns(libraryDirectoryPatterns)}
-	dataDirectories := expandPatterns(dataDirectoryPatterns)
+	search := changeSearch{isVisited: map[string]bool{}}
+	search.libraryDirectories = search.expandPatterns(libraryDirectoryPatterns)
+	dataDirectories := search.expandPatterns(dataDirectoryPatterns)
 	for _, program := range programs {
 		path := cmp.Or(resolvePath(program), program)
 		search.visitTree(program)
@@ -41,7 +44,7 @@ func (m *Manager) FindLastChange(programs, paths []string, mayUseTools bool) tim
 		// Rscript runs R.
 		stem := cmp.Or(strings.TrimSuffix(strings.TrimRight(filepath.Base(path), "0123456789.-"), "script"), filepath.Base(path))
 		for _, directory := range dataDirectories {
-			for _, tree := range expandPatterns([]string{directory + "/" + stem, directory + "/" + stem + "[-0-9]*"}) {
+			for _, tree := range search.expandPatterns([]string{directory + "/" + stem, directory + "/" + stem + "[-0-9]*"}) {
 				search.visitTree(tree)
 			}
 		}
@@ -57,11 +60,20 @@ func (m *Manager) FindLastChange(programs, paths []string, mayUseTools bool) tim
 			search.visitTree(directory)
 		}
 	}
+	if search.readFault != nil {
+		return time.Now().AddDate(100, 0, 0)
+	}
 	return search.lastChange
 }
 
+// IsReadFault reports whether err says nothing about the file, so that a task may well read it.
+func IsReadFault(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EIO, syscall.ESTALE}, errno)
+}
+
 // ListToolFiles returns the regular files in tool directories that are among paths, or that the programs load as shared libraries.
-func (m *Manager) ListToolFiles(programs, paths []string) []string {
+func (m *Manager) ListToolFiles(programs, paths []string) ([]string, error) {
 	// A named directory may be in LD_LIBRARY_PATH.
 	directories := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return m.LocateDirectory(path) == "" })
 	search := changeSearch{isVisited: map[string]bool{}, libraryDirectories: directories}
@@ -90,7 +102,7 @@ func (m *Manager) ListToolFiles(programs, paths []string) []string {
 		}
 	}
 	slices.Sort(files)
-	return slices.Compact(files)
+	return slices.Compact(files), search.readFault
 }
 
 // resolvePath returns "" if path does not exist.
@@ -101,7 +113,7 @@ func resolvePath(path string) string {
 
 func expandPatterns(patterns []string) (paths []string) {
 	for _, pattern := range patterns {
-		matches, _ := filepath.Glob(pattern) // A malformed pattern, as from the program "[", matches nothing.
+		matches, _ := filepath.Glob(pattern) // It fails only for a malformed pattern.
 		paths = append(paths, matches...)
 	}
 	return paths
@@ -113,12 +125,38 @@ type changeSearch struct {
 	lastChange         time.Time
 	// libraries are the paths that visitLibraries has tried.
 	libraries []string
+	readFault error
+}
+
+func (s *changeSearch) recordError(err error) {
+	if IsReadFault(err) {
+		s.readFault = err
+	}
+}
+
+// Open implements fs.FS for the root directory.
+func (s *changeSearch) Open(name string) (fs.File, error) {
+	file, err := os.DirFS("/").Open(name)
+	s.recordError(err)
+	return file, err
+}
+
+// expandPatterns records the errors that a glob ignores. The patterns are absolute.
+func (s *changeSearch) expandPatterns(patterns []string) (paths []string) {
+	for _, pattern := range patterns {
+		names, _ := fs.Glob(s, pattern[1:]) // A malformed pattern, as from the program "[", matches nothing.
+		for _, name := range names {
+			paths = append(paths, "/"+name)
+		}
+	}
+	return paths
 }
 
 // recordChange uses the inode's change time, which unlike the modification time no installer can preserve.
 func (s *changeSearch) recordChange(info fs.FileInfo, err error) {
 	if err != nil {
-		return // Tasks cannot read the file either.
+		s.recordError(err) // After any other error, tasks cannot read the file either.
+		return
 	}
 	if changeTime := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()); changeTime.After(s.lastChange) {
 		s.lastChange = changeTime
@@ -147,6 +185,7 @@ func (s *changeSearch) visitTree(root string) {
 	_ = filepath.WalkDir(resolvePath(root), func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
+			s.recordError(err)
 			return nil
 		case entry.IsDir() && (s.isVisited[path] || entry.Name() == "__pycache__"):
 			return fs.SkipDir
@@ -166,6 +205,7 @@ func (s *changeSearch) visitLibraries(path string) {
 	s.isVisited[path] = true
 	file, err := elf.Open(path)
 	if err != nil {
+		s.recordError(err)
 		return
 	}
 	defer file.Close()

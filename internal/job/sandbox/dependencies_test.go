@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,7 +57,19 @@ func TestToolFilesIncludeSharedLibraries(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	for _, root := range []string{directory, link} {
 		m := &Manager{config: Config{ToolDirectories: []string{root}}}
-		require.Equal(t, []string{root + "/lib/libcall.so"}, m.ListToolFiles([]string{root + "/bin/caller"}, []string{root + "/bin", root + "/absent", "/etc/passwd"}))
-		require.Equal(t, []string{root + "/lib/libcall.so"}, m.ListToolFiles([]string{root + "/bin/plain"}, []string{root + "/lib"}))
+		require.Equal(t, []string{root + "/lib/libcall.so"}, listToolFiles(t, m, []string{root + "/bin/caller"}, []string{root + "/bin", root + "/absent", "/etc/passwd"}))
+		require.Equal(t, []string{root + "/lib/libcall.so"}, listToolFiles(t, m, []string{root + "/bin/plain"}, []string{root + "/lib"}))
 	}
+}
+
+func listToolFiles(t *testing.T, m *Manager, programs, paths []string) []string {
+	files, err := m.ListToolFiles(programs, paths)
+	require.NoError(t, err)
+	return files
+}
+
+func TestSearchWithoutDescriptorsAssumesAChange(t *testing.T) {
+	m := &Manager{config: Config{ToolDirectories: []string{t.TempDir()}}}
+	require.False(t, m.FindLastChange(nil, nil, true).After(time.Now()))
+	testenv.RunWithoutDescriptors(t, func() { require.True(t, m.FindLastChange(nil, nil, true).After(time.Now())) })
 }
