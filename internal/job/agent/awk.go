@@ -40,7 +40,7 @@ func (f *mangledIntegerFinder) Write(data []byte) (int, error) {
 	}
 	text := append(f.tail, data...)
 	end := bytes.LastIndexFunc(text, func(character rune) bool { return isWordSeparator(character) || character == '/' }) + 1
-	if bytes.Contains(text, []byte("e+")) || bytes.Contains(text, []byte("2147483647")) {
+	if bytes.Contains(text, []byte("e+09")) || bytes.Contains(text, []byte("e+1")) || bytes.Contains(text, []byte("2147483647")) {
 		if match := mangledIntegerPattern.Find(text[:end]); match != nil {
 			f.match = string(match)
 		} else if groups := embeddedIntegerPattern.FindSubmatch(text); groups != nil {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
@@ -104,6 +105,9 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	var left leftovers
 	// A persistent process can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.hasWrittenFiles || e.workspace.isOverlay && e.hasOpenPipes {
+		if e.limitFailure == nil {
+			e.limitFailure = e.checkFreeSpace()
+		}
 		var err error
 		if left, err = e.workspace.reset(e.request.IsInit); err != nil {
 			return nil, fmt.Errorf("reset the task's directories: %w", err)
@@ -183,8 +187,13 @@ func getShellStatus(status unix.WaitStatus, executeError unix.Errno) int {
 
 func (e *execution) enforceLimits() (err error) {
 	failure, err := e.watchdog.check()
+	if failure == nil && e.hasNewProcesses {
+		failure = e.checkFreeSpace()
+	}
+	// The watchdog cannot tell the descriptors that the runner has sent to a persistent process from the task's own.
+	mayBeSpurious := e.isProvisional && failure.GetCode() == string(api.DiskLimitExceeded)
 	// Stages that run one after another may wait, or work on, where concurrent ones would have ended. A batch holds up other tasks.
-	if (e.isSequential || e.isInterpreted || e.isBatched) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
+	if mayBeSpurious || (e.isSequential || e.isInterpreted || e.isBatched) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
 		e.needsRerun = true
 	} else if e.limitFailure == nil {
 		e.limitFailure = failure

@@ -80,6 +80,15 @@ func TestScratchLeavesTheReserve(t *testing.T) {
 	s.requireOutput("echo small >file; sleep 0.05", "")
 }
 
+// A check can meet the descriptors that the runner has sent to a persistent process.
+func TestPersistentProcessesRunBelowTheReserve(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{ReserveBytes: math.MaxInt64}).newSandbox(Spec{})
+	for start := time.Now(); time.Since(start) < 3*time.Second; {
+		s.requireTaskOutput(newTask("sed s/chr// | awk '{print $1}'", []byte("chr1\n")), "1\n")
+	}
+}
+
 // formatMappingCommand maps fileCount files of fileBytes each, closes and deletes them, and then fills the mappedBytes of each.
 func formatMappingCommand(fileCount, fileBytes, mappedBytes int) string {
 	return fmt.Sprintf(`perl -e 'for (1..%d) {

@@ -210,6 +210,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if err == nil && s.wasKilledByMachine(result, killBaseline) {
 		err = errMachineOutOfMemory
 	}
+	if err == nil && result.GetCode() == string(api.OutOfSpace) {
+		err = errDiskFull
+	}
 	if !stopKill() {
 		err = ctx.Err()
 	}
