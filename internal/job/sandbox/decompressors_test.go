@@ -169,6 +169,8 @@ func TestDecompressorWithAVersionSuffixIsMonitored(t *testing.T) {
 			s.requireOutput("seq 1000 | gzip | "+reader+" | wc -l", "1000\n")
 			command, input := "bash -c '"+reader+" | wc -l'", compressBytes(generateReads(1, 100))
 			s.requireTaskOutput(newTask(command, input), "100\n")
+			s.requireTaskOutput(newTask(reader+" >f || echo damaged", input[:500]), "damaged\n")
+			s.requireTaskOutput(newTask("R='"+reader+"'; $R >f || echo damaged", input[:500]), "damaged\n")
 			_, failure := s.runTask(newTask(command, input[:500]))
 			require.NotNil(t, failure, command)
 			require.Contains(t, failure.Message, damageMessage, command)

@@ -157,6 +157,8 @@ func (h *runnerHandle) launch(launcher *launcher, directory string) error {
 		local[index], remote[index] = pair[0], pair[1]
 	}
 	h.requests.socket, h.replyFile, h.diagnostics = local[0], newPolledFile(local[1]), newPolledFile(local[2])
+	// Only stop reads the diagnostics, so a runner whose traceback blocked there would never exit.
+	_ = unix.SetNonblock(remote[2], true)
 	// A batch should fit, or its sender blocks a thread. The kernel may grant less.
 	_ = unix.SetsockoptInt(local[0], unix.SOL_SOCKET, unix.SO_SNDBUF, MaxBatchBytes)
 	err := launcher.requestRunner(directory, remote[:])

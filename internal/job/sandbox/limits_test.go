@@ -115,6 +115,22 @@ func TestDeletedMappedFilesLeaveTheReserve(t *testing.T) {
 	s.requireFailure(formatMappingCommand(1, 8<<20, 4096), api.DiskLimitExceeded, "must keep")
 }
 
+// The node reads that socket only after the runner's exit, so a traceback that fills it must not block.
+func TestRunnerStderrIsNonblocking(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	connection, err := s.runner.process.SyscallConn()
+	require.NoError(t, err)
+	var pid int64
+	require.NoError(t, connection.Control(func(pidfd uintptr) {
+		pid = parseField(new(procBuffer).read(fmt.Sprint("/proc/self/fdinfo/", pidfd)), "\nPid:")
+	}))
+	var position, flags int
+	_, err = fmt.Sscanf(string(new(procBuffer).read(fmt.Sprintf("/proc/%d/fdinfo/2", pid))), "pos: %d\nflags: %o", &position, &flags)
+	require.NoError(t, err)
+	require.NotZero(t, flags&unix.O_NONBLOCK)
+}
+
 func TestTimeLimit(t *testing.T) {
 	runInBothModes(t, func(f *fixture) {
 		s := f.newSandbox(Spec{Limits: Limits{Timeout: 200 * time.Millisecond}})

@@ -27,8 +27,11 @@ const MonitorName = "mobula-monitor"
 var Decompressors = strings.Fields(`gzip gunzip zcat pigz unpigz bgzip bzip2 bunzip2 bzcat xz unxz xzcat lzma unlzma lzcat
 	zstd unzstd zstdcat zstdmt lz4 unlz4 lz4cat lz4c`)
 
-// IsDecompressor reports whether program, a name or a path, is one of Decompressors.
-func IsDecompressor(program string) bool { return slices.Contains(Decompressors, path.Base(program)) }
+// IsDecompressor reports whether program, a name or a path, is one of Decompressors, with or without a version as in pigz-2.8.
+func IsDecompressor(program string) bool {
+	name, version, hasVersion := strings.Cut(path.Base(program), "-")
+	return slices.Contains(Decompressors, name) && (!hasVersion || strings.IndexAny(version, "0123456789") == 0)
+}
 
 //go:embed monitor.bash
 var monitorSource string

@@ -62,7 +62,7 @@ func buildPrelude(script string, functions []string) string {
 		"@JOB_END_SITE@", strconv.Itoa(jobEndSite),
 		"@JOB_STATUS_SITE@", strconv.Itoa(jobStatusSite),
 		"@PREDICATES@", predicatePatterns,
-		"@DECOMPRESSORS@", strings.Join(Decompressors, "|"),
+		"@DECOMPRESSORS@", strings.Join(Decompressors, "|")+"|"+strings.Join(Decompressors, "-[0-9]*|")+"-[0-9]*",
 		"@SEARCH_PROGRAMS@", strings.Join(searchPrograms, "|"),
 		"@SCRIPT_RUNNERS@", strings.Join(slices.Concat(shellPrograms, scriptWrappers), "|"),
 		"@FUNCTIONS@", strings.Join(patterns, "|"),
