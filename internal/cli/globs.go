@@ -87,16 +87,19 @@ func newNoMatchError(bucket string, selection glob.Selection) error {
 // listMatches lists what pattern selects. A matching directory is one entry, unless recursive is set.
 func listMatches(in *invocation, pattern objectName, recursive bool, list listFunc, visit func(listEntry) error) error {
 	keys := readableKeys{bucketKeys{in, pattern.bucket, list}}
+	// The argument of ls may end inside a name, but that must hide no match, which rm --glob would delete.
+	var isPartialName bool
 	if !strings.ContainsAny(pattern.key, "*?") {
-		// The argument of ls may end inside a name.
-		if isStored, err := glob.HasPrefix(keys, pattern.key); err != nil {
+		var err error
+		if isPartialName, err = glob.HasPrefix(keys, pattern.key); err != nil {
 			return err
-		} else if isStored {
-			return list(in, pattern, recursive, visit)
 		}
 	}
 	selections, err := glob.ResolveUnambiguousFunc(pattern.key, keys, func(selection glob.Selection, key string) bool { return findMatch(selection, key) != "" })
-	if err != nil {
+	isLiteral := len(selections) == 1 && selections[0].Prefix == pattern.key
+	if isPartialName && (isLiteral || errors.Is(err, glob.ErrInvalid)) {
+		return list(in, pattern, recursive, visit)
+	} else if err != nil {
 		return prefixError(pattern.String(), err)
 	}
 	var unmatched []error
@@ -119,6 +122,9 @@ func listMatches(in *invocation, pattern objectName, recursive bool, list listFu
 		if lastMatch == "" {
 			unmatched = append(unmatched, newNoMatchError(pattern.bucket, selection))
 		}
+	}
+	if isPartialName && len(unmatched) == len(selections) {
+		return list(in, pattern, recursive, visit)
 	}
 	return errors.Join(unmatched...)
 }

@@ -69,6 +69,14 @@ func TestGlobsAndCopies(t *testing.T) {
 		assert.Equal(t, []string{"s3://stored/run1/a", "s3://stored/run2/b"}, listURLs(t, "-r", "s3://stored/"))
 	})
 
+	t.Run("a partial name hides no match", func(t *testing.T) {
+		putKeys(t, "partial", "run1/a", "run2/b", "run{1,2}.log", "s[1]", "s[1].fq")
+		assert.Equal(t, []string{"s3://partial/run1/a", "s3://partial/run2/b"}, listURLs(t, "-r", "s3://partial/run{1,2}"))
+		requireSuccess(t, "rm", "-r", "--glob", "s3://partial/run{1,2}")
+		assert.Equal(t, []string{"s3://partial/run{1,2}.log"}, listURLs(t, "-r", "s3://partial/run{1,2}"))
+		assert.Equal(t, []string{"s3://partial/s[1]", "s3://partial/s[1].fq"}, listURLs(t, "s3://partial/s[1]"))
+	})
+
 	t.Run("overlapping prefixes", func(t *testing.T) {
 		putKeys(t, "overlap", "run/f", "run/run/f")
 		assert.Contains(t, requireFailure(t, exitFailure, "cp", "-r", "s3://overlap/run", "s3://overlap"), "inside source")
