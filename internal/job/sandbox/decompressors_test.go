@@ -191,6 +191,43 @@ func TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored(t *testing.T) {
 	testenv.ExpectBug(t, "K11", violation)
 }
 
+func TestKnownBugDecompressorLinkedToAnotherNameIsNotMonitored(t *testing.T) {
+	t.Parallel()
+	directory := installGzipCopies(t, "bin/gzip-shared")
+	require.NoError(t, os.Symlink("gzip-shared", directory+"/bin/gzip"))
+	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
+	const command = "sh -c 'gzip -d | wc -l'"
+	input := compressBytes(generateReads(1, 100))
+	s.requireTaskOutput(newTask(command, input), "100\n")
+	var violation error
+	if _, failure := s.runTask(newTask(command, input[:500])); failure == nil {
+		violation = errors.New("the task succeeded on a truncated input")
+	}
+	testenv.ExpectBug(t, "K11", violation)
+}
+
+func TestKnownBugMonitorThatCannotForkRecordsNothing(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	var violation error
+	if stdout, failure := s.runTask(newTask("bash -c '(ulimit -u 1; exec gzip -d) | wc -l'", compressBytes(generateReads(1, 100)))); failure == nil && stdout != "100\n" {
+		violation = fmt.Errorf("the task counted %q lines, expected 100", stdout)
+	}
+	testenv.ExpectBug(t, "N342", violation)
+}
+
+func TestKnownBugLddSeesTheMonitor(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("ldd")
+	s.requireOutput("ldd "+originalRootPath+"$(realpath $(type -P gzip)) >libraries", "")
+	var violation error
+	if _, failure := s.runTask(newTask("ldd $(type -P gzip)", nil)); failure != nil {
+		violation = errors.New(failure.Message)
+	}
+	testenv.ExpectBug(t, "N343", violation)
+}
+
 func TestUnwritableRecordFailsTheTask(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})

@@ -38,7 +38,7 @@ var (
 	pipelinePrefixPattern = regexp.MustCompile(`((!|\btime([ \t]+-p)?\b)([ \t]|\\\n)*)+`)
 	negationErrorPattern  = regexp.MustCompile("cannot negate|`!` can")
 	// timeOptionsPattern matches the keyword time with the -- that ends its options. The parser takes that for a program.
-	timeOptionsPattern = regexp.MustCompile(`^time(?:[ \t]|\\\n)+(?:-p(?:[ \t]|\\\n)+)?(--)(?:$|[ \t\n;(<>])`)
+	timeOptionsPattern = regexp.MustCompile(`^time(?:[ \t]|\\\n)+(?:-p(?:[ \t]|\\\n)+)?(--)(?:\\\n)*(?:$|[ \t\n;(<>])`)
 	// attachedBackquotePattern matches a ]] that touches a closing backquote of any depth.
 	attachedBackquotePattern = regexp.MustCompile("^]]\\\\*`")
 )

@@ -87,6 +87,7 @@ func TestSyntaxThatOnlyBashAcceptsIsRepaired(t *testing.T) {
 		"!\t! echo a; ! ! ! true; echo $?; ! ! (exit 3) || echo $?", "true && !\necho $?; ! !; echo $?; time !; echo $?",
 		"time \\\n ! true; echo $?", "! # comment\necho $?",
 		"time -- echo a 'time -- b'; time -p -- x=1 printenv x | cat; time \\\n-- echo time -- c; time -->f echo d; cat f; time --; time --",
+		"time --\\\n echo a; time --\\\nb || echo $?",
 		"time -p -- ! false; echo $?; ! time -- true; echo $?; time -- time -- echo a; time --a || echo $?",
 		"time -- { echo a; }; time -- (echo b); time -- for i in 1; do echo $i; done; time -- [[ a < b ]]",
 		"echo $(time -- echo a) `time -- echo b`; time -- echo c & wait; if time -- false; then echo d; fi",
