@@ -1,4 +1,4 @@
-# N337: a tested `pigz-2.8` failed its task
+# N337: a tested `pigz-2.8` failed its task (partly open)
 
 **Found by** a model tester of the fix of N290, which caused it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** That name had a monitor, but the success checks did not know it for a decompressor.
 
-**Fix.** All use one definition: a known name, optionally with a hyphen and a version. No cost.
+**Fix.** They know a name with a hyphen and a version. No cost.
 
-**Test.** `TestDecompressorWithAVersionSuffixIsMonitored`.
+Still open for other suffixes. Accepting any was rejected (reasoned): `zcat.sh` and `gzip-check` may be scripts.
+
+**Test.** `TestDecompressorWithAVersionSuffixIsMonitored`, `TestKnownBugTestedDecompressorWithASuffixFails`.

@@ -66,7 +66,9 @@ func findDecompressors(searchPath string) (paths []string) {
 				continue
 			}
 			path, _ := filepath.EvalSymlinks(directory + "/" + name)
-			if shell.IsDecompressor(path) && !slices.Contains(paths, path) && readHeader(path, int64(len(elfMagic))) == elfMagic {
+			// A link may lead to pigz-2.8, but also to busybox, which is more than a decompressor.
+			isDecompressor := shell.IsDecompressor(path) || strings.HasPrefix(filepath.Base(path), name)
+			if isDecompressor && !slices.Contains(paths, path) && readHeader(path, int64(len(elfMagic))) == elfMagic {
 				paths = append(paths, path)
 			}
 		}

@@ -193,8 +193,8 @@ func TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored(t *testing.T) {
 
 func TestKnownBugDecompressorLinkedToAnotherNameIsNotMonitored(t *testing.T) {
 	t.Parallel()
-	directory := installGzipCopies(t, "bin/gzip-shared")
-	require.NoError(t, os.Symlink("gzip-shared", directory+"/bin/gzip"))
+	directory := installGzipCopies(t, "bin/multicall")
+	require.NoError(t, os.Symlink("multicall", directory+"/bin/gzip"))
 	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
 	const command = "sh -c 'gzip -d | wc -l'"
 	input := compressBytes(generateReads(1, 100))
@@ -204,6 +204,30 @@ func TestKnownBugDecompressorLinkedToAnotherNameIsNotMonitored(t *testing.T) {
 		violation = errors.New("the task succeeded on a truncated input")
 	}
 	testenv.ExpectBug(t, "K11", violation)
+}
+
+// newSuffixedGzipSandbox returns a sandbox whose gzip is a link to gzip-shared.
+func newSuffixedGzipSandbox(t *testing.T) testSandbox {
+	directory := installGzipCopies(t, "bin/gzip-shared")
+	require.NoError(t, os.Symlink("gzip-shared", directory+"/bin/gzip"))
+	return newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
+}
+
+func TestLinkToADecompressorWithAnySuffixIsMonitored(t *testing.T) {
+	t.Parallel()
+	s := newSuffixedGzipSandbox(t)
+	s.requireFailure("seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, damageMessage)
+	s.requireOutput("seq 1000 | gzip | head -c 500 | gzip -d >f || echo damaged", "damaged\n")
+}
+
+func TestKnownBugTestedDecompressorWithASuffixFails(t *testing.T) {
+	t.Parallel()
+	var violation error
+	_, failure := newSuffixedGzipSandbox(t).runTask(newTask("gzip-shared -d >f || echo damaged", compressBytes(generateReads(1, 100))[:500]))
+	if failure != nil && strings.Contains(failure.Message, damageMessage) {
+		violation = errors.New("tested damage failed the task")
+	}
+	testenv.ExpectBug(t, "N337", violation)
 }
 
 func TestKnownBugMonitorThatCannotForkRecordsNothing(t *testing.T) {

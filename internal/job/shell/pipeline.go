@@ -337,7 +337,8 @@ func (r *pipelineRun) runPrograms() {
 		r.require(status < cannotExecuteStatus || status == sigpipeStatus && !callsScript(programs[index].Arguments))
 		if name := programs[index].Arguments[0]; status != 0 && (!isLiteral && r.isJudged || !StagePassed(name, status)) {
 			r.failureCount++
-			r.require((!r.isJudged || isTested && !StagePassed(name, 1)) && !IsDecompressor(name))
+			mayBeMonitored := slices.ContainsFunc(Decompressors, func(prefix string) bool { return strings.HasPrefix(path.Base(name), prefix) })
+			r.require((!r.isJudged || isTested && !StagePassed(name, 1)) && !mayBeMonitored)
 		}
 	}
 	if len(r.statements) == 1 {

@@ -93,7 +93,7 @@ func (failingHost) RunPipeline([]Stage, bool) ([]int, bool) { return []int{1}, t
 
 // The interpreter bypasses the monitors, which alone can tell damage from other failures.
 func TestInterpreterLeavesAFailedDecompressorToBash(t *testing.T) {
-	for program, isInterpreted := range map[string]bool{"sort": true, "pigz": false, "pigz-2.8": false, "/opt/envs/qc/bin/gzip": false} {
+	for program, isInterpreted := range map[string]bool{"sort": true, "pigz": false, "pigz-2.8": false, "gzip-shared": false, "/opt/envs/qc/bin/gzip": false} {
 		command, err := Parse(program + " -d || true")
 		require.NoError(t, err)
 		variables := Variables{Environment: map[string]string{"LC_ALL": "C"}}
