@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestEveryTaskGetsOneRowUnderRandomFaults(t *testing.T) {
@@ -214,6 +215,19 @@ func TestRepeatedSystemFaultsFailTheTask(t *testing.T) {
 	s.runToEnd()
 	require.Equal(t, 1, s.schedulerCommittedRowCount)
 	require.Len(t, s.trace, maxDiscardCount)
+}
+
+func TestKnownBugReducerReturnsToAFullNode(t *testing.T) {
+	s := newSimulation(t, 1, 2, 4)
+	s.agents[0].isDiskFull, s.agents[1].slowdown = true, 1000
+	s.addTask()
+	s.addTask()
+	s.runToEnd()
+	var violation error
+	if s.schedulerCommittedRowCount > 0 {
+		violation = fmt.Errorf("a task failed on node 1 while node 2 had space and free slots: %v", s.trace)
+	}
+	testenv.ExpectBug(t, "N345", violation)
 }
 
 func TestLargestInputsStartFirst(t *testing.T) {

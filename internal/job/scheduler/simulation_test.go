@@ -28,6 +28,7 @@ type simulatedAttempt struct {
 type simulatedAgent struct {
 	nodeInfo
 	isPaused         bool
+	isDiskFull       bool
 	session          uint64
 	queued, running  []*simulatedAttempt
 	response         *jobpb.ExchangeResponse
@@ -223,6 +224,8 @@ func (s *simulation) endAttempt(agent *simulatedAgent, attempt *simulatedAttempt
 	switch {
 	case agent.unreadableInputs[attempt.task] && !attempt.assignment.Remote:
 		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE}
+	case agent.isDiskFull:
+		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_DISCARDED, IsOutOfSpace: true}
 	case s.random.Float64() < s.discardProbability:
 		return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_DISCARDED, Message: "simulated fault"}
 	case s.random.Float64() < s.discardProbability:
