@@ -120,3 +120,22 @@ func TestKnownBugForcedRemovalRevivesARevokedKey(t *testing.T) {
 	})
 	testenv.ExpectBug(t, "N316", violation)
 }
+
+func TestKnownBugSiteRemovalIgnoresKeptCopiesWithoutItsMetadataNodes(t *testing.T) {
+	f := newFixtureWithKeptCopiesInEast(t)
+	for range 2 {
+		f.putObject("garbage", []byte("data"))
+	}
+	for _, name := range f.ListNodeNames() {
+		if strings.HasPrefix(name, "east-metadata") {
+			f.KillNode(name)
+		}
+	}
+	var violation error
+	f.waitUntil(func(c *assert.CollectT) {
+		if problems := f.formatEastRemovalProblems(c); !strings.Contains(problems, "mobula admin salvage") && assert.Empty(c, problems) {
+			violation = errors.New("the plan does not mention the only copies of a confirmed write")
+		}
+	})
+	testenv.ExpectBug(t, "N341", violation)
+}

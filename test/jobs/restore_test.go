@@ -69,7 +69,7 @@ func TestRestoreFromOldReplicasRevivesNoJobThatOverwrites(t *testing.T) {
 
 // restoreRemovedJob backs up a job with an intermediate output, removes the job and restores the backup.
 // It returns a function that counts the missing copies of that output.
-func restoreRemovedJob(t *testing.T, isRunning bool) func(require.TestingT) int64 {
+func restoreRemovedJob(t *testing.T, isRunning, usesOldReplicas bool) func(require.TestingT) int64 {
 	c, ctx, directory := harness.StartCluster(t, devcluster.Options{ShardCount: 1, StorageNodes: 1}), t.Context(), t.TempDir()
 	require.NoError(t, c.East.CreateBucket(ctx, bucket))
 	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("0"), "slow": []byte("3000")})
@@ -86,9 +86,15 @@ func restoreRemovedJob(t *testing.T, isRunning bool) func(require.TestingT) int6
 		require.NoError(t, err)
 		assert.True(t, status.SucceededCount == 1 && (isRunning || status.State == api.JobSucceeded), "%+v", status)
 	})
-	_, err = c.East.BackUpMetadata(ctx, directory)
-	require.NoError(t, err)
-	require.NoError(t, c.East.CancelJob(ctx, id))
+	if usesOldReplicas {
+		changeMetadataDisks(t, c, func(name string) error {
+			return os.CopyFS(filepath.Join(directory, name), os.DirFS(c.GetDataDirectory(name)))
+		})
+	} else {
+		_, err = c.East.BackUpMetadata(ctx, directory)
+		require.NoError(t, err)
+	}
+	harness.WaitUntil(t, func(t *assert.CollectT) { assert.NoError(t, c.East.CancelJob(ctx, id)) })
 	harness.WaitUntil(t, func(t *assert.CollectT) { assert.NoError(t, c.East.RemoveJob(ctx, id)) })
 	countRecords := func(t require.TestingT) (recordCount, lostCount int64) {
 		summary, err := c.East.CheckCopies(ctx, false, func(problem *api.FsckProblem) error {
@@ -108,8 +114,19 @@ func restoreRemovedJob(t *testing.T, isRunning bool) func(require.TestingT) int6
 		require.NoError(t, err)
 		require.Empty(t, report.SkippedNodes)
 	})
-	_, err = c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
-	require.NoError(t, err)
+	if usesOldReplicas {
+		changeMetadataDisks(t, c, func(name string) error {
+			return errors.Join(os.RemoveAll(c.GetDataDirectory(name)), os.Rename(filepath.Join(directory, name), c.GetDataDirectory(name)))
+		})
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			_, restoreErr := c.East.RestoreMetadata(ctx, api.ChangeRequest{Apply: true})
+			_, err := c.East.GetJobStatus(ctx, id)
+			assert.NoError(t, err, "restore: %v", restoreErr)
+		})
+	} else {
+		_, err = c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+		require.NoError(t, err)
+	}
 	return func(t require.TestingT) int64 {
 		_, lostCount := countRecords(t)
 		return lostCount
@@ -117,12 +134,12 @@ func restoreRemovedJob(t *testing.T, isRunning bool) func(require.TestingT) int6
 }
 
 func TestRestoreEvictsTheLostIntermediateOutputsOfAnEndedJob(t *testing.T) {
-	countMissingCopies := restoreRemovedJob(t, false)
+	countMissingCopies := restoreRemovedJob(t, false, false)
 	harness.WaitUntil(t, func(t *assert.CollectT) { assert.Zero(t, countMissingCopies(t)) })
 }
 
 func TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob(t *testing.T) {
-	countMissingCopies := restoreRemovedJob(t, true)
+	countMissingCopies := restoreRemovedJob(t, true, false)
 	var violation error
 	harness.WaitUntil(t, func(t *assert.CollectT) {
 		if lostCount := countMissingCopies(t); lostCount > 0 {
@@ -156,4 +173,68 @@ func checkRestoredJobs(t *testing.T, shardCount int, saveMetadata, restoreMetada
 			assert.Equal(t, expectedState, status.State)
 		})
 	}
+}
+
+func changeMetadataDisks(t *testing.T, c *harness.Cluster, changeDisk func(name string) error) {
+	var names []string
+	for _, node := range c.Status.Nodes {
+		if node.HasRole("metadata") {
+			names = append(names, node.Name)
+		}
+	}
+	require.NoError(t, c.Stop(t.Context(), names...))
+	for _, name := range names {
+		require.NoError(t, changeDisk(name))
+	}
+	require.NoError(t, c.Start(t.Context(), names...))
+}
+
+func TestKnownBugRestoreFromOldReplicasRevivesIntermediateOutputs(t *testing.T) {
+	countMissingCopies := restoreRemovedJob(t, false, true)
+	var violation error
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		if countMissingCopies(t) > 0 {
+			violation = errors.New("the removed job's intermediate output has a record and no copy")
+		}
+	})
+	testenv.ExpectBug(t, "N339", violation)
+}
+
+func TestKnownBugRestoreRevivesThePinsOfARemovedJob(t *testing.T) {
+	c, ctx, directory := harness.StartCluster(t, devcluster.Options{ShardCount: 1, StorageNodes: 1}), t.Context(), t.TempDir()
+	require.NoError(t, c.East.CreateBucket(ctx, bucket))
+	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("old")})
+	id, err := c.East.SubmitJob(ctx, &api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: "exit 3"}}, Inputs: []string{"s3://runs/input"}})
+	require.NoError(t, err)
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		status, err := c.East.GetJobStatus(ctx, id)
+		require.NoError(t, err)
+		assert.Equal(t, api.JobFailed, status.State)
+	})
+	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("new")})
+	_, err = c.East.BackUpMetadata(ctx, directory)
+	require.NoError(t, err)
+	require.NoError(t, c.East.RemoveJob(ctx, id))
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		summary, err := c.East.CheckCopies(ctx, false, func(*api.FsckProblem) error { return nil })
+		require.NoError(t, err)
+		require.EqualValues(t, 1, summary.RecordCount)
+		report, err := c.East.CollectGarbage(ctx)
+		require.NoError(t, err)
+		require.Empty(t, report.SkippedNodes)
+	})
+	_, err = c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	var violation error
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		summary, err := c.East.CheckCopies(ctx, false, func(problem *api.FsckProblem) error {
+			if problem.Kind == api.ProblemMissing && problem.IntactCopyCount == 0 {
+				violation = fmt.Errorf("a version of %s has no copy", problem.URL)
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Zero(t, summary.UnreachableCount)
+	})
+	testenv.ExpectBug(t, "N340", violation)
 }
