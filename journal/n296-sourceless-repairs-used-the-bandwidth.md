@@ -12,4 +12,4 @@
 
 **Cost.** One or two round trips for each such repair.
 
-**Test.** `TestLargeBlobWithoutCopiesDelaysNoRepair`.
+**Test.** `TestLargeBlobWithoutCopiesDelaysNoRepair`; `TestKnownBugSmallerBlobWithoutCopiesDelaysRepairs`.

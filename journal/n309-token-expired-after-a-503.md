@@ -11,4 +11,4 @@ With the fix, none of 15 did. A single submission during an existing cut did not
 
 **Limit.** A `job retry` that has written its record and not started still expires after 10 minutes, because its rejection closes the job's ID in the shards. The error asks for a new token.
 
-**Test.** `TestReleaseOfAnAbandonedSnapshotLeavesTheTokenUsable`.
+**Test.** `TestReleaseOfAnAbandonedSnapshotLeavesTheTokenUsable`; `TestKnownBugInterruptedRetryLosesItsToken`.

@@ -10,4 +10,4 @@
 
 **Limit.** A task's output is still checked against an estimate that includes the writes in progress.
 
-**Test.** `TestUndecidedWriteCausesNoPermanentRefusal`.
+**Test.** `TestUndecidedWriteCausesNoPermanentRefusal`; `TestKnownBugUndecidedWriteCountsAgainstTaskOutputs`.

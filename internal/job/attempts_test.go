@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestRejectionVoidsEarlierAttemptsOfASubmission(t *testing.T) {
@@ -59,4 +60,21 @@ func TestReleaseOfAnAbandonedSnapshotLeavesTheTokenUsable(t *testing.T) {
 	id, err := f.jobs.SubmitJob(t.Context(), f.user, request)
 	require.NoError(t, err)
 	f.waitForEnd(id, api.JobSucceeded)
+}
+
+func TestKnownBugInterruptedRetryLosesItsToken(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	id := f.submitJob(f.newSpec(mapPhase("false")))
+	f.waitForEnd(id, api.JobFailed)
+	request := &api.RetryRequest{Token: "retry-token"}
+	record, err := f.jobs.RecordRetry(t.Context(), f.user, f.getRecord(id), request)
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		assert.NoError(c, job.CleanUp(t.Context(), f.objects.Metadata, record, time.Now().Add(time.Hour)))
+	}, time.Minute, 10*time.Millisecond)
+	_, violation := f.jobs.RetryJob(t.Context(), f.user, id, request)
+	testenv.ExpectBug(t, "N309", violation)
+	require.ErrorContains(t, violation, "use a new token")
 }

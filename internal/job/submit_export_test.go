@@ -5,6 +5,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 )
 
 // PrepareSubmission pins the inputs as SubmitJob does, and returns the step that starts the job.
@@ -18,4 +19,19 @@ func (s *Service) PrepareSubmission(ctx context.Context, user *clusterpb.User, r
 		_, err := s.startJob(ctx, newRecord(resolved.plan, nil, user.Name))
 		return err
 	}, err
+}
+
+// RecordRetry does what RetryJob does until it has written the new job's record, and returns that.
+func (s *Service) RecordRetry(ctx context.Context, user *clusterpb.User, previous *jobpb.Record, request *api.RetryRequest) (*jobpb.Record, error) {
+	digest, err := computeRequestDigest(previous.Plan.Id, request.Limits, request.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := s.planRetry(ctx, user, previous, request)
+	if err != nil {
+		return nil, err
+	}
+	record := newRecord(plan, digest, previous.OwnerName)
+	record.RetryOfId, record.PinOwnerId = previous.Plan.Id, previous.Plan.Id
+	return s.createRecord(ctx, record)
 }

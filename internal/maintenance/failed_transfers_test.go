@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestRebalancingWaitsForTheMetadataNodesOfASite(t *testing.T) {
@@ -38,11 +40,12 @@ func TestRebalancingWaitsForTheMetadataNodesOfASite(t *testing.T) {
 	require.Eventually(t, hasCopies, recoveryTimeout, 10*time.Millisecond)
 }
 
-// At this bandwidth, one charge for the large blob delays the next repair by 17 minutes.
-func TestLargeBlobWithoutCopiesDelaysNoRepair(t *testing.T) {
+// startRepairBehindLostBlob deletes a copy of a small object while a blob of size bytes has none.
+// At this bandwidth, one charge for 16 MiB delays the next repair by 17 minutes.
+func startRepairBehindLostBlob(t *testing.T, size int) *fixture {
 	f := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1}, maintenance.Config{RepairBandwidth: 16 << 10})
 	directory := t.TempDir()
-	f.putObject("large", generateBytes(1, 16<<20))
+	f.putObject("large", generateBytes(1, size))
 	f.putObject("small", []byte("data"))
 	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
@@ -54,6 +57,22 @@ func TestLargeBlobWithoutCopiesDelaysNoRepair(t *testing.T) {
 		assert.Positive(c, f.objects.Member.GetNodeStatus(rpc.NodeID(deleted.Node)).GetSourcelessRepairCount())
 	})
 	require.NoError(t, f.objects.Blobs.DeleteCopies(f.ctx, rpc.NodeID(deleted.Node), []*blobpb.WriteID{deleted.Id}))
+	return f
+}
+
+func TestKnownBugSmallerBlobWithoutCopiesDelaysRepairs(t *testing.T) {
+	f := startRepairBehindLostBlob(t, 16<<20-1)
+	violation := errors.New("a copy of 4 bytes was not repaired in 20 s")
+	for start := time.Now(); violation != nil && time.Since(start) < 20*time.Second; time.Sleep(100 * time.Millisecond) {
+		if _, err := f.runFsck(false); err == nil && f.countStoredCopies() == 2 {
+			violation = nil
+		}
+	}
+	testenv.ExpectBug(t, "N296", violation)
+}
+
+func TestLargeBlobWithoutCopiesDelaysNoRepair(t *testing.T) {
+	f := startRepairBehindLostBlob(t, 16<<20)
 	f.waitUntil(func(c *assert.CollectT) {
 		_, err := f.runFsck(false)
 		assert.NoError(c, err)

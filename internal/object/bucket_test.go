@@ -2,6 +2,7 @@ package object_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestRefusedDeletionCancelsAnUnfinishedOne(t *testing.T) {
@@ -94,4 +96,18 @@ func TestRetryRecognizesADeletionThatAnotherRequestFinished(t *testing.T) {
 	require.True(t, isApplied("first", "3"))
 	require.False(t, isApplied("second", "1"))
 	require.NoError(t, f.east.DeleteBucket(beginAttempt("second", "2"), successor))
+}
+
+// A job's scheduler gives its tasks the quota less this estimate.
+func TestKnownBugUndecidedWriteCountsAgainstTaskOutputs(t *testing.T) {
+	f := newStagingFixture(t)
+	f.KillNode(eastStore)
+	f.KillNode(westStore)
+	f.abandonWrite("key", "data").ticket.Close()
+	require.NoError(t, f.west.RefreshUsage(t.Context()))
+	var violation error
+	if usedBytes, _ := f.west.EstimateUsedBytes(f.bucket.OwnerId); usedBytes > 0 {
+		violation = fmt.Errorf("usedBytes is %d, although no node has received a byte", usedBytes)
+	}
+	testenv.ExpectBug(t, "N324", violation)
 }
