@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -13,9 +15,10 @@ import (
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
+const namespaceVariable = "MOBULA_TEST_SMALL_DISK"
+
 // runOnSmallDisk repeats the calling test in a mount namespace, and there calls test with a fixture on a tmpfs of 16 MiB.
 func runOnSmallDisk(t *testing.T, test func(f *fixture)) {
-	const namespaceVariable = "MOBULA_TEST_SMALL_DISK"
 	if os.Getenv(namespaceVariable) != "" {
 		require.NoError(t, unix.Mount("tmpfs", os.TempDir(), "tmpfs", 0, "size=16m,nr_inodes=200"))
 		test(newFixture(t, Config{DisableCgroups: true}))
@@ -95,5 +98,37 @@ func TestKnownBugDiskThatIsFullBetweenChecksIsMissed(t *testing.T) {
 			violation = errors.New("the task succeeded after a write had failed with ENOSPC")
 		}
 		testenv.ExpectBug(t, "N333", violation)
+	})
+}
+
+// An I/O error needs root, so a seccomp filter of the node returns EIO for each open that appends to a new file.
+func TestKnownBugAttemptOnAFailedFileSystemCounts(t *testing.T) {
+	if os.Getenv(namespaceVariable) != "" {
+		const flagsOffset = 32 // The third argument in seccomp_data.
+		filter := []unix.SockFilter{
+			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+			{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_OPENAT, Jf: 3},
+			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: flagsOffset},
+			{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.O_WRONLY | unix.O_CREAT | unix.O_APPEND, Jf: 1},
+			{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)},
+			{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+		}
+		runtime.LockOSThread()
+		require.NoError(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+		_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(&program)))
+		require.Zero(t, errno)
+		runtime.UnlockOSThread()
+	}
+	runOnSmallDisk(t, func(f *fixture) {
+		var output []byte
+		task := newTask("bash -c 'echo a 2>&1 >>/tmp/file; echo done'", nil)
+		task.Stdout = callbackWriter(func(data []byte) { output = append(output, data...) })
+		var violation error
+		if failure, err := f.newSandbox(Spec{}).RunTask(t.Context(), task); failure == nil && err == nil {
+			violation = errors.New("the task succeeded after a write had failed with EIO")
+		}
+		require.Contains(t, string(output), "Input/output error")
+		testenv.ExpectBug(t, "N346", violation)
 	})
 }
