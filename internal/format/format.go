@@ -18,9 +18,11 @@ const (
 	Version2 = 2
 	// Version3 is the format of the third release.
 	Version3 = 3
+	// Version4 is the format of the fourth release.
+	Version4 = 4
 
 	// Current is the version that this binary writes.
-	Current = Version3
+	Current = Version4
 )
 
 // ErrUnsupported marks intact data of a format that this binary does not know.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// protocolVersion changes with the frame layout, the meaning of any message, or format.Current. Only equal versions communicate.
-	protocolVersion = 3
+	protocolVersion = 4
 	// handshakeTimeout bounds the TCP and TLS handshakes and the exchange of greetings.
 	handshakeTimeout = 5 * time.Second
 	readBufferSize   = 32 << 10

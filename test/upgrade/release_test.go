@@ -23,7 +23,11 @@ type release struct {
 	build   func() (string, error)
 }
 
-var releases = []release{newRelease(1, "e97b189203df3e35d28c6c59facac5c139805c6b"), newRelease(2, "c2aa477b7106c442a12cbef5df3eb1a27e68c73e")}
+var releases = []release{
+	newRelease(1, "e97b189203df3e35d28c6c59facac5c139805c6b"),
+	newRelease(2, "c2aa477b7106c442a12cbef5df3eb1a27e68c73e"),
+	newRelease(3, "9bceb7bae3b4a73a0e7909b40e057b64dd1a82cd"),
+}
 
 func newRelease(version int, commit string) release {
 	return release{version, commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) })}

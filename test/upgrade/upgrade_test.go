@@ -208,7 +208,11 @@ func testReleaseAndCurrentCodeRefuseEachOther(t *testing.T, r release) {
 	for _, node := range nodes {
 		c.SetBinary(release)
 		_ = c.Start(ctx, node)
-		waitForLogLine(t, c, node, fmt.Sprint(map[int]string{1: "belongs to .*format=", 2: "data directory .* has format version "}[r.version], format.Current))
+		refusal := "data directory .* has format version "
+		if r.version == format.Version1 {
+			refusal = "belongs to .*format="
+		}
+		waitForLogLine(t, c, node, fmt.Sprint(refusal, format.Current))
 		require.NoError(t, os.Remove(filepath.Join(c.GetDataDirectory(node), "identity")))
 		_ = c.Start(ctx, node) // The node may listen before it fails.
 		waitForLogLine(t, c, node, fmt.Sprint("format version (is )?", format.Current))
