@@ -13,6 +13,6 @@ Latencies are p50 / p99 in ms. "Taken" is the CPU time that the host withheld du
 | 2 | 9 | 3.01 | 39 / 62 | 22.8 / 27.7 | 22.5 / 23.3 | 23.4 / 25.3 | 34.8 / 48.4 | 1.6 / 2.6 |
 | 3 | 6 | 3.23 | 38 / 90 | 22.4 / 23.9 | 44.3 / 45.7 | 23.7 / 47.7 | 37.6 / 84.5 | 1.6 / 2.6 |
 
-The job and a new key are within version 2's spread. An overwrite takes twice as long ([K4](k4-unverified-write-replaced-confirmed.md)), and so does the p99 of the write mix.
+The job and a new key are within version 2's spread. An overwrite takes twice as long ([K4](bugs/k4-unverified-write-replaced-confirmed.md)), and so does the p99 of the write mix.
 
 One more run, of 8b7ced4 on another such guest (16 s taken), gave 3.43 s with writes of 41 / 95; 23.0 / 25.0; 45.1 / 46.4; 24.0 / 48.7; 36.7 / 82.8; and 1.6 / 2.6.

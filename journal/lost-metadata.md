@@ -104,4 +104,4 @@ and takes elections and replication as single steps. A version with two storage 
 
 ## Not covered
 
-A rollback to a moment after every mark: the last fraction of a second before all metadata nodes and the confirming gateways stopped (see `fault-review.md` for the gateways' marks). [Their copies and an intact replica are kept](k5-rollback-after-every-mark.md).
+A rollback to a moment after every mark: the last fraction of a second before all metadata nodes and the confirming gateways stopped (see `fault-review.md` for the gateways' marks). [Their copies and an intact replica are kept](bugs/k5-rollback-after-every-mark.md).

@@ -14,7 +14,7 @@ The options, compared by reasoning:
 
 Chosen: the third, with a reservation before the commit, built from ordinary objects. The node stages files in the hidden bucket under random names, so repair and
 collection already cover them. The scheduler, which alone decides a task's result, checks and reserves the keys, commits, and copies each file on its own nodes: hard links above 1 MiB.
-It deletes the staged object last, so a successor knows what is left to do, and the shard applies each copy [once](n1-files-published-twice.md). A task without files pays for one flag test.
+It deletes the staged object last, so a successor knows what is left to do, and the shard applies each copy [once](bugs/n1-files-published-twice.md). A task without files pays for one flag test.
 
 - Within a job, reservations are a map in the scheduler. A successor needs no copy: it finishes the committed publications first, and then provenance says which job wrote a key.
 - My first version had nothing between jobs. Two submissions of one command run in step, so both would pass the check, and a BAM of one could get the index of the other.

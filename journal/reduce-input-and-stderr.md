@@ -12,7 +12,7 @@ The alternatives below were reasoned about, not built.
 | Sample the first kilobytes | A tar file of text, or a text with one late NUL, would be altered. |
 | **Chosen: the reader looks at the last byte first** | A piece that ends in a newline costs one comparison, and for a piece above 1 MiB one more read of a block. Only other pieces are scanned, as they stream by, and the scan stops at the first byte that is not text. |
 
-With several reducers the pieces are cut before they are stored, so the partitioner runs the same detector. The rule now [includes Latin-1](k12-latin1-records-merged.md).
+With several reducers the pieces are cut before they are stored, so the partitioner runs the same detector. The rule now [includes Latin-1](bugs/k12-latin1-records-merged.md).
 
 ## Where the summary of stderr is computed
 

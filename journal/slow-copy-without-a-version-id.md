@@ -1,6 +1,6 @@
 # A slow copy or completion returned no version ID
 
-**Found by** a model's review of [N4](n4-copy-confirmed-damaged-bytes.md), since which these calls read every byte.
+**Found by** a model's review of [N4](bugs/n4-copy-confirmed-damaged-bytes.md), since which these calls read every byte.
 
 **Cause.** After 12 s the gateway sends its headers, and the version ID was set only after the commit.
 

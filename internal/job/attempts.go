@@ -1,6 +1,6 @@
 package job
 
-// A submission's rejection voids its earlier attempts, but not its token. See journal/n16-job-started-after-rejection.md.
+// A submission's rejection voids its earlier attempts, but not its token. See journal/bugs/n16-job-started-after-rejection.md.
 
 import (
 	"bytes"

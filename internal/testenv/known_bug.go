@@ -2,12 +2,12 @@ package testenv
 
 import "testing"
 
-// ExpectBug marks a test as expected to fail because of the open bug id, which the README's known issues describe.
+// ExpectBug marks a test as expected to fail because of the open bug id, which docs/known-issues.md describes.
 // violation is the broken promise that the test observed. If it is nil, the bug did not show, and the test fails.
 func ExpectBug(t testing.TB, id string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("known bug %s did not show; if it is fixed, assert the correct behavior and remove it from README.md", id)
+		t.Fatalf("known bug %s did not show; if it is fixed, assert the correct behavior and remove it from docs/known-issues.md", id)
 	}
 	t.Logf("known bug %s: %v", id, violation)
 }

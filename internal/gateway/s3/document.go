@@ -175,7 +175,7 @@ func (e *exchange) writeDocument(status int, d *document) {
 }
 
 // setHTSlibFraming prepares a reply that may hold an error, and reports whether the request is a write of htslib. That notices
-// a failed upload only if the reply has no numeric header and ends its connection. See journal/n253-samtools-misses-a-failed-upload.md.
+// a failed upload only if the reply has no numeric header and ends its connection. See journal/bugs/n253-samtools-misses-a-failed-upload.md.
 func (e *exchange) setHTSlibFraming() bool {
 	if e.request.Method == http.MethodGet || !strings.HasPrefix(e.request.UserAgent(), "htslib/") {
 		return false

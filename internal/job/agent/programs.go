@@ -1,6 +1,6 @@
 package agent
 
-// A map's result records the installed programs that made it, so that no job reuses it after an upgrade of one. See journal/k14-reuse-mixed-program-versions.md.
+// A map's result records the installed programs that made it, so that no job reuses it after an upgrade of one. See journal/bugs/k14-reuse-mixed-program-versions.md.
 
 import (
 	"bytes"

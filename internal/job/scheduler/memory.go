@@ -1,6 +1,6 @@
 package scheduler
 
-// A scheduler's jobs share its memory. See journal/n53-queued-jobs-exhausted-schedulers.md.
+// A scheduler's jobs share its memory. See journal/bugs/n53-queued-jobs-exhausted-schedulers.md.
 
 import (
 	"context"

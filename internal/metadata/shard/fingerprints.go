@@ -6,7 +6,7 @@ package shard
 //
 // The request of a second machine whose clock is behind looks the same, but its sender retries. So a request
 // executes nevertheless if it follows a refused one by the same interval on its signer's clock and on the shard's.
-// No other comparison of two clocks takes place. See journal/k1-resends-without-an-id.md.
+// No other comparison of two clocks takes place. See journal/bugs/k1-resends-without-an-id.md.
 
 import (
 	"bytes"

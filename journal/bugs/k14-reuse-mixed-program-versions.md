@@ -28,7 +28,7 @@ A file counts by its size and first 256 MiB, so that no job waits for a terabyte
 Comparing the system's programs too was built and withdrawn. A rebuild of `wc` that behaved the same, installed during a job, failed 40 of its 48 tasks.
 Nodes with different releases or processors would fail every job, and no comparison of bytes can tell whether two programs compute the same.
 
-**Still open.** Within one job, the nodes' system files, and the files that it does not name, are not compared, and get the [warnings](node-tools.md) that they had. `--reuse` misses a file below `/usr` that a program finds by another name than its own.
+**Still open.** Within one job, the nodes' system files, and the files that it does not name, are not compared, and get the [warnings](../node-tools.md) that they had. `--reuse` misses a file below `/usr` that a program finds by another name than its own.
 Only tracing every task would tell which it opens. A mangled integer that stays inside a pipeline or goes to a named file gets only the warning.
 
 Comparing whole tool directories between nodes was measured and rejected. Two runs of `python3 -m venv` at one path differed in 411 of 859 files, all of them compiled modules, so a digest of contents would fail every job on nodes that were installed alike.

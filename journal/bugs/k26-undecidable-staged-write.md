@@ -16,6 +16,6 @@ Both verdicts were built into `planResolution`, for a write that one node lacks 
 | Abort | A write that both nodes had acknowledged got `key does not exist`, although the silent node's copy was intact. |
 | Finalize | A key was reported whose bytes no node had ever stored. |
 
-Writing without staging was not built again: it [takes the PUT p50 from 23.7 to 45.4 ms](parallel-commit.md), against an explicit 503 that needs three failures at once.
+Writing without staging was not built again: it [takes the PUT p50 from 23.7 to 45.4 ms](../parallel-commit.md), against an explicit 503 that needs three failures at once.
 
 **Test.** `TestKnownBugUndecidableWriteBlocksListings`.

@@ -7,7 +7,7 @@
 With twelve copies and a compiler on one core, where a run took 185 s, it failed 24 of 24 runs: in 23 the tasks, which have the lowest priority, had not ended after a minute, and some runs had retries.
 It passed 180 of 180 runs with ten copies on one or two cores, and 8 of 8 with a SIGSTOP of 3 s.
 
-**Cause.** That of the first failure is unknown. The likeliest one, a job that ended before the outage, [was removed](intermittent-tests.md) after the failure. A stall of the whole process for over 2 s could still count as a retry. The test is unchanged.
+**Cause.** That of the first failure is unknown. The likeliest one, a job that ended before the outage, [was removed](../intermittent-tests.md) after the failure. A stall of the whole process for over 2 s could still count as a retry. The test is unchanged.
 
 **Second attempt.** With 14 copies on one core, an instrumented scheduler logged 62 failed sessions with live nodes, and no discarded or rejected result. 37 were timeouts, and 25 failed calls;
 in a second run every failed call had lost its connection or could not open one. In 11 of 18 failed runs there were retries before the outage began, and metadata nodes could not stop within 8 s either.

@@ -1,6 +1,6 @@
 # K32: an upload that outlasts the drain timeout fails (open)
 
-**Found by** a model developer's runs of [rolling restarts](operations.md).
+**Found by** a model developer's runs of [rolling restarts](../operations.md).
 
 **Symptom.** One PUT fails if it still runs `--drain-timeout` after its gateway, or each of its storage nodes, was told to stop. Nothing is stored or lost, and a resend succeeds.
 

@@ -1,6 +1,6 @@
 # K30: the floors of jobs added up, and a cgroup v1 quota was ignored
 
-Noted by the model developer of [admission](admission.md). Two tests then showed it.
+Noted by the model developer of [admission](../admission.md). Two tests then showed it.
 
 | Fault | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -11,5 +11,5 @@ Pages of scans and maintenance keep their floor for each client. Their callers h
 
 **Cost.** On a busy host, many jobs together are slower, and can show a refused commit as their reason for waiting. Neither fix was run on a real cluster under that load.
 
-**Open.** The signal is still CPU alone (`TestKnownBugJobDoesNotYieldOnASlowDisk`). A signal from delay failed on real machines; see [admission.md](admission.md).
+**Open.** The signal is still CPU alone (`TestKnownBugJobDoesNotYieldOnASlowDisk`). A signal from delay failed on real machines; see [admission.md](../admission.md).
 Whether garbage collection keeps up with 15,000 deletes a second was not measured.

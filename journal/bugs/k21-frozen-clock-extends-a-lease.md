@@ -12,7 +12,7 @@ earlier offers. The wall clock never shortens a promise, because a step on a hea
 **Still open.** Until the guest's wall clock is corrected, nothing on that machine shows the pause, so only a message can.
 
 **Attempt.** In one build, every read asked the leader for a confirmed index. In three alternating runs of 200 GETs with 20 ms between sites, the p50 was 45.5, 28.5 and 44.4 ms, against 1.2, 2.2 and 1.6.
-That removes the clock from these reads, and with it [reads within a site](read-leases.md): `TestHolderOfEachSiteReadsWithoutRequest` failed. It was not kept, because the design allows leases
+That removes the clock from these reads, and with it [reads within a site](../read-leases.md): `TestHolderOfEachSiteReadsWithoutRequest` failed. It was not kept, because the design allows leases
 to assume a clock that counts suspended time.
 
 **Test.** `TestWallClockEndsALeaseWhoseBootClockWasFrozen` and `TestStepOfTheWallClockVoidsEarlierPromises`. `TestKnownBugFrozenClockExtendsALease` shows the rest.

@@ -1,6 +1,6 @@
 # N177: the retry of an applied slow copy never succeeded
 
-**Found by** a model tester of recent fixes. It came from [announcing the version ID](slow-copy-without-a-version-id.md).
+**Found by** a model tester of recent fixes. It came from [announcing the version ID](../slow-copy-without-a-version-id.md).
 
 **Symptom.** In a versioned bucket, after the reply to a copy of over 12 s was lost, each retry repeated the copy and ended in 503.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A request without an ID leaves such a record too, under a placeholder.
 
-**Cost.** A delayed duplicate of the refused request can start the job, as after any other refusal [without an ID](../docs/guarantees.md#without-an-invocation-id).
+**Cost.** A delayed duplicate of the refused request can start the job, as after any other refusal [without an ID](../../docs/guarantees.md#without-an-invocation-id).
 
 **Test.** `TestRunningJobsAreLimited`.

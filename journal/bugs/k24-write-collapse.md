@@ -1,6 +1,6 @@
 # K24 and K25: an overload outlasted its cause
 
-Seen on [six servers](sustained-writes.md#two-collapses-on-six-servers-unsolved), and reproduced on one machine by a model tester of overload. **Narrowed, not closed.**
+Seen on [six servers](../sustained-writes.md#two-collapses-on-six-servers-unsolved), and reproduced on one machine by a model tester of overload. **Narrowed, not closed.**
 
 ## The rig
 
