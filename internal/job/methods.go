@@ -1,6 +1,8 @@
 package job
 
 import (
+	"time"
+
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -33,3 +35,6 @@ var (
 	WriteShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.WriteShell", rpc.Data).ForControlPlane()
 	CloseShellMethod = rpc.NewMethod[jobpb.ShellRequest, jobpb.ShellResponse]("job.CloseShell", rpc.Data).ForControlPlane()
 )
+
+// RequestTimeout bounds a request's wait for the cluster.
+const RequestTimeout = 9 * time.Second

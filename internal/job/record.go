@@ -14,10 +14,17 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
+// IsRetained reports whether the job has nothing to release before its pins expire. Schedulers
+// do not list such a job. ReleaseAbandonedSnapshots reaches it through its snapshot.
+func IsRetained(record *jobpb.Record) bool {
+	return !record.Removed && !record.PinsExpired &&
+		(record.State == jobpb.State_STATE_FAILED || record.State == jobpb.State_STATE_CANCELLED && record.IntermediatesDeleted)
+}
+
 // HasEnded reports whether the job is in one of the three final states.
 func HasEnded(record *jobpb.Record) bool { return record.State > jobpb.State_STATE_RUNNING }
 
-func decodeRecord(stored *metadatapb.Job) (*jobpb.Record, error) {
+func DecodeRecord(stored *metadatapb.Job) (*jobpb.Record, error) {
 	record := &jobpb.Record{}
 	if err := record.UnmarshalVT(stored.Body); err != nil {
 		return nil, rpc.Errorf(rpc.Corrupt, "decode record of job %s: %w", stored.Id, err)
@@ -35,7 +42,7 @@ func GetRecord(ctx context.Context, records *metadata.Client, id string) (*jobpb
 	if err != nil {
 		return nil, err
 	}
-	return decodeRecord(stored)
+	return DecodeRecord(stored)
 }
 
 // ListRecords reads the records of ownerID, or of all users if it is 0. With activeOnly
@@ -47,7 +54,7 @@ func ListRecords(ctx context.Context, records *metadata.Client, ownerID uint64, 
 	}
 	decoded := make([]*jobpb.Record, len(stored))
 	for index := range stored {
-		if decoded[index], err = decodeRecord(stored[index]); err != nil {
+		if decoded[index], err = DecodeRecord(stored[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -61,17 +68,17 @@ func PutRecord(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 
 // PutRecordInTerm is PutRecord, but also fails with metadata.ErrJobRevision unless nonce, from GetJobNonce, is current or 0.
 func PutRecordInTerm(ctx context.Context, records *metadata.Client, record *jobpb.Record, nonce uint64) error {
-	return writeRecord(ctx, records.PutJob, record, nonce)
+	return WriteRecord(ctx, records.PutJob, record, nonce)
 }
 
-func writeRecord(ctx context.Context, putJob func(context.Context, *metadatapb.Job) (uint64, error), record *jobpb.Record, nonce uint64) error {
+func WriteRecord(ctx context.Context, putJob func(context.Context, *metadatapb.Job) (uint64, error), record *jobpb.Record, nonce uint64) error {
 	record.FormatVersion = format.Current
 	body, err := record.MarshalVT()
 	if err != nil {
 		return err
 	}
 	revision, err := putJob(ctx, &metadatapb.Job{
-		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp && !isRetained(record), Body: body,
+		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp && !IsRetained(record), Body: body,
 		RequiredNonce: nonce, Removed: record.CleanedUp && (record.Removed || record.State == jobpb.State_STATE_REJECTED),
 	})
 	if err == nil {

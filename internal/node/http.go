@@ -23,7 +23,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/gateway/s3"
 	"github.com/mobula-store/mobula/internal/invocation"
-	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -60,7 +60,7 @@ func (n *Node) startGateway() error {
 	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
 		return nil
 	}
-	n.Jobs = job.NewService(n.Objects, n.logger)
+	n.Jobs = service.NewService(n.Objects, n.logger)
 	authenticator := auth.NewAuthenticator(n.Objects)
 	limits := admission.NewController()
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, limits, n.logger), s3.NewHandler(authenticator, n.Objects, limits)

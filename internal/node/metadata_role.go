@@ -14,7 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/durable"
-	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -191,7 +191,7 @@ func (n *Node) openMetadataRole(disk vfs.FS, requiresReadableLog bool, onFatalEr
 	if role.control, err = cluster.NewControlServer(role.host, n.Member); err != nil {
 		return nil, errors.Join(err, role.host.Close())
 	}
-	if role.shards, err = metadata.NewServer(role.host, n.records, job.CancelOverwritingJob, n.logger); err != nil {
+	if role.shards, err = metadata.NewServer(role.host, n.records, service.CancelOverwritingJob, n.logger); err != nil {
 		role.control.Close()
 		return nil, errors.Join(fmt.Errorf("start the metadata shards: %w", err), role.host.Close())
 	}

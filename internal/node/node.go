@@ -24,10 +24,10 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/agent"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/scheduler"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
@@ -40,7 +40,7 @@ import (
 type Node struct {
 	Member      *cluster.Member
 	Objects     *object.Service
-	Jobs        *job.Service
+	Jobs        *service.Service
 	Store       *blob.Store
 	Maintenance *maintenance.Service
 	// Sandboxes is nil on a storage node that runs no task.

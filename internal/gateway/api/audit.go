@@ -14,7 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/audit"
 	"github.com/mobula-store/mobula/internal/gateway/audit/auditpb"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
-	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -39,7 +39,7 @@ func (c *call) auditBody(body any) {
 
 // auditUserBucket returns the call's context, in which the creation of the user's own bucket is audited.
 func (c *call) auditUserBucket() context.Context {
-	return job.WithBucketObserver(c.Context(), func(name string, err error) {
+	return service.WithBucketObserver(c.Context(), func(name string, err error) {
 		switch code := rpc.GetCode(err); {
 		case err == nil:
 			monitor.GetRequest(c.response).AddBucketCreation(name, http.StatusOK)

@@ -20,7 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
-	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -36,7 +36,7 @@ const (
 type handler struct {
 	authenticator *auth.Authenticator
 	objects       *object.Service
-	jobs          *job.Service
+	jobs          *service.Service
 	administrator *topology.Administrator
 	admission     *admission.Controller
 	logger        *slog.Logger
@@ -117,7 +117,7 @@ func (h *handler) listRoutes() []route {
 }
 
 // NewHandler returns the handler of every path under /_mobula/.
-func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *job.Service, limits *admission.Controller, logger *slog.Logger) http.Handler {
+func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *service.Service, limits *admission.Controller, logger *slog.Logger) http.Handler {
 	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, administrator: topology.NewAdministrator(objects), admission: limits, logger: logger}
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {

@@ -11,7 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/invocation"
-	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -19,7 +19,7 @@ const streamBufferBytes = 64 << 10
 
 // reserveExpansion adds the memory for the keys that spec expands to, to that of its text.
 func (c *call) reserveExpansion(spec *api.JobSpec) error {
-	size := c.ticket.GetReservedBytes() + job.EstimateExpansionMemory(spec)
+	size := c.ticket.GetReservedBytes() + service.EstimateExpansionMemory(spec)
 	if size > admission.MaxReservationBytes {
 		return rpc.Errorf(rpc.Invalid, "the job's named inputs, their sidecars and the alternatives of its braces need %d MiB of memory, and the limit is %d MiB; "+
 			"select the inputs by prefix or glob, or split the job", size>>20, admission.MaxReservationBytes>>20)
@@ -31,7 +31,7 @@ func (c *call) reserveExpansion(spec *api.JobSpec) error {
 func (c *call) beginSubmission() (context.Context, error) {
 	attempt := new(invocation.Attempt)
 	attempt.Begin(c.Request, time.Now(), c.user.Name, c.URL.Path)
-	return job.WithAttempt(c.auditUserBucket(), attempt), attempt.Prolong()
+	return service.WithAttempt(c.auditUserBucket(), attempt), attempt.Prolong()
 }
 
 func (h *handler) submitJob(c *call, request *api.SubmitRequest) (*api.JobReference, error) {

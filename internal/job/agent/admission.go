@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/job"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 )
 
 const (
@@ -27,7 +27,7 @@ func (j *jobState) getCharge(capacity Resources) Resources {
 	if charge.Millicores == 0 && j.shell != nil {
 		charge.Millicores = shellMillicores
 	} else if charge.Millicores == 0 {
-		charge.Millicores = min(job.DefaultMillicores, capacity.Millicores)
+		charge.Millicores = min(jobplan.DefaultMillicores, capacity.Millicores)
 		if j.meanDuration > 0 && j.meanDuration < shortTaskDuration {
 			charge.Millicores = max(1, charge.Millicores/2)
 		}
@@ -51,7 +51,7 @@ type allocator struct {
 }
 
 func (j *jobState) getMemoryLimit() uint64 {
-	return cmp.Or(j.plan.Limits.GetMemoryBytes(), job.DefaultMemoryBytes)
+	return cmp.Or(j.plan.Limits.GetMemoryBytes(), jobplan.DefaultMemoryBytes)
 }
 
 func (a *allocator) getHeadroomLimit() (millicores uint64) {

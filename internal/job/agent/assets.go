@@ -12,8 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/checksum"
-	"github.com/mobula-store/mobula/internal/job"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -107,7 +108,7 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 	if len(j.assetFiles) == len(j.plan.Assets) {
 		return j.assetFiles, nil
 	}
-	assets, err := job.GetPinnedObjects(j.ctx, a.config.Objects.Metadata, j.plan, j.plan.Assets...)
+	assets, err := jobplan.GetPinnedObjects(j.ctx, a.config.Objects.Metadata, j.plan, j.plan.Assets...)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +118,7 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 	for index, asset := range assets {
 		group.Go(func() (err error) {
 			files[index], err = a.fetchAsset(j, asset)
-			files[index].Name = job.GetAssetName(j.plan, index)
+			files[index].Name = service.GetAssetName(j.plan, index)
 			return err
 		})
 	}

@@ -10,8 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -69,12 +71,12 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 		result.DurationUs = t.duration.Microseconds()
 	}
 	var output metadatapb.NewResult
-	if result.Failure != nil || job.IsPassThrough(t.job.plan, t.task.Stage) {
+	if result.Failure != nil || jobplan.IsPassThrough(t.job.plan, t.task.Stage) {
 		t.output.close()
 	} else if err := a.storeOutput(t, &output); err != nil {
 		return nil, err
 	}
-	return job.NewOutcome(t.job.plan, &t.task, result, &output)
+	return jobresult.NewOutcome(t.job.plan, &t.task, result, &output)
 }
 
 // markFinished records the attempt's duration, once its commands have ended.
@@ -90,8 +92,8 @@ func (a *Agent) checkInputLocation(t *attempt) error {
 	if !t.isRemote || t.isOverflow || t.task.Reused != nil || len(input.GetObject().GetBlob().GetCopies()) == 0 {
 		return nil
 	}
-	current, err := job.NewPinnedExtent(t.job.plan, input).Source.LocateBlob(t.ctx, a.config.Objects)
-	if err != nil || job.HaveSameCopies(current, input.Object.Blob) {
+	current, err := shuffle.NewPinnedExtent(t.job.plan, input).Source.LocateBlob(t.ctx, a.config.Objects)
+	if err != nil || shuffle.HaveSameCopies(current, input.Object.Blob) {
 		return err
 	}
 	replacement := proto.CloneOf(&t.task)
@@ -105,8 +107,8 @@ func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, erro
 		return a.reuseResult(t, output)
 	}
 	result, err := (&execution{agent: a, attempt: t, plan: t.job.plan, ctx: t.ctx}).produceOutput(output)
-	if errors.Is(err, job.ErrUnavailable) || errors.Is(err, job.ErrAmbiguousJoin) {
-		return &jobpb.Result{NodeName: a.self.Name, Failure: job.NewFailure(api.InputUnavailable, "%v", err)}, nil
+	if errors.Is(err, shuffle.ErrUnavailable) || errors.Is(err, shuffle.ErrAmbiguousJoin) {
+		return &jobpb.Result{NodeName: a.self.Name, Failure: jobplan.NewFailure(api.InputUnavailable, "%v", err)}, nil
 	}
 	source := t.task.Input.GetObject().GetBlob()
 	isMap := len(t.job.plan.Stages[0].Commands) > 0

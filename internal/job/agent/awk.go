@@ -8,8 +8,8 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
@@ -56,7 +56,7 @@ func (e *execution) checkAwkOutput(finder *mangledIntegerFinder) *jobpb.Failure 
 	if _, _ = finder.Write([]byte("\n")); finder.match == "" || e.getAwkWarning() == "" {
 		return nil
 	}
-	return job.NewFailure(api.InvalidOutput, "the output has %s, which the node's awk prints for larger or more exact integers; "+
+	return jobplan.NewFailure(api.InvalidOutput, "the output has %s, which the node's awk prints for larger or more exact integers; "+
 		"install gawk, or call mawk by that name if the number is right", finder.match)
 }
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/job"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
@@ -94,7 +94,7 @@ func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult,
 		}
 		contents = append(contents, data...)
 		data = contents[len(contents)-len(data):]
-		inputs = append(inputs, sandbox.BatchInput{Name: job.GetFileName(pinned.Key), URL: job.FormatURL(j.plan, pinned.BucketId, pinned.Key), Data: data})
+		inputs = append(inputs, sandbox.BatchInput{Name: jobplan.GetFileName(pinned.Key), URL: jobplan.FormatURL(j.plan, pinned.BucketId, pinned.Key), Data: data})
 	}
 	if results, isDeclined, err = box.RunBatch(ctx, j.plan.Stages[0].Commands[0], inputs); err != nil {
 		box.Close()

@@ -11,8 +11,8 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -146,7 +146,7 @@ func (w *assetWriter) Write(data []byte) (int, error) {
 
 // downloadAsset returns a finished file with the asset's verified bytes.
 func (a *Agent) downloadAsset(j *jobState, asset *metadatapb.PinnedObject, progress *assetProgress, usesTree bool) (*spool, error) {
-	writer, extent := &assetWriter{file: a.newSpool(), progress: progress}, job.NewPinnedExtent(j.plan, asset)
+	writer, extent := &assetWriter{file: a.newSpool(), progress: progress}, shuffle.NewPinnedExtent(j.plan, asset)
 	progress.update("", 0, false)
 	err := writer.file.moveToDisk()
 	if err == nil && usesTree && extent.Length >= minDistributedAssetSize {
@@ -155,7 +155,7 @@ func (a *Agent) downloadAsset(j *jobState, asset *metadatapb.PinnedObject, progr
 	hasCachedBytes := writer.size > 0
 	if err == nil {
 		extent.Offset, extent.Length = writer.size, extent.Length-writer.size
-		err = job.CopyExtentWithinSite(j.ctx, a.config.Objects, extent, writer)
+		err = shuffle.CopyExtentWithinSite(j.ctx, a.config.Objects, extent, writer)
 	}
 	if err == nil && hasCachedBytes && writer.checksum != extent.Blob.Checksum {
 		err = errAssetChecksum

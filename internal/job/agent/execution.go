@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 )
 
 // execution turns a task's input into its output. It holds the attempt's temporary files.
@@ -76,7 +78,7 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	result = &jobpb.Result{NodeName: e.agent.self.Name}
 	var partitions *partitioner
 	stageOutput := output
-	if count := job.GetPartitionCount(e.plan, e.attempt.task.Stage); count > 1 && e.piece == nil {
+	if count := jobplan.GetPartitionCount(e.plan, e.attempt.task.Stage); count > 1 && e.piece == nil {
 		partitions = newPartitioner(count, e.newSpool())
 		stageOutput = partitions
 	}
@@ -90,7 +92,7 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		result.Failure = e.checkAwkOutput(finder)
 	}
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
-		result.Failure, err = job.NewFailure(api.LineTooLong, "%v", partitions.err), nil
+		result.Failure, err = jobplan.NewFailure(api.LineTooLong, "%v", partitions.err), nil
 	}
 	if e.abort != nil {
 		if err != nil {
@@ -124,7 +126,7 @@ func (e *execution) describeRun(result *jobpb.Result) {
 	if result.Failure != nil {
 		kept = &result.Failure.Stderr
 	} else {
-		*kept = job.FormatStderr(e.stderr.Bytes())
+		*kept = jobresult.FormatStderr(e.stderr.Bytes())
 		if e.leftWorkFiles && e.stdout.size == 0 && len(result.Files) == 0 {
 			e.notes += workFilesNote
 		}
@@ -175,13 +177,13 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 	if task.Stage > 0 {
 		return e.runCommands(sandbox.Task{Stdin: e.startReduceInput()}, output)
 	}
-	if job.IsPassThrough(e.plan, 0) {
+	if jobplan.IsPassThrough(e.plan, 0) {
 		// The reducer reads the input in place. This task only establishes that a copy is readable.
-		extent := job.NewPinnedExtent(e.plan, task.Input)
+		extent := shuffle.NewPinnedExtent(e.plan, task.Input)
 		extent.Length = min(extent.Length, 1)
-		return nil, job.CopyExtent(e.ctx, e.agent.config.Objects, extent, io.Discard)
+		return nil, shuffle.CopyExtent(e.ctx, e.agent.config.Objects, extent, io.Discard)
 	}
-	first := sandbox.Task{InputURL: job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key)}
+	first := sandbox.Task{InputURL: jobplan.FormatURL(e.plan, task.Input.BucketId, task.Input.Key)}
 	hasCommands := len(e.plan.Stages[0].Commands) > 0
 	if !hasCommands || !e.streamInput(&first) {
 		input, err := e.openPinned(task.Input)
@@ -229,10 +231,10 @@ func copyFile(file sandbox.File, output io.Writer) error {
 // startReduceInput streams the task's partition of the previous stage's committed outputs.
 func (e *execution) startReduceInput() io.Reader {
 	task := &e.attempt.task
-	selection := job.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
+	selection := shuffle.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
 	reader, writer := io.Pipe()
 	e.startPipedInput(reader, writer, func(ctx context.Context) error {
-		return job.CopyStageOutputs(ctx, e.agent.config.Objects, selection, writer)
+		return shuffle.CopyStageOutputs(ctx, e.agent.config.Objects, selection, writer)
 	})
 	return meteredReader{reader, &e.stdout.stalls}
 }
@@ -278,7 +280,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			e.agent.sandboxes.put(j, box)
 		}
 	}()
-	inputName := cmp.Or(job.GetFileName(e.attempt.task.Input.GetKey()), "input")
+	inputName := cmp.Or(jobplan.GetFileName(e.attempt.task.Input.GetKey()), "input")
 	if e.piece != nil {
 		inputName = e.piece.Name
 	}

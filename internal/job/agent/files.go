@@ -13,9 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -74,10 +76,10 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	for _, file := range e.files {
 		names = append(names, file.Name)
 	}
-	if result.Failure = job.CheckFileNames(e.plan, &t.task, names); result.Failure != nil {
+	if result.Failure = publish.CheckFileNames(e.plan, &t.task, names); result.Failure != nil {
 		return nil
 	}
-	if job.KeepsFilesHidden(e.plan, t.task.Stage) {
+	if publish.KeepsFilesHidden(e.plan, t.task.Stage) {
 		if result.Failure = t.job.intermediateQuota.check(e.fileSize, true); result.Failure != nil {
 			return nil
 		}
@@ -107,7 +109,7 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File, expectedChecksum uint64) (staged *jobpb.OutputFile, err error) {
 	for lastOutage := time.Now(); ; {
 		err := readFile(file, func(content *io.SectionReader) (err error) {
-			staged, err = job.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, content, content.Size())
+			staged, err = publish.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, content, content.Size())
 			return err
 		})
 		if err == nil && staged.Checksum != expectedChecksum {
@@ -133,7 +135,7 @@ func (a *Agent) discardStagedFiles(t *attempt) {
 		if t.stagedFiles[index].GetStagedId() == "" {
 			return nil
 		}
-		return job.DeleteStagedFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, t.stagedFiles[index])
+		return publish.DeleteStagedFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, t.stagedFiles[index])
 	})
 }
 
@@ -159,17 +161,17 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 	t.stagedFiles = make([]*jobpb.OutputFile, len(result.Files))
 	err = transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
 		names[index] = result.Files[index].Name
-		t.stagedFiles[index], err = job.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
+		t.stagedFiles[index], err = publish.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
 		return err
 	})
 	if result.Files = t.stagedFiles; err == nil {
-		err = job.CopyReusedOutput(t.ctx, a.config.Objects, reused, output)
+		err = service.CopyReusedOutput(t.ctx, a.config.Objects, reused, output)
 	}
 	switch {
 	case rpc.IsTransient(err) && len(names) > 0 && t.job.plan.PublishBucket != nil:
 		// To run instead would make the task's files conflict with the ones that it could have reused.
 		return nil, err
-	case err != nil || job.CheckFileNames(t.job.plan, &t.task, names) != nil:
+	case err != nil || publish.CheckFileNames(t.job.plan, &t.task, names) != nil:
 		return nil, newReplacement()
 	}
 	return result, nil
@@ -177,7 +179,7 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 
 // runFileReducer runs a reduce task that reads files. Its stdin has the previous commands' outputs, as any reducer's.
 func (e *execution) runFileReducer(output io.Writer) (*jobpb.Failure, error) {
-	sources, err := job.ListReduceFiles(e.ctx, e.agent.config.Objects, e.plan, &e.attempt.task)
+	sources, err := publish.ListReduceFiles(e.ctx, e.agent.config.Objects, e.plan, &e.attempt.task)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +200,7 @@ func (e *execution) runFileReducer(output io.Writer) (*jobpb.Failure, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !job.IsPassThrough(e.plan, e.attempt.task.Stage-1) {
+	if !jobplan.IsPassThrough(e.plan, e.attempt.task.Stage-1) {
 		task.Stdin = e.startReduceInput()
 	}
 	return e.runCommands(task, output)

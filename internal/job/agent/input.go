@@ -13,8 +13,9 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/job"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -55,14 +56,14 @@ func (a *Agent) readSmallCopy(source *blobpb.Blob, buffer []byte) ([]byte, error
 
 // openPinned presents a pinned object as a task's file. It opens this node's copy in place, if there is one.
 func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, error) {
-	source, name, store := pinned.Object.Blob, job.GetFileName(pinned.Key), e.agent.config.Store
+	source, name, store := pinned.Object.Blob, jobplan.GetFileName(pinned.Key), e.agent.config.Store
 	id := e.agent.findLocalCopy(source)
 	switch {
 	case source.GetSize() == 0:
 		return sandbox.File{Name: name}, nil
 	case id == nil || e.attempt.isRemote:
 		file := e.newSpool()
-		if err := job.CopyExtentWithinSite(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, pinned), file); err != nil {
+		if err := shuffle.CopyExtentWithinSite(e.ctx, e.agent.config.Objects, shuffle.NewPinnedExtent(e.plan, pinned), file); err != nil {
 			return sandbox.File{}, err
 		}
 		return file.getFile(name), file.finish(0o444)

@@ -13,7 +13,9 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -116,7 +118,7 @@ func (a *Agent) addShell(request *jobpb.OpenShellRequest) (*shellSession, error)
 		streams: streams, isTerminal: request.TerminalType != "", lastRead: &jobpb.ShellResponse{},
 		started: make(chan struct{}), ended: make(chan struct{}), chunks: make(chan *jobpb.ShellResponse, maxShellChunkCount),
 	}
-	s.lastRequest.Store(time.Now().Add(job.ShellStartTimeout).UnixNano())
+	s.lastRequest.Store(time.Now().Add(service.ShellStartTimeout).UnixNano())
 	s.lastActivity.Store(time.Now().UnixNano())
 
 	a.mutex.Lock()
@@ -164,11 +166,11 @@ func (a *Agent) runShell(t *attempt) *jobpb.Outcome {
 	a.sandboxes.closeIdle(func(idle idleSandbox) bool { return idle.job == t.job })
 	switch {
 	case s.isIdle.Load():
-		s.failure = job.NewFailure(api.Timeout, "the shell had no input or output for %v", shellIdleTimeout)
+		s.failure = jobplan.NewFailure(api.Timeout, "the shell had no input or output for %v", shellIdleTimeout)
 	case errors.Is(err, errUnreadable):
-		s.failure, s.startErr = job.NewFailure(api.InputUnavailable, "node %s: %v", a.self.Name, err), err
+		s.failure, s.startErr = jobplan.NewFailure(api.InputUnavailable, "node %s: %v", a.self.Name, err), err
 	case err != nil:
-		s.failure, s.startErr = job.NewFailure(api.Internal, "node %s: %v", a.self.Name, err), err
+		s.failure, s.startErr = jobplan.NewFailure(api.Internal, "node %s: %v", a.self.Name, err), err
 	default:
 		s.failure = result.Failure
 	}

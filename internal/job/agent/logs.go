@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -48,7 +48,7 @@ func (a *Agent) handleReadLogs(_ context.Context, _ rpc.NodeID, request *jobpb.L
 	defer j.commands.mutex.Unlock()
 	for e, box := range j.commands.sandboxes {
 		task := &e.attempt.task
-		rowKey := job.GetRowKey(j.plan, task)
+		rowKey := jobplan.GetRowKey(j.plan, task)
 		if len(request.RowKey) > 0 && (task.Stage > 0 || !bytes.Equal(rowKey, request.RowKey)) {
 			continue
 		}

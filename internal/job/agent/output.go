@@ -8,7 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/job"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -43,7 +43,7 @@ func (o *taskOutput) Write(data []byte) (int, error) {
 			o.inline = append(o.inline, data...)
 			return len(data), nil
 		}
-		bucket, key := job.GetOutputLocation(o.attempt.job.plan, &o.attempt.task)
+		bucket, key := jobplan.GetOutputLocation(o.attempt.job.plan, &o.attempt.task)
 		o.writer = o.objects.NewWriter(o.attempt.ctx, bucket, key, object.WriteOptions{SizeHint: -1, LocalCopy: true})
 		if _, err := o.writer.Write(o.inline); err != nil {
 			return 0, err

@@ -16,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -78,7 +79,7 @@ func (a *Agent) acquireIdleSlot(j *jobState) (release func()) {
 
 // getPieceName returns the input's base name without the suffix of its compression.
 func getPieceName(key string) string {
-	name := job.GetFileName(key)
+	name := jobplan.GetFileName(key)
 	for _, suffix := range []string{".gz", ".bgz", ".bgzf"} {
 		if stem, hasSuffix := strings.CutSuffix(name, suffix); hasSuffix {
 			return stem
@@ -252,5 +253,5 @@ func (r *rangeRecorder) ReadAt(data []byte, offset int64) (int, error) {
 // runPieceCommands runs the leading maps over e.piece.
 func (e *execution) runPieceCommands(output io.Writer) (*jobpb.Failure, error) {
 	input := e.attempt.task.Input
-	return e.runCommands(sandbox.Task{Input: e.piece, InputURL: job.FormatURL(e.plan, input.BucketId, input.Key)}, output)
+	return e.runCommands(sandbox.Task{Input: e.piece, InputURL: jobplan.FormatURL(e.plan, input.BucketId, input.Key)}, output)
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/job"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
@@ -93,9 +93,9 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState, stage uint32) (
 	return a.config.Sandboxes.NewSandbox(ctx, sandbox.Spec{
 		JobID: j.plan.Id, JobFiles: a.getJobFiles(j), Assets: assets, Init: j.plan.Init, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
 		Limits: sandbox.Limits{
-			CPU:         float64(cmp.Or(limits.GetMillicores(), job.DefaultMillicores)) / 1000,
-			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), job.DefaultMemoryBytes)),
-			DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), job.DefaultDiskBytes)),
+			CPU:         float64(cmp.Or(limits.GetMillicores(), jobplan.DefaultMillicores)) / 1000,
+			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), jobplan.DefaultMemoryBytes)),
+			DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), jobplan.DefaultDiskBytes)),
 			Timeout:     getTimeout(limits),
 		},
 	})

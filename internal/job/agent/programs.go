@@ -19,8 +19,8 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/checksum"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
@@ -93,7 +93,7 @@ func (a *Agent) recordPrograms(j *jobState, stage uint32, result *jobpb.Result) 
 		if sum, err := a.readProgramChecksum(path); sandbox.IsReadFault(err) {
 			return err
 		} else if sum != expected {
-			result.Failure = job.NewFailure(api.ToolMismatch, "%s was replaced on node %s while the job ran; retry the job once all nodes have the same tools", path, a.self.Name)
+			result.Failure = jobplan.NewFailure(api.ToolMismatch, "%s was replaced on node %s while the job ran; retry the job once all nodes have the same tools", path, a.self.Name)
 			result.Files, result.PartitionSizes = nil, nil
 		}
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
@@ -35,9 +35,9 @@ func (q *outputQuota) check(size int64, isComplete bool) *jobpb.Failure {
 	switch {
 	case q.reported == nil || size <= max(0, q.reported.RemainingBytes-q.chargedBytes):
 	case !q.reported.IsFreeSpace:
-		return job.NewFailure(api.QuotaExceeded, "the output of at least %d bytes exceeds the storage quota: %s", size, q.reported.Description)
+		return jobplan.NewFailure(api.QuotaExceeded, "the output of at least %d bytes exceeds the storage quota: %s", size, q.reported.Description)
 	case size > blobpb.MaxInlineSize:
-		return job.NewFailure(api.OutOfSpace, "the output of at least %d bytes would leave too little space for writes: %s", size, q.reported.Description)
+		return jobplan.NewFailure(api.OutOfSpace, "the output of at least %d bytes would leave too little space for writes: %s", size, q.reported.Description)
 	}
 	if isComplete {
 		q.chargedBytes += size
@@ -56,7 +56,7 @@ type quotaWriter struct {
 // limitOutput also applies a limit that arrives while the attempt runs.
 func (t *attempt) limitOutput(output io.Writer) *quotaWriter {
 	quota := &t.job.intermediateQuota
-	if job.IsFinalStage(t.job.plan, t.task.Stage) {
+	if jobplan.IsFinalStage(t.job.plan, t.task.Stage) {
 		quota = &t.job.outputQuota
 	}
 	return &quotaWriter{output: output, quota: quota}

@@ -22,9 +22,9 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/counter"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/scheduler"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -37,7 +37,7 @@ const rigSlotCount = 2
 type rig struct {
 	testing.TB
 	objects *object.Service
-	jobs    *job.Service
+	jobs    *service.Service
 	user    *clusterpb.User
 	bucket  *clusterpb.Bucket
 	holders [2][]*clustertest.Node
@@ -114,7 +114,7 @@ func (r *rig) startRole(node *clustertest.Node, runTask func(*attempt, io.Writer
 		started, err := scheduler.New(objects, node.Logger)
 		require.NoError(r, err)
 		node.AddCleanup(started.Close)
-		r.objects, r.jobs = objects, job.NewService(objects, node.Logger)
+		r.objects, r.jobs = objects, service.NewService(objects, node.Logger)
 	}
 }
 

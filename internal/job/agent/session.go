@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -69,7 +69,7 @@ type attempt struct {
 }
 
 func (t *attempt) getTaskKey() string {
-	return strconv.Itoa(int(t.task.Stage)) + "/" + string(job.GetRowKey(t.job.plan, &t.task))
+	return strconv.Itoa(int(t.task.Stage)) + "/" + string(jobplan.GetRowKey(t.job.plan, &t.task))
 }
 
 // jobState is a job's presence on this node.

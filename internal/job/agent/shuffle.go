@@ -7,7 +7,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/checksum"
-	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 )
 
 const (
@@ -34,7 +34,7 @@ type partitioner struct {
 	bufferedSize int
 	runSize      int
 	partialLine  []byte
-	detector     job.TextDetector
+	detector     shuffle.TextDetector
 	spill        *spool
 	// runOffsets[run][partition] is the offset in spill at which that partition of that run starts; a last element ends the run.
 	runOffsets [][]int64

@@ -6,9 +6,10 @@ import (
 	"io"
 	"strings"
 
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 )
 
 // Simulator stands in for a task's programs where no process can run, as under testing/synctest. It returns
@@ -25,12 +26,12 @@ func (e *execution) simulateStage(output io.Writer) (*jobpb.Failure, error) {
 		input := new(bytes.Buffer)
 		if e.piece != nil {
 			input.Write(e.piece.Data)
-		} else if err := job.CopyExtent(e.ctx, e.agent.config.Objects, job.NewPinnedExtent(e.plan, task.Input), input); err != nil {
+		} else if err := shuffle.CopyExtent(e.ctx, e.agent.config.Objects, shuffle.NewPinnedExtent(e.plan, task.Input), input); err != nil {
 			return nil, err
 		} else if e.plan.PieceSize > 0 {
 			return e.splitFile(sandbox.File{Data: input.Bytes()}, output)
 		}
-		inputURL, stdin = job.FormatURL(e.plan, task.Input.BucketId, task.Input.Key), input
+		inputURL, stdin = jobplan.FormatURL(e.plan, task.Input.BucketId, task.Input.Key), input
 	}
 	files, err := e.agent.config.Simulator(e.ctx, strings.Join(e.plan.Stages[task.Stage].Commands, "\n"), inputURL, stdin, output)
 	for name, data := range files {

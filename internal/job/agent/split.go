@@ -19,8 +19,12 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -65,8 +69,8 @@ type splitRun struct {
 	recordLineCount int64
 	isFASTQ         bool
 	// unterminated is set while the output ends in a piece without its last newline.
-	unterminated *job.TextDetector
-	joiner       *job.Joiner
+	unterminated *shuffle.TextDetector
+	joiner       *shuffle.Joiner
 }
 
 // pieceSlot is where a piece runs. The zero value is no slot.
@@ -107,19 +111,19 @@ func (e *execution) splitFile(input sandbox.File, output io.Writer) (*jobpb.Fail
 		return failed.failure, nil
 	}
 	if errors.Is(err, split.ErrMalformed) {
-		return job.NewFailure(api.InputUnavailable, "%v", err), nil
+		return jobplan.NewFailure(api.InputUnavailable, "%v", err), nil
 	}
 	return nil, err
 }
 
 func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
-	s := &splitRun{execution: e, file: file, ownSlot: make(chan struct{}, 1), joiner: job.NewJoiner(e.plan)}
+	s := &splitRun{execution: e, file: file, ownSlot: make(chan struct{}, 1), joiner: shuffle.NewJoiner(e.plan)}
 	s.ownSlot <- struct{}{}
 	member, remoteSlotCount := e.agent.config.Objects.Member, 0
 	for _, stored := range e.attempt.task.Input.Object.Blob.GetCopies() {
 		node := rpc.NodeID(stored.Node)
 		if node != e.agent.self.ID && member.IsLive(node) && member.GetMap().GetNode(node) != nil && remoteSlotCount == 0 {
-			s.remote, remoteSlotCount = node, job.CountSlots(member.GetMap().GetNode(node), e.plan.Limits)
+			s.remote, remoteSlotCount = node, jobplan.CountSlots(member.GetMap().GetNode(node), e.plan.Limits)
 		}
 	}
 	s.remoteSlots = make(chan struct{}, remoteSlotCount)
@@ -128,7 +132,7 @@ func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
 	}
 	s.slotCount = remoteSlotCount + 1
 	if self := member.GetMap().GetNode(e.agent.self.ID); self != nil {
-		s.slotCount += job.CountSlots(self, e.plan.Limits)
+		s.slotCount += jobplan.CountSlots(self, e.plan.Limits)
 	}
 	if limit := e.attempt.maxPieceCount; limit > 0 {
 		s.slotCount = min(s.slotCount, limit)
@@ -138,8 +142,8 @@ func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
 
 // inspectInput sets the size of a record. It refuses a gzip file that was truncated to nothing, which only its name shows.
 func (s *splitRun) inspectInput() (err error) {
-	if key := s.attempt.task.Input.Key; s.file.Size() == 0 && getPieceName(key) != job.GetFileName(key) {
-		return fmt.Errorf("%w: %s is empty, so it is truncated gzip", split.ErrMalformed, job.GetFileName(key))
+	if key := s.attempt.task.Input.Key; s.file.Size() == 0 && getPieceName(key) != jobplan.GetFileName(key) {
+		return fmt.Errorf("%w: %s is empty, so it is truncated gzip", split.ErrMalformed, jobplan.GetFileName(key))
 	}
 	if s.recordLineCount = max(1, s.plan.RecordLineCount); s.plan.RecordLineCount == 0 {
 		if s.isFASTQ, err = split.IsFASTQ(s.file); s.isFASTQ {
@@ -345,8 +349,8 @@ func (s *splitRun) callRemote(ctx context.Context, request *jobpb.PieceRequest) 
 	}
 	output = s.agent.newSpool()
 	if staged := response.StagedOutput; staged != nil {
-		err = job.CopyStagedFile(ctx, objects, s.plan, 0, staged, output)
-		_ = job.DeleteStagedFile(ctx, objects, s.plan, 0, staged) // The job's cleanup does it otherwise.
+		err = publish.CopyStagedFile(ctx, objects, s.plan, 0, staged, output)
+		_ = publish.DeleteStagedFile(ctx, objects, s.plan, 0, staged) // The job's cleanup does it otherwise.
 	} else {
 		_, err = output.Write(response.Output)
 	}
@@ -368,7 +372,7 @@ func (s *splitRun) collectPiece(run *pieceRun, number int, output io.Writer) err
 	}
 	s.stderrSize += int64(len(result.GetStderr()))
 	s.stderr.WriteString(result.GetStderr())
-	s.stderr.Next(max(0, s.stderr.Len()-job.MaxStderrSize))
+	s.stderr.Next(max(0, s.stderr.Len()-jobresult.MaxStderrSize))
 	s.attempt.stagedFiles = append(s.attempt.stagedFiles, result.GetFiles()...)
 	err := readFile(run.output.getFile(""), func(content *io.SectionReader) error { return s.appendOutput(content, output) })
 	return errors.Join(err, run.output.verifyContent())
@@ -393,7 +397,7 @@ func (s *splitRun) appendOutput(content *io.SectionReader, output io.Writer) err
 		return err
 	}
 	if s.unterminated = nil; lastByte[0] != '\n' && s.joiner != nil {
-		s.unterminated = &job.TextDetector{}
+		s.unterminated = &shuffle.TextDetector{}
 		output = io.MultiWriter(output, s.unterminated)
 	}
 	_, err := io.Copy(output, content)

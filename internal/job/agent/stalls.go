@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 )
 
 const (
@@ -29,7 +29,7 @@ func (m *stallMeter) recordCall(start time.Time) {
 }
 
 func getTimeout(limits *jobpb.Limits) time.Duration {
-	return cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, job.DefaultTimeout)
+	return cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, jobplan.DefaultTimeout)
 }
 
 // checkFailure returns an error, which discards the attempt, if failure is a timeout that stalls may have caused.

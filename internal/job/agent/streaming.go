@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/blob"
-	"github.com/mobula-store/mobula/internal/job"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
@@ -59,7 +59,7 @@ func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
 		}
 		return nil
 	})
-	task.Input = &sandbox.File{Name: job.GetFileName(pinned.Key), Path: placeholder.Name()}
+	task.Input = &sandbox.File{Name: jobplan.GetFileName(pinned.Key), Path: placeholder.Name()}
 	task.Stdin = reader
 	e.startPipedInput(reader, writer, func(ctx context.Context) error {
 		if err := stream.CopyTo(ctx, writer); err != nil {

@@ -9,8 +9,10 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/counter"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -48,7 +50,7 @@ func (r *runner) checkTools(outcome *jobpb.Outcome) *jobpb.Failure {
 	if sum := outcome.GetToolChecksum(); sum == 0 || r.toolChecksum.CompareAndSwap(0, sum) || r.toolChecksum.Load() == sum {
 		return nil
 	}
-	return job.NewFailure(api.ToolMismatch, "the task's node has another version of a tool, its library or a named file than the node of the phase's first result; "+
+	return jobplan.NewFailure(api.ToolMismatch, "the task's node has another version of a tool, its library or a named file than the node of the phase's first result; "+
 		"retry the job once all nodes have the same tool directories; `mobula admin status` compares their programs")
 }
 
@@ -85,7 +87,7 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 		batch.commits[index].rowKey = metadatapb.PeekResultTask(batch.commits[index].outcome.Result)
 	}
 	slices.SortFunc(batch.commits, func(first, second commit) int { return bytes.Compare(first.rowKey, second.rowKey) })
-	request, bucket := job.NewResultBatch(plan, stage, r.initial.Epoch)
+	request, bucket := jobresult.NewResultBatch(plan, stage, r.initial.Epoch)
 	request.Results = make([][]byte, len(batch.commits))
 	for index, c := range batch.commits {
 		request.Results[index] = c.outcome.Result
@@ -101,8 +103,8 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 		rejections, err = r.objects.Metadata.CommitResults(ctx, batch.shard, reference, request)
 		return err
 	})
-	if job.IsBucketDeleted(err) {
-		return r.failOutputs(stage, batch, job.NewFailure(api.AccessDenied, "output bucket %s has been deleted", bucket.Name))
+	if shuffle.IsBucketDeleted(err) {
+		return r.failOutputs(stage, batch, jobplan.NewFailure(api.AccessDenied, "output bucket %s has been deleted", bucket.Name))
 	}
 	for index := range batch.commits {
 		batch.commits[index].status = commitDone
@@ -146,7 +148,7 @@ func (c *commit) replaceResult(plan *jobpb.Plan, failure *jobpb.Failure) error {
 	if err := decoded.UnmarshalVTUnsafe(c.task.payload); err != nil {
 		return err
 	}
-	outcome, err := job.NewOutcome(plan, &decoded, &jobpb.Result{Failure: failure}, &metadatapb.NewResult{})
+	outcome, err := jobresult.NewOutcome(plan, &decoded, &jobpb.Result{Failure: failure}, &metadatapb.NewResult{})
 	if err == nil {
 		outcome.Attempt, c.outcome = c.outcome.GetAttempt(), outcome
 	}

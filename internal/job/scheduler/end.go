@@ -14,6 +14,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata"
 )
 
@@ -90,7 +91,7 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 		return err
 	}
 	if record.Error, record.PublicationSum = r.publisher.GetFailure(), r.publisher.GetPublicationSum(); record.Error == "" {
-		if record.Error, err = job.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
+		if record.Error, err = service.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
 			return err
 		}
 	}
@@ -121,7 +122,7 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 	}
 	hasFailure := false
 	for stage := range uint32(len(record.Plan.Stages)) {
-		if rowCount, expected := counts[stage].Succeeded+counts[stage].Failed, job.CountTasks(record, stage); rowCount != expected {
+		if rowCount, expected := counts[stage].Succeeded+counts[stage].Failed, service.CountTasks(record, stage); rowCount != expected {
 			record.Error = fmt.Sprintf("internal error: stage %d has %d result rows for %d tasks", stage, rowCount, expected)
 		}
 		hasFailure = hasFailure || counts[stage].Failed > 0

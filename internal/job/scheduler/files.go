@@ -3,8 +3,8 @@ package scheduler
 import (
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -34,7 +34,7 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitBatch f
 	if len(outcomes) == 0 {
 		return commitBatch()
 	}
-	publications, hasFailed := make([]*job.Publication, len(outcomes)), make([]bool, len(outcomes))
+	publications, hasFailed := make([]*publish.Publication, len(outcomes)), make([]bool, len(outcomes))
 	err := runPublications(len(outcomes), func(index int) (err error) {
 		var result metadatapb.NewResult
 		if err := result.UnmarshalVTUnsafe(outcomes[index].Result); err != nil {

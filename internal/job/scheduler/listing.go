@@ -7,8 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -45,7 +46,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 		specs := make([]taskSpec, 0, len(tasks))
 		for _, task := range tasks {
 			if len(finished)+len(reusable) > 0 {
-				rowKey := job.GetRowKey(plan, task)
+				rowKey := jobplan.GetRowKey(plan, task)
 				if finished.hasKey(rowKey) {
 					continue
 				}
@@ -76,7 +77,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 
 // listShard scans the shard's inputs whenever resumeScans permits it.
 func (r *runner) listShard(ctx context.Context, shard int, addPage func([]*jobpb.Task) (bool, error)) (err error) {
-	scan := job.NewInputScan(r.objects.Metadata, r.initial.Plan, shard)
+	scan := jobplan.NewInputScan(r.objects.Metadata, r.initial.Plan, shard)
 	for hasMore := true; hasMore && err == nil; {
 		waiter := make(chan struct{})
 		r.post(func() { r.listing.waiters = append(r.listing.waiters, waiter) })
@@ -107,7 +108,7 @@ func (r *runner) countInputsAfterPause(ctx context.Context) {
 	for shard := range r.initial.Plan.SnapshotIndexes {
 		group.Go(func() error {
 			return runWithPermit(ctx, r.memory.scans, func() error {
-				count, err := job.CountInputs(ctx, r.objects.Metadata, r.initial.Plan, shard)
+				count, err := jobplan.CountInputs(ctx, r.objects.Metadata, r.initial.Plan, shard)
 				total.Add(count)
 				return err
 			})
@@ -121,9 +122,9 @@ func (r *runner) countInputsAfterPause(ctx context.Context) {
 }
 
 // loadReusableOutputs waits until the scheduler has memory for the results that the job may reuse, and charges them to the budget.
-func (r *runner) loadReusableOutputs() (reusable job.ReusableOutputs, err error) {
+func (r *runner) loadReusableOutputs() (reusable service.ReusableOutputs, err error) {
 	load := func() (err error) {
-		reusable, err = job.ListReusableOutputs(r.ctx, r.objects.Metadata, r.initial)
+		reusable, err = service.ListReusableOutputs(r.ctx, r.objects.Metadata, r.initial)
 		r.memory.reusableSize.Add(reusable.EstimateSize())
 		return err
 	}

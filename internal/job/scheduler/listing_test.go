@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -25,7 +26,7 @@ import (
 type queueFixture struct {
 	*testing.T
 	*Scheduler
-	jobs *job.Service
+	jobs *service.Service
 	user *clusterpb.User
 }
 
@@ -54,7 +55,7 @@ func newQueueFixture(t *testing.T, inputCount int) *queueFixture {
 		}
 	}
 	require.NoError(t, group.Wait())
-	return &queueFixture{t, started, job.NewService(objects, logger), user}
+	return &queueFixture{t, started, service.NewService(objects, logger), user}
 }
 
 func (f *queueFixture) submitJob(reusedID string) string {
@@ -143,7 +144,7 @@ func TestRunningJobsAreLimited(t *testing.T) {
 	submitJob := func(user *clusterpb.User, token string) (string, error) {
 		invocationID++
 		spec := api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: "cat"}}, Inputs: []string{"s3://runs/in/"}, Output: "s3://runs/out/"}
-		return f.jobs.SubmitJob(job.WithAttempt(t.Context(), &invocation.Attempt{ID: invocationID, Number: 1}), user, &api.SubmitRequest{Token: token, Spec: spec})
+		return f.jobs.SubmitJob(service.WithAttempt(t.Context(), &invocation.Attempt{ID: invocationID, Number: 1}), user, &api.SubmitRequest{Token: token, Spec: spec})
 	}
 	addRunningJobs(f.user.Id, 2999)
 	lastID, err := submitJob(f.user, "last")

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -78,7 +79,7 @@ type machine struct {
 	retryCount      int64
 	cpuMicroseconds int64
 	// stderr covers the rows of all stages.
-	stderr job.StderrCounter
+	stderr jobresult.StderrCounter
 	// The samples of the current stage give a task's expected duration.
 	sampleCount, sampleSize int64
 	sampleDuration          time.Duration
@@ -258,9 +259,9 @@ func (m *machine) handleFault(a *attempt, outcome *jobpb.Outcome) {
 	switch {
 	case len(t.attempts) > 0:
 	case t.discardCount == maxDiscardCount && outcome.IsOutOfSpace:
-		m.failTask(t, job.NewFailure(api.OutOfSpace, "the last of %d attempts found no space: %s", maxDiscardCount, outcome.Message))
+		m.failTask(t, jobplan.NewFailure(api.OutOfSpace, "the last of %d attempts found no space: %s", maxDiscardCount, outcome.Message))
 	case t.discardCount == maxDiscardCount:
-		m.failTask(t, job.NewFailure(api.Internal, "%d attempts ended in a fault of the system, the last with: %s", maxDiscardCount, outcome.Message))
+		m.failTask(t, jobplan.NewFailure(api.Internal, "%d attempts ended in a fault of the system, the last with: %s", maxDiscardCount, outcome.Message))
 	default:
 		backoff := minBackoff << t.backoffCount
 		if backoff < maxBackoff {

@@ -10,8 +10,9 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -237,10 +238,12 @@ func (r *runner) watchRights() {
 		var err error
 		// The check may scan the inputs, so a change of liveness does not repeat it.
 		if current := r.objects.Member.GetMap(); current != checked {
-			checked, err = current, r.retryTransient(func() error { return job.CheckOwnerRights(r.ctx, r.objects, r.initial.Plan) })
+			checked, err = current, r.retryTransient(func() error { return service.CheckOwnerRights(r.ctx, r.objects, r.initial.Plan) })
 		}
 		if rpc.GetCode(err) == rpc.Denied {
-			r.post(func() { r.failTasks(job.NewFailure(api.AccessDenied, "access was revoked while the job ran: %v", err)) })
+			r.post(func() {
+				r.failTasks(jobplan.NewFailure(api.AccessDenied, "access was revoked while the job ran: %v", err))
+			})
 			return
 		}
 		_ = r.waitFor(changes) // The loop ends with the runner.

@@ -13,6 +13,9 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -38,8 +41,8 @@ type runner struct {
 	objects   *object.Service
 	quotas    *taskQuotas
 	memory    *memoryBudget
-	lowSpace  *atomic.Pointer[job.LowSpace]
-	publisher *job.Publisher
+	lowSpace  *atomic.Pointer[service.LowSpace]
+	publisher *publish.Publisher
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
 	// abortReason, unless empty, makes the runner fail the job without running a task.
@@ -83,10 +86,10 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
-	r.memory, r.lowSpace, r.paused = newMemoryBudget(), &atomic.Pointer[job.LowSpace]{}, make(chan struct{})
+	r.memory, r.lowSpace, r.paused = newMemoryBudget(), &atomic.Pointer[service.LowSpace]{}, make(chan struct{})
 	r.markListed, r.markPaused = sync.OnceFunc(func() { close(r.listed) }), sync.OnceFunc(func() { close(r.paused) })
 	r.ctx, r.stop = context.WithCancelCause(ctx)
-	r.publisher = job.NewPublisher(objects, claim, r.retryTransient)
+	r.publisher = publish.NewPublisher(objects, claim, r.retryTransient)
 	r.machine.retryCount, r.machine.cpuMicroseconds = claim.Progress.GetRetryCount(), claim.Progress.GetCpuUs()
 	if claim.CancelRequested {
 		r.cancelTasks()
@@ -194,7 +197,7 @@ func (r *runner) refreshNodes() <-chan struct{} {
 	for index, node := range nodes {
 		id := rpc.NodeID(node.Id)
 		infos[index] = nodeInfo{
-			id: id, slotCount: job.CountSlots(node, r.initial.Plan.Limits),
+			id: id, slotCount: jobplan.CountSlots(node, r.initial.Plan.Limits),
 			isLive: member.IsStoreLive(id), site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
 		}
 	}
@@ -271,7 +274,9 @@ func (r *runner) observeRecord(record *jobpb.Record) {
 	}
 }
 
-func (r *runner) cancelTasks() { r.failTasks(job.NewFailure(api.Cancelled, "the job was cancelled")) }
+func (r *runner) cancelTasks() {
+	r.failTasks(jobplan.NewFailure(api.Cancelled, "the job was cancelled"))
+}
 
 func (r *runner) failTasks(failure *jobpb.Failure) {
 	if r.machine.cancellation == nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -67,7 +68,7 @@ type Scheduler struct {
 	quotas           *taskQuotas
 	memory           *memoryBudget
 	// lowSpace is nil if space is ample, or its last measurement failed.
-	lowSpace atomic.Pointer[job.LowSpace]
+	lowSpace atomic.Pointer[service.LowSpace]
 
 	mutex         sync.Mutex
 	runners       map[string]*runner
@@ -133,7 +134,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 		s.quotas.removeJob(claim.Plan)
 		s.recordInterruption(id, context.Cause(r.ctx), time.Since(start))
 		if err == nil {
-			err = job.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
+			err = service.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
 		}
 		if err != nil && s.ctx.Err() == nil && !errors.Is(context.Cause(r.ctx), errSuperseded) {
 			s.logger.Warn("job interrupted; the next scan resumes it", "job", id, "error", err, "cause", context.Cause(r.ctx))
@@ -245,7 +246,7 @@ func (s *Scheduler) runScans() {
 
 func (s *Scheduler) pollSpace() {
 	for s.ctx.Err() == nil {
-		space, _ := job.MeasureLowSpace(s.ctx, s.objects) // No task fails on an old figure.
+		space, _ := service.MeasureLowSpace(s.ctx, s.objects) // No task fails on an old figure.
 		s.lowSpace.Store(space)
 		wait.Pause(s.ctx, spacePollInterval)
 	}
@@ -277,7 +278,7 @@ func (s *Scheduler) scanJobs() error {
 		s.mutex.Lock()
 		r := s.runners[record.Plan.Id]
 		s.mutex.Unlock()
-		isChosen := job.ChooseJobScheduler(s.objects.Member, record.Plan, "") == s.self
+		isChosen := service.ChooseJobScheduler(s.objects.Member, record.Plan, "") == s.self
 		switch {
 		case r != nil:
 			r.observeRecord(record)
@@ -292,28 +293,28 @@ func (s *Scheduler) scanJobs() error {
 	var group errgroup.Group
 	group.SetLimit(maxCleanupCount)
 	for _, record := range cleanups {
-		group.Go(func() error { return job.CleanUp(ctx, s.objects.Metadata, record, time.Now()) })
+		group.Go(func() error { return service.CleanUp(ctx, s.objects.Metadata, record, time.Now()) })
 	}
 	if time.Since(s.lastSnapshotScan) > snapshotScanInterval {
 		s.lastSnapshotScan = time.Now()
 		group.Go(func() error {
-			return job.ReleaseAbandonedSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
+			return service.ReleaseAbandonedSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
 				return !isReferenced[snapshotID] && job.ChooseScheduler(s.objects.Member, snapshotID, "") == s.self
 			})
 		})
 	}
 	group.Go(func() error {
-		return job.EvictIntermediates(ctx, s.objects, func(userID uint64) bool {
+		return service.EvictIntermediates(ctx, s.objects, func(userID uint64) bool {
 			return job.ChooseScheduler(s.objects.Member, strconv.FormatUint(userID, 10), "") == s.self
 		})
 	})
 	if job.ChooseScheduler(s.objects.Member, "space", "") == s.self {
-		group.Go(func() error { return job.ReclaimSpace(ctx, s.objects) })
+		group.Go(func() error { return service.ReclaimSpace(ctx, s.objects) })
 	}
 	if time.Since(s.lastSweep) > sweepInterval {
 		s.lastSweep = time.Now()
 		group.Go(func() error {
-			return job.SweepIntermediates(ctx, s.objects.Metadata, time.Now(), func(jobID string) bool {
+			return service.SweepIntermediates(ctx, s.objects.Metadata, time.Now(), func(jobID string) bool {
 				return job.ChooseScheduler(s.objects.Member, jobID, "") == s.self
 			})
 		})

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -368,7 +368,7 @@ func runFaultySimulation(t *testing.T, seed uint64) *simulation {
 		s.schedule(time.Duration(s.random.IntN(5000))*time.Millisecond, s.injectRandomFault)
 	}
 	if seed%5 == 0 {
-		s.schedule(time.Duration(s.random.IntN(2000))*time.Millisecond, func() { s.machine.cancel(job.NewFailure(api.Cancelled, "cancelled")) })
+		s.schedule(time.Duration(s.random.IntN(2000))*time.Millisecond, func() { s.machine.cancel(jobplan.NewFailure(api.Cancelled, "cancelled")) })
 	}
 	for range 20 {
 		s.addRandomTasks(10)

@@ -11,6 +11,8 @@ import (
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -172,12 +174,12 @@ func (r *runner) runStages() error {
 		switch failedCount := counts[stage].failed; {
 		case upstreamFailure == nil && r.publisher.HasWithdrawnTasks():
 			// Reducers read every successful row, so AllowPartial could not leave these tasks out.
-			upstreamFailure = job.NewFailure(api.UpstreamFailed, "not run, because the files of an earlier task were withdrawn; retry the job")
+			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "not run, because the files of an earlier task were withdrawn; retry the job")
 		case failedCount == 0 || upstreamFailure != nil:
 		case stage > 0:
-			upstreamFailure = job.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)
+			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)
 		case !plan.AllowPartial:
-			upstreamFailure = job.NewFailure(api.UpstreamFailed, "not run, because %d of the inputs failed; --allow-partial reduces over the others", failedCount)
+			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "not run, because %d of the inputs failed; --allow-partial reduces over the others", failedCount)
 		}
 	}
 	return r.endJob(counts, "")
@@ -193,12 +195,12 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 		return r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			var rowsWithFiles []*metadatapb.TaskResult
 			for _, row := range rows {
-				outcome, err := job.NewCommittedOutcome(row)
+				outcome, err := jobresult.NewCommittedOutcome(row)
 				if err != nil {
 					return err
 				}
 				if stage == 0 && r.initial.Plan.PieceSize > 0 && !row.Failed {
-					result, _ := job.DecodeResult(row) // NewCommittedOutcome has decoded it.
+					result, _ := jobresult.DecodeResult(row) // NewCommittedOutcome has decoded it.
 					hasOldSplitResult = hasOldSplitResult || result.FormatVersion < format.Version3
 				}
 				finished.addKey(row.Task)
@@ -241,13 +243,13 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 func (r *runner) addReduceTasks(stage uint32, finished rowKeySet, upstream stageCounts, upstreamFailure *jobpb.Failure) {
 	r.post(func() {
 		plan := r.initial.Plan
-		numbering := job.NewTaskNumbering(r.objects.Metadata, plan, 0, 1)
+		numbering := jobplan.NewTaskNumbering(r.objects.Metadata, plan, 0, 1)
 		for reducer := range plan.Stages[stage].ReducerCount {
 			task := &jobpb.Task{Stage: stage, Reducer: reducer, UpstreamCount: upstream.succeeded + upstream.failed}
 			if numbering.NumberTask(task); r.machine.cancellation == nil {
 				task.Failure = upstreamFailure
 			}
-			if !finished.hasKey(job.GetRowKey(plan, task)) {
+			if !finished.hasKey(jobplan.GetRowKey(plan, task)) {
 				r.machine.addTask(newTaskSpec(task))
 			}
 		}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/devcluster"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -122,7 +122,7 @@ func hasFiles(mutation *metadatapb.Mutation) bool {
 		if result.UnmarshalVTUnsafe(encoded) != nil {
 			return false
 		}
-		decoded, err := job.DecodeResult(&metadatapb.TaskResult{Body: result.Body})
+		decoded, err := jobresult.DecodeResult(&metadatapb.TaskResult{Body: result.Body})
 		return err == nil && len(decoded.Files) > 0
 	})
 }

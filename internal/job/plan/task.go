@@ -1,0 +1,173 @@
+// Package plan interprets the immutable plan of a job: its limits, its tasks, their identities and their output keys.
+package plan
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+var SharedBucket = cluster.NewIntermediateBucket(cluster.IntermediateBucketID)
+
+func GetIntermediateBucket(plan *jobpb.Plan) *clusterpb.Bucket {
+	return cmp.Or(plan.IntermediateBucket, SharedBucket)
+}
+
+func HasLeadingMap(plan *jobpb.Plan) bool { return len(plan.Stages[0].Commands) > 0 }
+
+// IsReadAsFiles reports whether the next stage reads the files of this one.
+func IsReadAsFiles(plan *jobpb.Plan, stage uint32) bool {
+	return !IsFinalStage(plan, stage) && plan.Stages[stage+1].ReadsFiles
+}
+
+// ComputeInputFingerprint identifies the versions and the bytes of a task's input and of its sidecars, in any order.
+func ComputeInputFingerprint(task *jobpb.Task) uint64 {
+	computeTerm := func(pinned *metadatapb.PinnedObject) uint64 {
+		source, encoded := pinned.GetObject().GetBlob(), make([]byte, 0, 32)
+		for _, value := range [...]uint64{uint64(source.GetId().GetShard()), source.GetId().GetWriter(), source.GetId().GetSequence(), source.GetChecksum()} {
+			encoded = binary.LittleEndian.AppendUint64(encoded, value)
+		}
+		return checksum.Compute(encoded)
+	}
+	fingerprint := computeTerm(task.Input)
+	for _, sidecar := range task.Sidecars {
+		fingerprint += computeTerm(sidecar)
+	}
+	return fingerprint
+}
+
+// NewFailure returns a failure with a formatted message.
+func NewFailure(code api.TaskErrorCode, format string, arguments ...any) *jobpb.Failure {
+	return &jobpb.Failure{Code: string(code), Message: fmt.Sprintf(format, arguments...)}
+}
+
+// GetFileName returns the base name of key, under which a task sees the object. It is empty if key ends in a slash.
+func GetFileName(key string) string {
+	_, name := path.Split(key)
+	return name
+}
+
+func GetBucket(plan *jobpb.Plan, id uint64) *clusterpb.Bucket {
+	for _, bucket := range plan.Buckets {
+		if bucket.Id == id {
+			return bucket
+		}
+	}
+	return nil
+}
+
+func FindBucketID(plan *jobpb.Plan, name string) uint64 {
+	return plan.Buckets[slices.IndexFunc(plan.Buckets, func(bucket *clusterpb.Bucket) bool { return bucket.Name == name })].Id
+}
+
+func GetLastPhase(plan *jobpb.Plan, stage uint32) uint32 {
+	return plan.Stages[stage].FirstPhase + uint32(len(plan.Stages[stage].Commands)) - 1
+}
+
+// FormatURL returns the URL of a key in one of the plan's buckets.
+func FormatURL(plan *jobpb.Plan, bucketID uint64, key string) string {
+	return Location{GetBucket(plan, bucketID).GetName(), key}.String()
+}
+
+// GetRowKey returns the key of the task's row within its stage: BUCKET NUL KEY for an input, and the
+// big-endian reducer index otherwise. Bytewise order of these keys is input order.
+func GetRowKey(plan *jobpb.Plan, task *jobpb.Task) []byte {
+	if task.Stage > 0 {
+		return binary.BigEndian.AppendUint32(nil, task.Reducer)
+	}
+	bucket := GetBucket(plan, task.Input.BucketId).GetName()
+	rowKey := make([]byte, 0, len(bucket)+1+len(task.Input.Key))
+	return append(append(append(rowKey, bucket...), 0), task.Input.Key...)
+}
+
+// ParseInputRowKey is the inverse of GetRowKey for stage 0.
+func ParseInputRowKey(rowKey []byte) Location {
+	bucket, key, _ := strings.Cut(string(rowKey), "\x00")
+	return Location{bucket, key}
+}
+
+// IsFinalStage reports whether the stage's outputs are the job's outputs.
+func IsFinalStage(plan *jobpb.Plan, stage uint32) bool { return int(stage) == len(plan.Stages)-1 }
+
+// GetPartitionCount returns the number of partitions in each output of the stage.
+func GetPartitionCount(plan *jobpb.Plan, stage uint32) int {
+	if IsFinalStage(plan, stage) {
+		return 1
+	}
+	return int(plan.Stages[stage+1].ReducerCount)
+}
+
+// IsPassThrough reports whether the stage stores no outputs, because a single reducer reads the inputs in place.
+func IsPassThrough(plan *jobpb.Plan, stage uint32) bool {
+	return len(plan.Stages[stage].Commands) == 0 && GetPartitionCount(plan, stage) == 1
+}
+
+func GetOutputRoot(plan *jobpb.Plan) string { return plan.OutputPrefix + plan.Id + "/" }
+
+func GetIntermediateRoot(plan *jobpb.Plan) string { return plan.Id + "/" }
+
+func GetFinalKey(plan *jobpb.Plan, task *jobpb.Task) string {
+	if task.Stage > 0 {
+		return fmt.Sprintf("%sreduce-%05d%s", GetOutputRoot(plan), task.Reducer, plan.OutputSuffix)
+	}
+	return plan.OutputPrefix + plan.Id + "/" + GetBucket(plan, task.Input.BucketId).GetName() + "/" + task.Input.Key + plan.OutputSuffix
+}
+
+// getFinalKeySize is the length of getFinalKey for a task of stage 0.
+func getFinalKeySize(plan *jobpb.Plan, task *jobpb.Task) int {
+	return len(plan.OutputPrefix) + len(plan.Id) + len(GetBucket(plan, task.Input.BucketId).GetName()) + len("//") + len(task.Input.Key) + len(plan.OutputSuffix)
+}
+
+// GetOutputLocation returns the bucket and key of the task's output. They select the shard of its row, so
+// they depend on nothing but the plan and the task's identity. A task whose final key exceeds the
+// size limit never runs, and its failure is stored under an intermediate key.
+func GetOutputLocation(plan *jobpb.Plan, task *jobpb.Task) (*clusterpb.Bucket, string) {
+	if IsFinalStage(plan, task.Stage) {
+		if key := GetFinalKey(plan, task); len(key) <= metadata.MaxKeyBytes {
+			return plan.OutputBucket, key
+		}
+	}
+	return GetIntermediateBucket(plan), GetIntermediateRoot(plan) + GetIntermediateName(plan, task)
+}
+
+func GetIntermediateName(plan *jobpb.Plan, task *jobpb.Task) string {
+	digest := sha256.Sum256(GetRowKey(plan, task))
+	return strconv.Itoa(int(task.Stage)) + "/" + hex.EncodeToString(digest[:16])
+}
+
+// TaskNumbering gives tasks their shards and ordinals. Every scheduler of a job derives the same ones, because
+// it numbers the same streams of tasks in the same order: the inputs of one shard, or the reducers of one stage.
+type TaskNumbering struct {
+	records *metadata.Client
+	plan    *jobpb.Plan
+	// Streams interleave, so the ordinals in each shard are dense.
+	streamCount  uint64
+	nextOrdinals []uint64
+}
+
+// NewTaskNumbering returns the numbering of one of a stage's streamCount streams.
+func NewTaskNumbering(records *metadata.Client, plan *jobpb.Plan, stream, streamCount int) *TaskNumbering {
+	return &TaskNumbering{records, plan, uint64(streamCount), slices.Repeat([]uint64{uint64(stream)}, int(records.GetShardCount()))}
+}
+
+// NumberTask numbers the stream's next task.
+func (n *TaskNumbering) NumberTask(task *jobpb.Task) {
+	bucket, key := GetOutputLocation(n.plan, task)
+	task.Shard = n.records.ComputeShard(bucket.Id, key)
+	task.Ordinal = n.nextOrdinals[task.Shard]
+	n.nextOrdinals[task.Shard] += n.streamCount
+}

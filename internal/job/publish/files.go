@@ -1,0 +1,271 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// A task's result lists its files, so these bound a row.
+	maxFileCount     = 10_000
+	maxFileNamesSize = 1 << 20
+	stagedIDLength   = 20
+)
+
+// FileLocation is the bucket and key of a file's object.
+type FileLocation struct {
+	Bucket *clusterpb.Bucket
+	Key    string
+}
+
+func (l FileLocation) String() string {
+	if cluster.IsIntermediateBucket(l.Bucket.Id) {
+		return "intermediate file " + l.Key
+	}
+	return jobplan.Location{Bucket: l.Bucket.Name, Key: l.Key}.String()
+}
+
+func getStagedLocation(plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) FileLocation {
+	bucket := jobplan.GetIntermediateBucket(plan)
+	if !KeepsFilesHidden(plan, stage) {
+		bucket = cmp.Or(plan.StagingBucket, bucket) // The file counts in the quota of its target, and not in the submitter's.
+	}
+	return FileLocation{bucket, GetStageRoot(plan, stage) + "files/" + file.StagedId}
+}
+
+func GetStageRoot(plan *jobpb.Plan, stage uint32) string {
+	return jobplan.GetIntermediateRoot(plan) + strconv.Itoa(int(stage)) + "/"
+}
+
+// KeepsFilesHidden reports whether the stage's files stay staged, because only the next stage reads them.
+func KeepsFilesHidden(plan *jobpb.Plan, stage uint32) bool {
+	return plan.PublishBucket == nil && jobplan.IsReadAsFiles(plan, stage)
+}
+
+// GetFileLocation returns where a file of the committed result of the task with rowKey lies.
+func GetFileLocation(plan *jobpb.Plan, stage uint32, rowKey []byte, file *jobpb.OutputFile) FileLocation {
+	switch {
+	case plan.PublishBucket != nil:
+		return FileLocation{plan.PublishBucket, plan.PublishPrefix + file.Name}
+	case KeepsFilesHidden(plan, stage):
+		return getStagedLocation(plan, stage, file)
+	case stage > 0:
+		return FileLocation{plan.OutputBucket, jobplan.GetFinalKey(plan, &jobpb.Task{Stage: stage, Reducer: binary.BigEndian.Uint32(rowKey)}) + "/" + file.Name}
+	}
+	input := jobplan.ParseInputRowKey(rowKey)
+	return FileLocation{plan.OutputBucket, jobplan.GetOutputRoot(plan) + input.Bucket + "/" + input.Key + plan.OutputSuffix + "/" + file.Name}
+}
+
+// CheckFileNames returns the failure of a task that left files with these names, or nil.
+func CheckFileNames(plan *jobpb.Plan, task *jobpb.Task, names []string) *jobpb.Failure {
+	rowKey, isListed, size := jobplan.GetRowKey(plan, task), make(map[string]bool, len(names)), 0
+	for _, name := range names {
+		keySize := len(GetFileLocation(plan, task.Stage, rowKey, &jobpb.OutputFile{Name: name}).Key)
+		switch size += len(name); {
+		case !utf8.ValidString(name):
+			return jobplan.NewFailure(api.InvalidOutput, "the name of output file %q is not UTF-8", name)
+		case max(keySize, len(name)) > metadata.MaxKeyBytes:
+			return jobplan.NewFailure(api.OutputKeyTooLong, "the key of output file %.200q would have %d bytes and the limit is %d", name, max(keySize, len(name)), metadata.MaxKeyBytes)
+		case isListed[name]:
+			return jobplan.NewFailure(api.OutputConflict, "two phases or pieces of the task left an output file %q", name)
+		case len(names) > maxFileCount || size > maxFileNamesSize:
+			return jobplan.NewFailure(api.InvalidOutput, "the task left %d output files; the limit is %d, with %d bytes of names", len(names), maxFileCount, maxFileNamesSize)
+		}
+		isListed[name] = true
+	}
+	return nil
+}
+
+// StageFile stores content in both sites as a hidden object, which no other attempt names.
+func StageFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, name string, content io.Reader, size int64) (*jobpb.OutputFile, error) {
+	file := &jobpb.OutputFile{Name: name, StagedId: rand.Text()[:stagedIDLength]}
+	staged := getStagedLocation(plan, stage, file)
+	writer := objects.NewWriter(ctx, staged.Bucket, staged.Key, object.WriteOptions{SizeHint: size, LocalCopy: true})
+	defer writer.Close()
+	if _, err := writer.ReadFrom(content); err != nil {
+		return nil, err
+	}
+	digest := writer.Finish()
+	file.Size, file.Checksum = digest.Size, digest.Checksum
+	_, err := writer.CommitObject(nil, nil)
+	return file, err
+}
+
+// DeleteStagedFile deletes a file that no committed result needs any more.
+func DeleteStagedFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile) error {
+	staged := getStagedLocation(plan, stage, file)
+	return objects.DeleteObject(ctx, staged.Bucket, staged.Key, nil)
+}
+
+// CopyStagedFile writes the bytes of a staged file to output.
+func CopyStagedFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, file *jobpb.OutputFile, output io.Writer) error {
+	return fileSource{getStagedLocation(plan, stage, file), file}.copyTo(ctx, objects, output)
+}
+
+// ReuseFile returns the file with this index of a reused result as a file of plan. It fails unless the file is intact.
+func ReuseFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, reused *jobpb.ReusedOutput, index int) (*jobpb.OutputFile, error) {
+	previous := reused.Result.Files[index]
+	source := fileSource{FileLocation{reused.FileBucket, reused.FileKeys[index]}, previous}
+	file := &jobpb.OutputFile{Name: previous.Name, Size: previous.Size, Checksum: previous.Checksum}
+	if plan.PublishBucket.GetId() == source.Bucket.Id && plan.PublishPrefix+file.Name == source.Key {
+		stored, err := source.LocateBlob(ctx, objects)
+		if err == nil {
+			err = source.probeCopies(ctx, objects, stored, 1)
+		}
+		return file, err
+	}
+	file.StagedId = rand.Text()[:stagedIDLength]
+	return file, source.linkTo(ctx, objects, getStagedLocation(plan, 0, file), nil, nil)
+}
+
+// fileSource is an object that must hold a file's bytes. Published files are copied, so they are identified by content.
+type fileSource struct {
+	FileLocation
+	file *jobpb.OutputFile
+}
+
+func holdsFile(stored *metadatapb.Object, file *jobpb.OutputFile) bool {
+	return stored != nil && stored.Blob.GetSize() == file.Size && stored.Blob.GetChecksum() == file.Checksum
+}
+
+func (s fileSource) newChangedError() error {
+	return fmt.Errorf("%w: %s was overwritten or deleted after its task committed it", shuffle.ErrUnavailable, s)
+}
+
+// findObject returns nil if the key is absent.
+func findObject(ctx context.Context, objects *object.Service, at FileLocation) (*metadatapb.Object, error) {
+	stored, err := objects.GetObject(ctx, at.Bucket, at.Key)
+	if errors.Is(err, metadata.ErrNoSuchKey) {
+		return nil, nil
+	}
+	return stored, err
+}
+
+func (s fileSource) LocateBlob(ctx context.Context, objects *object.Service) (*blobpb.Blob, error) {
+	stored, err := findObject(ctx, objects, s.FileLocation)
+	if shuffle.IsBucketDeleted(err) || err == nil && !holdsFile(stored, s.file) {
+		return nil, s.newChangedError()
+	}
+	return stored.GetBlob(), err
+}
+
+func (s fileSource) copyTo(ctx context.Context, objects *object.Service, output io.Writer) error {
+	source, err := s.LocateBlob(ctx, objects)
+	if err != nil {
+		return err
+	}
+	return shuffle.CopyExtent(ctx, objects, shuffle.Extent{Blob: source, Length: source.GetSize(), Source: s}, output)
+}
+
+// linkTo copies the object on its own nodes, where large files are hard links. It fails with ErrUnavailable if the bytes are lost.
+func (s fileSource) linkTo(ctx context.Context, objects *object.Service, target FileLocation, attributes *metadatapb.Attributes, condition *metadatapb.Condition) error {
+	_, err := objects.CopyObject(ctx, object.CopyRequest{
+		SourceBucket: s.Bucket, SourceKey: s.Key, Bucket: target.Bucket, Key: target.Key, Condition: condition,
+		Prepare: func(stored *metadatapb.Object) (*metadatapb.Attributes, error) {
+			if !holdsFile(stored, s.file) {
+				return nil, s.newChangedError()
+			}
+			return attributes, nil
+		},
+	})
+	if !rpc.IsTransient(err) {
+		return err
+	}
+	probeSize := int64(1)
+	if errors.Is(err, object.ErrNoIntactCopy) {
+		probeSize = s.file.Size
+	}
+	if source, locateErr := s.LocateBlob(ctx, objects); locateErr == nil {
+		return cmp.Or(s.probeCopies(ctx, objects, source, probeSize), err)
+	}
+	return err
+}
+
+// probeCopies returns ErrUnavailable if the object exists and no copy of source can ever deliver its first probeSize bytes, and otherwise nil.
+func (s fileSource) probeCopies(ctx context.Context, objects *object.Service, source *blobpb.Blob, probeSize int64) error {
+	err := shuffle.CopyExtent(ctx, objects, shuffle.Extent{Blob: source, Length: min(probeSize, source.GetSize()), Source: s}, io.Discard)
+	if errors.Is(err, shuffle.ErrUnavailable) {
+		// That error may also mean that the object has just been deleted.
+		if _, locateErr := s.LocateBlob(ctx, objects); locateErr == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReduceFile is one file below $MOBULA_INPUT_DIR.
+type ReduceFile struct {
+	Name string
+	// CopyTo writes the verified bytes.
+	CopyTo func(ctx context.Context, output io.Writer) error
+}
+
+// ListReduceFiles returns the files of the successful tasks of the stage before task's, or the inputs and their sidecars.
+func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.Plan, task *jobpb.Task) (files []ReduceFile, err error) {
+	stage, rowCount := task.Stage-1, int64(0)
+	var keys []*metadatapb.NamedKey
+	isListed := map[jobplan.Location]bool{}
+	addRow := func(row *metadatapb.TaskResult) error {
+		if jobplan.IsPassThrough(plan, stage) {
+			input := jobplan.ParseInputRowKey(row.Task)
+			sidecarKeys, _ := jobplan.ListSidecarKeys(plan.Sidecars, input.Key)
+			for _, key := range append(sidecarKeys, input.Key) {
+				// One input may be the sidecar of another.
+				if source := (jobplan.Location{Bucket: input.Bucket, Key: key}); !isListed[source] {
+					isListed[source], keys = true, append(keys, jobplan.NewNamedKey(plan, jobplan.FindBucketID(plan, input.Bucket), key))
+				}
+			}
+			return nil
+		}
+		result, err := jobresult.DecodeResult(row)
+		for _, file := range result.GetFiles() {
+			source := fileSource{GetFileLocation(plan, stage, row.Task, file), file}
+			files = append(files, ReduceFile{Name: file.Name, CopyTo: func(ctx context.Context, output io.Writer) error { return source.copyTo(ctx, objects, output) }})
+		}
+		return err
+	}
+	err = shuffle.ScanRows(ctx, objects.Metadata, plan.Id, stage, false, func(rows []*metadatapb.TaskResult) (err error) {
+		for _, row := range rows {
+			if rowCount++; !row.Failed && err == nil {
+				err = addRow(row)
+			}
+		}
+		return err
+	})
+	if err == nil && rowCount != task.UpstreamCount {
+		err = fmt.Errorf("stage %d of job %s has %d result rows, expected %d", stage, plan.Id, rowCount, task.UpstreamCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	inputs, err := jobplan.GetPinnedObjects(ctx, objects.Metadata, plan, keys...)
+	for _, input := range inputs {
+		if input.Object == nil {
+			return nil, fmt.Errorf("snapshot %s lacks %s", plan.SnapshotId, jobplan.FormatURL(plan, input.BucketId, input.Key))
+		}
+		files = append(files, ReduceFile{Name: jobplan.GetFileName(input.Key), CopyTo: func(ctx context.Context, output io.Writer) error {
+			return shuffle.CopyExtent(ctx, objects, shuffle.NewPinnedExtent(plan, input), output)
+		}})
+	}
+	return files, err
+}

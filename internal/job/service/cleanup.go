@@ -1,0 +1,163 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata"
+)
+
+const (
+	// pinRetention is how long a failed or cancelled job can be retried.
+	pinRetention = 7 * 24 * time.Hour
+	// abandonTimeout is the age at which an unfinished submission is rejected. It exceeds the timeout of every
+	// submission. The rejection is a compare-and-swap, so a wrong clock can fail a submission but never unpin a job.
+	abandonTimeout = 10 * time.Minute
+	// A snapshot's ID is its job's ID, this separator and a random suffix.
+	snapshotIDSeparator = "."
+)
+
+// needsPins reports whether the job reads its snapshot, or may be retried.
+func needsPins(record *jobpb.Record, now time.Time) bool {
+	switch record.State {
+	case jobpb.State_STATE_SUBMITTING, jobpb.State_STATE_RUNNING:
+		return true
+	case jobpb.State_STATE_FAILED, jobpb.State_STATE_CANCELLED:
+		return !record.Removed && now.Sub(time.UnixMilli(record.EndedUnixMs)) < pinRetention
+	default:
+		return false
+	}
+}
+
+// CleanUp releases the pins, intermediate outputs and rows that a job no longer needs at time now. It is
+// idempotent and safe to run concurrently. A caller that loses a race on the record leaves the rest to a later call.
+func CleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) error {
+	err := cleanUp(ctx, records, record, now)
+	if errors.Is(err, metadata.ErrJobRevision) || errors.Is(err, metadata.ErrNoSuchJob) {
+		return nil
+	}
+	return err
+}
+
+func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) error {
+	if record.State == jobpb.State_STATE_SUBMITTING && now.Sub(time.UnixMilli(record.SubmittedUnixMs)) > abandonTimeout {
+		record.State = jobpb.State_STATE_REJECTED
+		if err := job.PutRecord(ctx, records, record); err != nil {
+			return err
+		}
+	}
+	if record.State == jobpb.State_STATE_SUBMITTING || record.State == jobpb.State_STATE_RUNNING {
+		return nil
+	}
+	// A failed job keeps its intermediate outputs for a retry.
+	keepsPins := needsPins(record, now)
+	if keepsPins && job.IsRetained(record) {
+		return nil
+	}
+	isChanged := !record.IntermediatesDeleted
+	if isChanged || record.Removed {
+		if err := deleteIntermediates(ctx, records, record, now); err != nil {
+			return err
+		}
+	}
+	record.IntermediatesDeleted = true
+	if !keepsPins {
+		isReleased, err := releasePins(ctx, records, record, now)
+		if err != nil {
+			return err
+		}
+		if isReleased && (record.Removed || record.State == jobpb.State_STATE_REJECTED) {
+			return deleteJob(ctx, records, record)
+		}
+		record.CleanedUp = isReleased
+	}
+	if isChanged || record.CleanedUp {
+		return job.PutRecord(ctx, records, record)
+	}
+	return nil
+}
+
+// deleteJob deletes the rows and reduces the record to a tombstone. The shards never reopen
+// a job's ID, so the tombstone has to refuse the token from which that ID derives.
+func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
+	if err := records.DeleteResults(ctx, record.Plan.Id); err != nil {
+		return err
+	}
+	var usage *jobpb.Progress
+	if record.Progress != nil {
+		usage = &jobpb.Progress{CpuUs: record.Progress.CpuUs}
+	}
+	return job.PutRecord(ctx, records, &jobpb.Record{
+		OwnerName: record.OwnerName, SubmittedUnixMs: record.SubmittedUnixMs, Progress: usage,
+		Revision: record.Revision, Plan: getProvenancePlan(record.Plan), State: record.State, RequestDigest: record.RequestDigest,
+		Removed: record.Removed, PinOwnerId: record.PinOwnerId, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
+	})
+}
+
+// releasePins releases the record's snapshot, if it owns one, unless a retry still needs it.
+func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) (isReleased bool, err error) {
+	if record.PinOwnerId != "" || record.Plan.SnapshotId == "" {
+		return true, nil
+	}
+	if !record.PinsExpired {
+		for _, id := range record.PinUserIds {
+			retry, err := job.GetRecord(ctx, records, id)
+			if errors.Is(err, metadata.ErrNoSuchJob) {
+				continue
+			}
+			if err != nil || needsPins(retry, now) {
+				return false, err
+			}
+			// Nothing leads to a retained retry once the snapshot is gone.
+			if job.IsRetained(retry) && !retry.CleanedUp {
+				if err := cleanUp(ctx, records, retry, now); err != nil {
+					return false, err
+				}
+			}
+		}
+		// This fails if a retry has registered itself since record was read.
+		record.PinsExpired = true
+		if err := job.PutRecord(ctx, records, record); err != nil {
+			return false, err
+		}
+	}
+	err = records.ReleaseSnapshot(ctx, record.Plan.SnapshotId)
+	return err == nil, err
+}
+
+// ReleaseAbandonedSnapshots releases the snapshots of submissions that were interrupted before they started a job, and
+// cleans up the jobs whose retention has ended. It considers the snapshots that isSelected accepts.
+// A slow submission is fenced first, by a rejected record under its job's ID. A submission with another snapshot may replace that.
+func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(snapshotID string) bool) error {
+	snapshots, err := records.ListSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range snapshots {
+		jobID, _, isOfJob := strings.Cut(snapshot.ID, snapshotIDSeparator)
+		if !isOfJob || now.Sub(snapshot.Created) < abandonTimeout || !isSelected(snapshot.ID) {
+			continue
+		}
+		record, err := job.GetRecord(ctx, records, jobID)
+		if errors.Is(err, metadata.ErrNoSuchJob) || len(record.GetRejectedAttempts()) > 0 {
+			rejections := map[uint64]uint32{computeSnapshotFenceID(snapshot.ID): 0}
+			maps.Copy(rejections, record.GetRejectedAttempts())
+			record = &jobpb.Record{Revision: record.GetRevision(), Plan: &jobpb.Plan{Id: jobID}, State: jobpb.State_STATE_REJECTED, RejectedAttempts: rejections, CleanedUp: true}
+			err = job.PutRecord(ctx, records, record)
+		}
+		if err == nil && record.Plan.SnapshotId != snapshot.ID {
+			err = records.ReleaseSnapshot(ctx, snapshot.ID)
+		} else if err == nil && job.IsRetained(record) {
+			err = CleanUp(ctx, records, record, now)
+		}
+		if err != nil && !errors.Is(err, metadata.ErrJobRevision) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+const (
+	sweepPageSize = 1000
+	// maxRecordReadCount concurrent reads list thousands of jobs within the timeout of a scheduler's scan.
+	maxRecordReadCount = 64
+)
+
+// keepsMapOutputs reports whether a succeeded job keeps the hidden outputs of its leading maps, for a job that reuses them.
+func keepsMapOutputs(record *jobpb.Record, now time.Time) bool {
+	return record.State == jobpb.State_STATE_SUCCEEDED && !record.Removed && len(record.Plan.Stages) > 1 && jobplan.HasLeadingMap(record.Plan) &&
+		now.Sub(time.UnixMilli(record.EndedUnixMs)) < pinRetention
+}
+
+// deleteIntermediates deletes what an ended job does not keep. A job of one stage has at most
+// the staged files of attempts that did not count, which are left to SweepIntermediates.
+func deleteIntermediates(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) (err error) {
+	plan := record.Plan
+	if !keepsMapOutputs(record, now) && len(plan.Stages) > 1 {
+		return records.DeletePrefix(ctx, jobplan.GetIntermediateBucket(plan).Id, jobplan.GetIntermediateRoot(plan))
+	}
+	for stage := 1; stage < len(plan.Stages)-1 && err == nil; stage++ {
+		err = records.DeletePrefix(ctx, jobplan.GetIntermediateBucket(plan).Id, publish.GetStageRoot(plan, uint32(stage)))
+	}
+	return err
+}
+
+// listEndedJobs returns the ended jobs that have objects in an intermediate bucket, among those that isSelected accepts.
+func listEndedJobs(ctx context.Context, records *metadata.Client, bucketID uint64, isSelected func(jobID string) bool) (ended []*jobpb.Record, err error) {
+	for options := (metadata.ListOptions{Delimiter: "/", Limit: sweepPageSize}); ; {
+		listing, err := records.ListObjects(ctx, metadatapb.NewBucketRef(cluster.NewIntermediateBucket(bucketID)), options)
+		if err != nil {
+			return nil, err
+		}
+		found := make([]*jobpb.Record, len(listing.CommonPrefixes))
+		var group errgroup.Group
+		group.SetLimit(maxRecordReadCount)
+		for index, prefix := range listing.CommonPrefixes {
+			if jobID := strings.TrimSuffix(prefix, "/"); prefix != publish.ClaimPrefix && isSelected(jobID) {
+				group.Go(func() (err error) {
+					if found[index], err = job.GetRecord(ctx, records, jobID); errors.Is(err, metadata.ErrNoSuchJob) {
+						return nil
+					}
+					return err
+				})
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		ended = append(ended, slices.DeleteFunc(found, func(record *jobpb.Record) bool { return record == nil || !job.HasEnded(record) })...)
+		if options.StartAfter = listing.NextStartAfter; !listing.Truncated {
+			return ended, nil
+		}
+	}
+}
+
+// SweepIntermediates deletes the hidden objects of ended jobs that no longer keep them, among the jobs that isSelected accepts.
+// Those are outputs whose retention has ended, and files that an attempt staged too late or in vain.
+func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.Time, isSelected func(jobID string) bool) error {
+	byBucket, _, err := records.GetUsage(ctx)
+	for bucketID, usage := range byBucket {
+		if !cluster.IsIntermediateBucket(bucketID) || usage.ObjectCount == 0 {
+			continue
+		}
+		ended, err := listEndedJobs(ctx, records, bucketID, isSelected)
+		for _, record := range ended {
+			hasOnlyStagedFiles := bucketID != jobplan.GetIntermediateBucket(record.Plan).Id
+			if err == nil && (hasOnlyStagedFiles || (record.IntermediatesDeleted || record.Removed) && !keepsMapOutputs(record, now)) {
+				err = records.DeletePrefix(ctx, bucketID, jobplan.GetIntermediateRoot(record.Plan))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// EvictIntermediates deletes what ended jobs keep for a reuse or a retry, oldest job first, until it fits in the unused part of their
+// submitter's storage quota. Those tasks then run again. It considers the users that isSelected accepts.
+func EvictIntermediates(ctx context.Context, objects *object.Service, isSelected func(userID uint64) bool) error {
+	clusterMap := objects.Member.GetMap()
+	if !clusterMap.HasQuotas() {
+		return nil
+	}
+	byOwner, err := objects.GetUsageByOwner(ctx)
+	for userID, usage := range byOwner {
+		limit, isLimited := clusterMap.GetStorageQuota(userID)
+		fitsQuota := func(usage object.OwnerUsage) bool {
+			return usage.IntermediateBytes <= max(0, limit-usage.GetTotalBytes())
+		}
+		if !isLimited || fitsQuota(usage) || !isSelected(userID) {
+			continue
+		}
+		if _, err := evictOldestJobs(ctx, objects, userID, usage, fitsQuota); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// evictOldestJobs deletes the hidden objects of the user's ended jobs until isSatisfied accepts the usage, which it returns.
+func evictOldestJobs(ctx context.Context, objects *object.Service, userID uint64, usage object.OwnerUsage, isSatisfied func(object.OwnerUsage) bool) (object.OwnerUsage, error) {
+	bucketID := cluster.GetIntermediateBucketID(userID)
+	ended, err := listEndedJobs(ctx, objects.Metadata, bucketID, func(string) bool { return true })
+	slices.SortFunc(ended, func(a, b *jobpb.Record) int { return cmp.Compare(a.EndedUnixMs, b.EndedUnixMs) })
+	for ; len(ended) > 0 && !isSatisfied(usage); ended = ended[1:] {
+		if err := objects.Metadata.DeletePrefix(ctx, bucketID, jobplan.GetIntermediateRoot(ended[0].Plan)); err != nil {
+			return usage, err
+		}
+		current, err := objects.GetUsageByOwner(ctx)
+		if err != nil {
+			return usage, err
+		}
+		usage = current[userID]
+	}
+	return usage, err
+}

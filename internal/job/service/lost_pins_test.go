@@ -1,0 +1,67 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+)
+
+// The release stands for a restore of the shards from before the job.
+func TestJobWhosePinsAreLostFails(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(3)
+	id := f.submitJob(f.newSpec(mapPhase("sleep 600")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RunningCount > 0 })
+	snapshotID := f.getRecord(id).Plan.SnapshotId
+	require.NoError(t, f.cluster.GetGateway(clustertest.West).Objects.Metadata.ReleaseSnapshot(t.Context(), snapshotID))
+	f.cluster.KillNode("east-gateway-1")
+	f.useGateway(clustertest.West)
+	status := f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State != api.JobRunning })
+	require.Equal(t, api.JobFailed, status.State)
+	require.Contains(t, status.Error, "pinned inputs were lost")
+	require.Equal(t, status.InputCount, status.SucceededCount+status.FailedCount)
+}
+
+// The scheduler outlives the restore, and has counted results that the shards no longer have.
+func TestResultsThatARestoreHasLostAreProducedAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	numbers := f.putNumbers(60)
+	id := f.submitJob(f.newSpec(mapPhase(randomOutput)))
+	f.waitForStatus(id, isUnderWay)
+	backup, nodes := t.TempDir(), f.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_METADATA)
+	restartMetadata := func(change func(backupDirectory, directory string) error) {
+		for _, node := range nodes {
+			f.cluster.KillNode(node.Name)
+		}
+		for _, node := range nodes {
+			require.NoError(t, change(filepath.Join(backup, node.Name), f.cluster.GetConfig(node.Name).DataDirectory))
+			f.cluster.StartNode(node.Name)
+		}
+	}
+	restartMetadata(func(backupDirectory, directory string) error { return os.CopyFS(backupDirectory, os.DirFS(directory)) })
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount >= 30 })
+	restartMetadata(func(backupDirectory, directory string) error {
+		return errors.Join(os.RemoveAll(directory), os.Rename(backupDirectory, directory))
+	})
+	// A group whose loss is noticed late needs another restore.
+	f.waitUntil("the job has ended", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, _ = topology.NewAdministrator(f.objects).RestoreMetadata(ctx, "", &api.ChangeRequest{Apply: true})
+		status, err := f.jobs.GetStatus(ctx, f.user, id, 0)
+		return err == nil && status.State != api.JobRunning
+	})
+	f.requireOneOutputPerInput(id, numbers)
+}

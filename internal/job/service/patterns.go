@@ -1,0 +1,118 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/glob"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const (
+	// maxAlternativeCount bounds the expansion of all of a job's patterns.
+	maxAlternativeCount       = 100_000
+	maxConcurrentPatternCount = 64
+	keyPageSize               = 1000
+)
+
+// readableKeys is the part of a bucket that a user may read. Other keys count as absent, so that no reply reveals them.
+type readableKeys struct {
+	ctx     context.Context
+	objects *object.Service
+	user    *clusterpb.User
+	bucket  *clusterpb.Bucket
+}
+
+func (k readableKeys) isReadable(prefix string) (bool, error) {
+	err := k.objects.Authorize(k.ctx, k.user, k.bucket, prefix, cluster.PermissionRead)
+	if rpc.GetCode(err) == rpc.Denied {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (k readableKeys) HasKey(key string) (bool, error) {
+	if isReadable, err := k.isReadable(key); !isReadable {
+		return false, err
+	}
+	_, err := k.objects.GetObject(k.ctx, k.bucket, key)
+	if errors.Is(err, metadata.ErrNoSuchKey) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (k readableKeys) ListKeys(prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		hasMore, err := k.isReadable(prefix)
+		// Most callers need only the first key.
+		for options := (metadata.ListOptions{Prefix: prefix, Limit: 1}); hasMore; options.Limit = keyPageSize {
+			var listing *metadata.Listing
+			if listing, err = k.objects.ListObjects(k.ctx, k.bucket, options); err != nil {
+				break
+			}
+			for _, stored := range listing.Objects {
+				if options.StartAfter = stored.Key; !yield(stored.Key, nil) {
+					return
+				}
+			}
+			hasMore = listing.Truncated
+		}
+		if err != nil {
+			yield("", err)
+		}
+	}
+}
+
+// expandPatterns adds the alternatives of parsed.patterns to its named keys and selectors.
+func (s *Service) expandPatterns(ctx context.Context, user *clusterpb.User, parsed *parsedSpec) error {
+	selections := make([][]glob.Selection, len(parsed.patterns))
+	var alternativeCount atomic.Int64
+	var keysByBucket sync.Map
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentPatternCount)
+	for index, pattern := range parsed.patterns {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			bucket, err := s.resolveBucket(ctx, pattern.Bucket)
+			if err != nil {
+				return err
+			}
+			keys, _ := keysByBucket.LoadOrStore(pattern.Bucket, &glob.SharedKeys{Keys: readableKeys{ctx, s.objects, user, bucket}})
+			selections[index], err = glob.ResolveUnambiguous(pattern.Key, keys.(glob.Keys))
+			if errors.Is(err, glob.ErrInvalid) {
+				return rpc.Errorf(rpc.Invalid, "input %s: %w", pattern, err)
+			}
+			if alternativeCount.Add(int64(len(selections[index]))) > maxAlternativeCount {
+				return rpc.Errorf(rpc.Invalid, "the braces of the inputs have more than the limit of %d alternatives; list the objects literally", maxAlternativeCount)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index, pattern := range parsed.patterns {
+		for _, selection := range selections[index] {
+			if input := (jobplan.Location{Bucket: pattern.Bucket, Key: selection.Prefix}); selection.IsKey() {
+				parsed.keys = append(parsed.keys, input)
+			} else {
+				parsed.selectors = append(parsed.selectors, selector{input, selection.Glob, jobplan.Location{Bucket: pattern.Bucket, Key: selection.Text}.String()})
+			}
+		}
+	}
+	parsed.patterns = nil
+	return parsed.checkInputCounts()
+}

@@ -1,0 +1,95 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// maxProvenanceBytes bounds the command text that a job's record keeps for good.
+	maxProvenanceBytes = 1024
+	truncationMarker   = " [truncated]"
+)
+
+// CompleteProvenance adds what the job that wrote an object ran, also after the job has been removed.
+func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Provenance, provenance *api.Provenance) error {
+	ctx, cancel := context.WithTimeout(ctx, job.RequestTimeout)
+	defer cancel()
+	provenance.Commands = origin.Commands
+	record, err := job.GetRecord(ctx, s.objects.Metadata, origin.JobId)
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if len(origin.Commands) == 0 {
+		provenance.Commands = listProvenanceCommands(record)
+	}
+	plan := getProvenancePlan(record.Plan)
+	provenance.Init, provenance.Environment, provenance.Sidecars = plan.Init, plan.Environment, listSidecars(plan)
+	provenance.SplitBytes, provenance.RecordLines = plan.PieceSize, int(plan.RecordLineCount)
+	for _, summary := range plan.AssetSummaries {
+		provenance.Assets = append(provenance.Assets, api.AssetVersion{URL: summary.Url, Digest: summary.Digest, Version: summary.Version})
+	}
+	if plan.Limits != nil {
+		provenance.Limits = new(jobplan.GetEffectiveLimits(plan.Limits))
+	}
+	return nil
+}
+
+// getProvenancePlan returns the part of a plan that the record of a removed job keeps.
+func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
+	kept := &jobpb.Plan{
+		Id: plan.Id, Init: truncateText(plan.Init, maxProvenanceBytes), Limits: plan.Limits, Sidecars: plan.Sidecars,
+		AssetSummaries: plan.AssetSummaries, PieceSize: plan.PieceSize, RecordLineCount: plan.RecordLineCount,
+	}
+	for _, assignment := range plan.Environment {
+		kept.Environment = append(kept.Environment, truncateText(assignment, maxProvenanceBytes))
+	}
+	return kept
+}
+
+func truncateText(text string, size int) string {
+	if len(text) <= size {
+		return text
+	}
+	return strings.ToValidUTF8(text[:size], "") + truncationMarker
+}
+
+// listSidecars is the inverse of parseSidecars.
+func listSidecars(plan *jobpb.Plan) (sidecars []string) {
+	for _, rule := range plan.Sidecars {
+		if rule.OldSuffix == "" && !strings.Contains(rule.NewSuffix, "=") {
+			sidecars = append(sidecars, rule.NewSuffix)
+		} else {
+			sidecars = append(sidecars, rule.OldSuffix+"="+rule.NewSuffix)
+		}
+	}
+	return sidecars
+}
+
+// listProvenanceCommands returns the commands of all phases, in order, up to maxProvenanceBytes.
+func listProvenanceCommands(record *jobpb.Record) (commands []string) {
+	if len(record.Plan.Stages) == 0 {
+		return record.ProvenanceCommands
+	}
+	remainingBytes := maxProvenanceBytes
+	for _, stage := range record.Plan.Stages {
+		for _, command := range stage.Commands {
+			if len(command) > remainingBytes {
+				return append(commands, truncateText(command, remainingBytes))
+			}
+			commands, remainingBytes = append(commands, command), remainingBytes-len(command)
+		}
+	}
+	return commands
+}

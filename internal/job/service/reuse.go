@@ -1,0 +1,154 @@
+package service
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// A result can be reused if two things agree: the plans' map digests, and the fingerprints of the input's versions.
+
+// computeMapDigest covers all of a plan that can change what the leading maps make of an input. Assets count by content.
+func computeMapDigest(plan *jobpb.Plan) []byte {
+	var others []string
+	for _, summary := range plan.AssetSummaries {
+		others = append(others, fmt.Sprintf("asset %q %s", summary.Name, summary.Digest))
+	}
+	for _, rule := range plan.Sidecars {
+		others = append(others, fmt.Sprintf("sidecar %q %q", rule.OldSuffix, rule.NewSuffix))
+	}
+	if plan.PieceSize > 0 {
+		others = append(others, fmt.Sprintf("joins bytes %t", plan.JoinsBytes))
+	}
+	slices.Sort(others)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %d %d %d",
+		plan.Stages[0].Commands, plan.Init, plan.Environment, others, plan.PieceSize, plan.RecordLineCount, jobplan.GetPartitionCount(plan, 0)))
+	return digest[:]
+}
+
+// authorizeReuse checks that the user may see the reused job, and read its outputs.
+func (s *Service) authorizeReuse(ctx context.Context, user *clusterpb.User, id string) error {
+	record, err := s.getVisibleRecord(ctx, user, id)
+	if err != nil {
+		return err
+	}
+	plan := record.Plan
+	if !job.HasEnded(record) {
+		return rpc.Errorf(rpc.Conflict, "job %s is still running; wait for it or cancel it before you reuse its results", id)
+	}
+	for _, source := range []publish.FileLocation{{Bucket: plan.OutputBucket, Key: jobplan.GetOutputRoot(plan)}, {Bucket: plan.PublishBucket, Key: plan.PublishPrefix}} {
+		// Nothing can be reused from a deleted bucket.
+		if source.Bucket != nil && s.objects.Member.GetMap().GetBucketByID(source.Bucket.Id) != nil {
+			err = errors.Join(err, s.objects.Authorize(ctx, user, source.Bucket, source.Key, cluster.PermissionRead))
+		}
+	}
+	return err
+}
+
+// ReusableOutputs holds the results that a job may take over, by row key, each as an encoded jobpb.ReusedOutput.
+type ReusableOutputs map[string][]byte
+
+// EstimateSize returns the bytes of memory that r occupies.
+func (r ReusableOutputs) EstimateSize() (size int64) {
+	const entrySize = 80
+	for rowKey, encoded := range r {
+		size += int64(entrySize + len(rowKey) + len(encoded))
+	}
+	return size
+}
+
+// ListReusableOutputs returns the results with an intact stdout of the jobs that record reuses and retries. Nodes check their files.
+func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *jobpb.Record) (ReusableOutputs, error) {
+	reusable := ReusableOutputs{}
+	for _, id := range []string{record.Plan.ReusedJobId, record.RetryOfId} {
+		if id == "" {
+			continue
+		}
+		previous, err := job.GetRecord(ctx, records, id)
+		if err == nil && !previous.Removed && bytes.Equal(previous.Plan.MapDigest, record.Plan.MapDigest) {
+			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error {
+				return reusable.addRows(previous, rows, id == record.RetryOfId)
+			})
+		}
+		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
+			return nil, err
+		}
+	}
+	return reusable, nil
+}
+
+func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult, isRetried bool) error {
+	plan := record.Plan
+	for _, row := range rows {
+		if row.Output == nil {
+			continue
+		}
+		result, err := jobresult.DecodeResult(row)
+		if err != nil {
+			return err
+		}
+		if plan.PieceSize > 0 && result.FormatVersion < format.Version3 {
+			continue // Its pieces' records may have been merged, or its input truncated.
+		}
+		// Format version 2 took some failed commands for successes. Its results have no ProgramChecksum, also after a retry has copied them.
+		if result.ProgramChecksum == 0 && jobplan.HasLeadingMap(plan) && !isRetried {
+			continue
+		}
+		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result, SubmittedUnixMs: record.SubmittedUnixMs}
+		if !reused.Blob.IsInline() {
+			reused.OutputBucket, reused.OutputKey = shuffle.NewOutputSource(plan, row).GetBucket(), row.OutputKey
+		}
+		for _, file := range result.Files {
+			source := publish.GetFileLocation(plan, 0, row.Task, file)
+			reused.FileBucket, reused.FileKeys = source.Bucket, append(reused.FileKeys, source.Key)
+		}
+		if r[string(row.Task)], err = reused.MarshalVT(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Attach sets task.Reused if there is a result for the same versions.
+func (r ReusableOutputs) Attach(rowKey []byte, task *jobpb.Task) error {
+	encoded := r[string(rowKey)]
+	if encoded == nil || task.Failure != nil {
+		return nil
+	}
+	reused := &jobpb.ReusedOutput{}
+	if err := reused.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	// A result of format version 1 has no fingerprint. Its plan has no digest either, so only a retry, which has its pins, gets here.
+	if fingerprint := reused.Result.InputFingerprint; fingerprint == 0 || fingerprint == jobplan.ComputeInputFingerprint(task) {
+		task.Reused = reused
+	}
+	return nil
+}
+
+// CopyReusedOutput writes the stdout of a reused result, wherever its copies lie by now.
+func CopyReusedOutput(ctx context.Context, objects *object.Service, reused *jobpb.ReusedOutput, output io.Writer) error {
+	source := shuffle.NewOutputSource(&jobpb.Plan{OutputBucket: reused.OutputBucket}, &metadatapb.TaskResult{})
+	if reused.OutputBucket != nil {
+		source.Row = &metadatapb.TaskResult{OutputBucketId: reused.OutputBucket.Id, OutputKey: reused.OutputKey, OutputBlobId: reused.Blob.Id}
+	}
+	return shuffle.CopyExtent(ctx, objects, shuffle.Extent{Blob: reused.Blob, Length: reused.Blob.GetSize(), Source: source}, output)
+}

@@ -1,0 +1,56 @@
+package service_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+)
+
+func (f *fixture) setQuota(quota *clusterpb.Quota) {
+	quota.UserId = f.user.Id
+	require.NoError(f, f.objects.Member.ChangeAccess(f.Context(), &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_SetQuota{SetQuota: quota}}))
+	for _, name := range f.cluster.ListNodeNames() {
+		if objects := f.cluster.GetNode(name).Objects; objects != nil {
+			_, err := objects.RefreshMap(f.Context())
+			require.NoError(f, err)
+		}
+	}
+}
+
+func TestSplitStaysWithinTheTaskQuota(t *testing.T) {
+	t.Parallel()
+	const quota = 2
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": strings.Repeat("1234567\n", 1000)})
+	f.setQuota(&clusterpb.Quota{TaskCount: new(int64(quota))})
+	spec := f.newSpec(mapPhase("date +%s%N+1; sleep 0.3; date +%s%N-1"))
+	spec.SplitBytes = 1 << 10
+	events, runningCount := strings.Fields(f.runJob(spec)), 0
+	require.Len(t, events, 16)
+	for _, event := range slices.Sorted(slices.Values(events)) {
+		var timestamp, change int
+		_, err := fmt.Sscanf(event, "%d%d", &timestamp, &change)
+		require.NoError(t, err)
+		runningCount += change
+		require.LessOrEqual(t, runningCount, quota)
+	}
+}
+
+func TestCordonedNodeDeclinesPieces(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	member := f.cluster.GetNode("west-storage-1").Member
+	id := member.GetTransport().Self().ID
+	require.NoError(t, f.objects.Member.SetNodeCordon(t.Context(), id, true))
+	_, err := member.RefreshMap(t.Context())
+	require.NoError(t, err)
+	_, err = job.RunPieceMethod.Call(t.Context(), f.cluster.GetNode("east-storage-1").Member.GetTransport(), id, &jobpb.PieceRequest{JobId: "job"})
+	require.ErrorContains(t, err, "cordoned")
+}
