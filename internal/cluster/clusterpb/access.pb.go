@@ -94,7 +94,9 @@ type Grant struct {
 	// Empty, or ends in a slash.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Write permission includes read permission.
-	Write         bool `protobuf:"varint,4,opt,name=write,proto3" json:"write,omitempty"`
+	Write bool `protobuf:"varint,4,opt,name=write,proto3" json:"write,omitempty"`
+	// The read grant has replaced a write grant. Since format version 4.
+	IsDowngraded  bool `protobuf:"varint,30,opt,name=is_downgraded,json=isDowngraded,proto3" json:"is_downgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *Grant) GetPrefix() string {
 func (x *Grant) GetWrite() bool {
 	if x != nil {
 		return x.Write
+	}
+	return false
+}
+
+func (x *Grant) GetIsDowngraded() bool {
+	if x != nil {
+		return x.IsDowngraded
 	}
 	return false
 }
@@ -528,13 +537,14 @@ const file_internal_cluster_clusterpb_access_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"member_ids\x18\x03 \x03(\x04R\tmemberIds\"q\n" +
+	"member_ids\x18\x03 \x03(\x04R\tmemberIds\"\x96\x01\n" +
 	"\x05Grant\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1d\n" +
 	"\n" +
 	"grantee_id\x18\x02 \x01(\x04R\tgranteeId\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05write\x18\x04 \x01(\bR\x05write\"\x8f\x01\n" +
+	"\x05write\x18\x04 \x01(\bR\x05write\x12#\n" +
+	"\ris_downgraded\x18\x1e \x01(\bR\fisDowngraded\"\x8f\x01\n" +
 	"\x05Quota\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\x04R\x06userId\x12(\n" +
 	"\rstorage_bytes\x18\x02 \x01(\x03H\x00R\fstorageBytes\x88\x01\x01\x12\"\n" +

@@ -113,6 +113,18 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDowngraded {
+		i--
+		if m.IsDowngraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Write {
 		i--
 		if m.Write {
@@ -548,6 +560,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.Write {
 		n += 2
+	}
+	if m.IsDowngraded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1047,6 +1062,26 @@ func (m *Grant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Write = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDowngraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDowngraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,8 +46,12 @@ type Settings struct {
 	SiteReturnPlacementEpoch  uint64 `protobuf:"varint,13,opt,name=site_return_placement_epoch,json=siteReturnPlacementEpoch,proto3" json:"site_return_placement_epoch,omitempty"`
 	// The sum of the shards' recovery generations during the scan of that return. A higher sum shows a later restore.
 	SiteReturnGenerationSum uint64 `protobuf:"varint,14,opt,name=site_return_generation_sum,json=siteReturnGenerationSum,proto3" json:"site_return_generation_sum,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// A recovery may have undone confirmed writes, and no salvage has ended since.
+	IsSalvagePending bool `protobuf:"varint,30,opt,name=is_salvage_pending,json=isSalvagePending,proto3" json:"is_salvage_pending,omitempty"`
+	// Every node saves the settings, so this outlives the loss of the control group.
+	IsInitialKeyRevoked bool `protobuf:"varint,31,opt,name=is_initial_key_revoked,json=isInitialKeyRevoked,proto3" json:"is_initial_key_revoked,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -162,6 +166,20 @@ func (x *Settings) GetSiteReturnGenerationSum() uint64 {
 		return x.SiteReturnGenerationSum
 	}
 	return 0
+}
+
+func (x *Settings) GetIsSalvagePending() bool {
+	if x != nil {
+		return x.IsSalvagePending
+	}
+	return false
+}
+
+func (x *Settings) GetIsInitialKeyRevoked() bool {
+	if x != nil {
+		return x.IsInitialKeyRevoked
+	}
+	return false
 }
 
 type Group struct {
@@ -629,6 +647,59 @@ func (x *CreateUser) GetAccessKey() *AccessKey {
 	return nil
 }
 
+// KeySelection names one access key, or else the keys of one user, or else all keys.
+type KeySelection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyId         string                 `protobuf:"bytes,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	UserId        uint64                 `protobuf:"varint,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySelection) Reset() {
+	*x = KeySelection{}
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySelection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySelection) ProtoMessage() {}
+
+func (x *KeySelection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySelection.ProtoReflect.Descriptor instead.
+func (*KeySelection) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeySelection) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *KeySelection) GetUserId() uint64 {
+	if x != nil {
+		return x.UserId
+	}
+	return 0
+}
+
 type AccessKeyList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []*AccessKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -638,7 +709,7 @@ type AccessKeyList struct {
 
 func (x *AccessKeyList) Reset() {
 	*x = AccessKeyList{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +721,7 @@ func (x *AccessKeyList) String() string {
 func (*AccessKeyList) ProtoMessage() {}
 
 func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +734,7 @@ func (x *AccessKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKeyList.ProtoReflect.Descriptor instead.
 func (*AccessKeyList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AccessKeyList) GetKeys() []*AccessKey {
@@ -694,7 +765,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +777,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +790,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TopologyChange) GetBaseTopologyVersion() uint64 {
@@ -808,6 +879,8 @@ type Command struct {
 	//	*Command_SetLifecycle
 	//	*Command_SetNodeCordon
 	//	*Command_AmendMap
+	//	*Command_ResumeKeys
+	//	*Command_SetSalvagePending
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -815,7 +888,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +900,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +913,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetId() []byte {
@@ -1072,6 +1145,24 @@ func (x *Command) GetAmendMap() []byte {
 	return nil
 }
 
+func (x *Command) GetResumeKeys() *KeySelection {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ResumeKeys); ok {
+			return x.ResumeKeys
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetSalvagePending() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetSalvagePending); ok {
+			return x.SetSalvagePending
+		}
+	}
+	return false
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1166,6 +1257,14 @@ type Command_AmendMap struct {
 	AmendMap []byte `protobuf:"bytes,42,opt,name=amend_map,json=amendMap,proto3,oneof"`
 }
 
+type Command_ResumeKeys struct {
+	ResumeKeys *KeySelection `protobuf:"bytes,80,opt,name=resume_keys,json=resumeKeys,proto3,oneof"`
+}
+
+type Command_SetSalvagePending struct {
+	SetSalvagePending bool `protobuf:"varint,81,opt,name=set_salvage_pending,json=setSalvagePending,proto3,oneof"`
+}
+
 func (*Command_RegisterNode) isCommand_Operation() {}
 
 func (*Command_SetNodeState) isCommand_Operation() {}
@@ -1206,6 +1305,10 @@ func (*Command_SetNodeCordon) isCommand_Operation() {}
 
 func (*Command_AmendMap) isCommand_Operation() {}
 
+func (*Command_ResumeKeys) isCommand_Operation() {}
+
+func (*Command_SetSalvagePending) isCommand_Operation() {}
+
 // Outcome is the result of a command's first application.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1224,7 +1327,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1339,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1352,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetCode() uint32 {
@@ -1301,7 +1404,7 @@ type MapCursor struct {
 
 func (x *MapCursor) Reset() {
 	*x = MapCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1416,7 @@ func (x *MapCursor) String() string {
 func (*MapCursor) ProtoMessage() {}
 
 func (x *MapCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1429,7 @@ func (x *MapCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapCursor.ProtoReflect.Descriptor instead.
 func (*MapCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MapCursor) GetVersion() uint64 {
@@ -1360,7 +1463,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1475,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1488,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProposeRequest) GetCommand() *Command {
@@ -1416,7 +1519,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1531,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1544,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProposeResponse) GetOutcome() *Outcome {
@@ -1493,7 +1596,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1608,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1621,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Heartbeat) GetStatus() *NodeStatus {
@@ -1551,7 +1654,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1666,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1679,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatResponse) GetMapVersion() uint64 {
@@ -1597,7 +1700,7 @@ type LivenessCursor struct {
 
 func (x *LivenessCursor) Reset() {
 	*x = LivenessCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1712,7 @@ func (x *LivenessCursor) String() string {
 func (*LivenessCursor) ProtoMessage() {}
 
 func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1725,7 @@ func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessCursor.ProtoReflect.Descriptor instead.
 func (*LivenessCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LivenessCursor) GetTable() uint64 {
@@ -1653,7 +1756,7 @@ type LivenessEntry struct {
 
 func (x *LivenessEntry) Reset() {
 	*x = LivenessEntry{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1768,7 @@ func (x *LivenessEntry) String() string {
 func (*LivenessEntry) ProtoMessage() {}
 
 func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1781,7 @@ func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessEntry.ProtoReflect.Descriptor instead.
 func (*LivenessEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LivenessEntry) GetNode() uint32 {
@@ -1720,7 +1823,7 @@ type LivenessDelta struct {
 
 func (x *LivenessDelta) Reset() {
 	*x = LivenessDelta{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1835,7 @@ func (x *LivenessDelta) String() string {
 func (*LivenessDelta) ProtoMessage() {}
 
 func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1848,7 @@ func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessDelta.ProtoReflect.Descriptor instead.
 func (*LivenessDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LivenessDelta) GetCursor() *LivenessCursor {
@@ -1776,7 +1879,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1891,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1904,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetMap() *MapCursor {
@@ -1842,7 +1945,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1957,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1970,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchResponse) GetMap() *MapDelta {
@@ -1887,16 +1990,22 @@ func (x *WatchResponse) GetLiveness() *LivenessDelta {
 // BackupAmendment is what a restoring gateway knows of the lost map. See backup.go.
 type BackupAmendment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Known *MapDelta              `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
+	// Absent in a forced site removal.
+	Known *MapDelta `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
 	// A shard does not return to the backup, and so may have objects of later buckets.
 	KeepsLaterBuckets bool `protobuf:"varint,2,opt,name=keeps_later_buckets,json=keepsLaterBuckets,proto3" json:"keeps_later_buckets,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since format version 4: every access key is suspended, except that of operator.
+	SuspendsKeys bool `protobuf:"varint,3,opt,name=suspends_keys,json=suspendsKeys,proto3" json:"suspends_keys,omitempty"`
+	// The administrator who runs the recovery. Absent if the request has a key that control.key has issued.
+	Operator      *CreateUser `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	NeedsSalvage  bool        `protobuf:"varint,5,opt,name=needs_salvage,json=needsSalvage,proto3" json:"needs_salvage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupAmendment) Reset() {
 	*x = BackupAmendment{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2017,7 @@ func (x *BackupAmendment) String() string {
 func (*BackupAmendment) ProtoMessage() {}
 
 func (x *BackupAmendment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2030,7 @@ func (x *BackupAmendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupAmendment.ProtoReflect.Descriptor instead.
 func (*BackupAmendment) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupAmendment) GetKnown() *MapDelta {
@@ -1938,11 +2047,32 @@ func (x *BackupAmendment) GetKeepsLaterBuckets() bool {
 	return false
 }
 
+func (x *BackupAmendment) GetSuspendsKeys() bool {
+	if x != nil {
+		return x.SuspendsKeys
+	}
+	return false
+}
+
+func (x *BackupAmendment) GetOperator() *CreateUser {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *BackupAmendment) GetNeedsSalvage() bool {
+	if x != nil {
+		return x.NeedsSalvage
+	}
+	return false
+}
+
 var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\xa0\x04\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\x83\x05\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1959,7 +2089,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x11last_joining_site\x18\v \x01(\tR\x0flastJoiningSite\x12?\n" +
 	"\x1csite_return_recovery_version\x18\f \x01(\x04R\x19siteReturnRecoveryVersion\x12=\n" +
 	"\x1bsite_return_placement_epoch\x18\r \x01(\x04R\x18siteReturnPlacementEpoch\x12;\n" +
-	"\x1asite_return_generation_sum\x18\x0e \x01(\x04R\x17siteReturnGenerationSum\"Z\n" +
+	"\x1asite_return_generation_sum\x18\x0e \x01(\x04R\x17siteReturnGenerationSum\x12,\n" +
+	"\x12is_salvage_pending\x18\x1e \x01(\bR\x10isSalvagePending\x123\n" +
+	"\x16is_initial_key_revoked\x18\x1f \x01(\bR\x13isInitialKeyRevoked\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
@@ -1996,6 +2128,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\v2\x14.mobula.cluster.UserR\x04user\x128\n" +
 	"\n" +
 	"access_key\x18\x02 \x01(\v2\x19.mobula.cluster.AccessKeyR\taccessKey\">\n" +
+	"\fKeySelection\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x17\n" +
+	"\auser_id\x18\x02 \x01(\x04R\x06userId\">\n" +
 	"\rAccessKeyList\x12-\n" +
 	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\xa8\x02\n" +
 	"\x0eTopologyChange\x122\n" +
@@ -2006,7 +2141,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
 	"\x06forced\x18\x05 \x01(\bR\x06forced\x122\n" +
 	"\x15completes_site_return\x18\x06 \x01(\bR\x13completesSiteReturn\x12%\n" +
-	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\"\xe5\v\n" +
+	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\"\xd8\f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -2036,7 +2171,10 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
 	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycle\x12>\n" +
 	"\x0fset_node_cordon\x18< \x01(\v2\x14.mobula.cluster.NodeH\x00R\rsetNodeCordon\x12\x1d\n" +
-	"\tamend_map\x18* \x01(\fH\x00R\bamendMapB\v\n" +
+	"\tamend_map\x18* \x01(\fH\x00R\bamendMap\x12?\n" +
+	"\vresume_keys\x18P \x01(\v2\x1c.mobula.cluster.KeySelectionH\x00R\n" +
+	"resumeKeys\x120\n" +
+	"\x13set_salvage_pending\x18Q \x01(\bH\x00R\x11setSalvagePendingB\v\n" +
 	"\toperation\"\xa1\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -2085,10 +2223,13 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"urgentOnly\"v\n" +
 	"\rWatchResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x03map\x129\n" +
-	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"q\n" +
+	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"\xf3\x01\n" +
 	"\x0fBackupAmendment\x12.\n" +
 	"\x05known\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05known\x12.\n" +
-	"\x13keeps_later_buckets\x18\x02 \x01(\bR\x11keepsLaterBucketsB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
+	"\x13keeps_later_buckets\x18\x02 \x01(\bR\x11keepsLaterBuckets\x12#\n" +
+	"\rsuspends_keys\x18\x03 \x01(\bR\fsuspendsKeys\x126\n" +
+	"\boperator\x18\x04 \x01(\v2\x1a.mobula.cluster.CreateUserR\boperator\x12#\n" +
+	"\rneeds_salvage\x18\x05 \x01(\bR\fneedsSalvageB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_control_proto_rawDescOnce sync.Once
@@ -2102,7 +2243,7 @@ func file_internal_cluster_clusterpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*Settings)(nil),          // 0: mobula.cluster.Settings
 	(*Group)(nil),             // 1: mobula.cluster.Group
@@ -2110,82 +2251,85 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*MapDelta)(nil),          // 3: mobula.cluster.MapDelta
 	(*BucketGeneration)(nil),  // 4: mobula.cluster.BucketGeneration
 	(*CreateUser)(nil),        // 5: mobula.cluster.CreateUser
-	(*AccessKeyList)(nil),     // 6: mobula.cluster.AccessKeyList
-	(*TopologyChange)(nil),    // 7: mobula.cluster.TopologyChange
-	(*Command)(nil),           // 8: mobula.cluster.Command
-	(*Outcome)(nil),           // 9: mobula.cluster.Outcome
-	(*MapCursor)(nil),         // 10: mobula.cluster.MapCursor
-	(*ProposeRequest)(nil),    // 11: mobula.cluster.ProposeRequest
-	(*ProposeResponse)(nil),   // 12: mobula.cluster.ProposeResponse
-	(*Heartbeat)(nil),         // 13: mobula.cluster.Heartbeat
-	(*HeartbeatResponse)(nil), // 14: mobula.cluster.HeartbeatResponse
-	(*LivenessCursor)(nil),    // 15: mobula.cluster.LivenessCursor
-	(*LivenessEntry)(nil),     // 16: mobula.cluster.LivenessEntry
-	(*LivenessDelta)(nil),     // 17: mobula.cluster.LivenessDelta
-	(*WatchRequest)(nil),      // 18: mobula.cluster.WatchRequest
-	(*WatchResponse)(nil),     // 19: mobula.cluster.WatchResponse
-	(*BackupAmendment)(nil),   // 20: mobula.cluster.BackupAmendment
-	(*Node)(nil),              // 21: mobula.cluster.Node
-	(*User)(nil),              // 22: mobula.cluster.User
-	(*AccessKey)(nil),         // 23: mobula.cluster.AccessKey
-	(*Bucket)(nil),            // 24: mobula.cluster.Bucket
-	(*UserGroup)(nil),         // 25: mobula.cluster.UserGroup
-	(*Grant)(nil),             // 26: mobula.cluster.Grant
-	(*Quota)(nil),             // 27: mobula.cluster.Quota
-	(*AccessChange)(nil),      // 28: mobula.cluster.AccessChange
-	(*NodeStatus)(nil),        // 29: mobula.cluster.NodeStatus
+	(*KeySelection)(nil),      // 6: mobula.cluster.KeySelection
+	(*AccessKeyList)(nil),     // 7: mobula.cluster.AccessKeyList
+	(*TopologyChange)(nil),    // 8: mobula.cluster.TopologyChange
+	(*Command)(nil),           // 9: mobula.cluster.Command
+	(*Outcome)(nil),           // 10: mobula.cluster.Outcome
+	(*MapCursor)(nil),         // 11: mobula.cluster.MapCursor
+	(*ProposeRequest)(nil),    // 12: mobula.cluster.ProposeRequest
+	(*ProposeResponse)(nil),   // 13: mobula.cluster.ProposeResponse
+	(*Heartbeat)(nil),         // 14: mobula.cluster.Heartbeat
+	(*HeartbeatResponse)(nil), // 15: mobula.cluster.HeartbeatResponse
+	(*LivenessCursor)(nil),    // 16: mobula.cluster.LivenessCursor
+	(*LivenessEntry)(nil),     // 17: mobula.cluster.LivenessEntry
+	(*LivenessDelta)(nil),     // 18: mobula.cluster.LivenessDelta
+	(*WatchRequest)(nil),      // 19: mobula.cluster.WatchRequest
+	(*WatchResponse)(nil),     // 20: mobula.cluster.WatchResponse
+	(*BackupAmendment)(nil),   // 21: mobula.cluster.BackupAmendment
+	(*Node)(nil),              // 22: mobula.cluster.Node
+	(*User)(nil),              // 23: mobula.cluster.User
+	(*AccessKey)(nil),         // 24: mobula.cluster.AccessKey
+	(*Bucket)(nil),            // 25: mobula.cluster.Bucket
+	(*UserGroup)(nil),         // 26: mobula.cluster.UserGroup
+	(*Grant)(nil),             // 27: mobula.cluster.Grant
+	(*Quota)(nil),             // 28: mobula.cluster.Quota
+	(*AccessChange)(nil),      // 29: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 30: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
 	1,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
-	21, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
-	22, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
-	23, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
-	24, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
-	25, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
-	26, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
-	27, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
+	22, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
+	23, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
+	24, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
+	25, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
+	26, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
+	27, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
+	28, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
 	2,  // 9: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	22, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	23, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	23, // 12: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
+	23, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	24, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	24, // 12: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
 	1,  // 13: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
 	2,  // 14: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	21, // 15: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	21, // 16: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	22, // 15: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	22, // 16: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
 	1,  // 17: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
 	0,  // 18: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	24, // 19: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	25, // 19: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
 	4,  // 20: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
 	4,  // 21: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	24, // 22: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	25, // 22: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
 	5,  // 23: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	23, // 24: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
-	6,  // 25: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
-	28, // 26: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
-	7,  // 27: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	24, // 28: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
-	24, // 29: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	21, // 30: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
-	2,  // 31: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	8,  // 32: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	10, // 33: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	9,  // 34: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 35: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	29, // 36: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	29, // 37: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	15, // 38: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	16, // 39: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	10, // 40: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	15, // 41: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 42: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	17, // 43: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	3,  // 44: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	24, // 24: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	7,  // 25: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
+	29, // 26: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	8,  // 27: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
+	25, // 28: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	25, // 29: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	22, // 30: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	6,  // 31: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
+	2,  // 32: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	9,  // 33: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	11, // 34: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	10, // 35: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 36: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	30, // 37: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	30, // 38: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	16, // 39: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	17, // 40: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	11, // 41: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	16, // 42: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 43: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	18, // 44: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	3,  // 45: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
+	5,  // 46: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -2206,7 +2350,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Row_Grant)(nil),
 		(*Row_Quota)(nil),
 	}
-	file_internal_cluster_clusterpb_control_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_cluster_clusterpb_control_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_RegisterNode)(nil),
 		(*Command_SetNodeState)(nil),
 		(*Command_SetReplicas)(nil),
@@ -2227,6 +2371,8 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_SetLifecycle)(nil),
 		(*Command_SetNodeCordon)(nil),
 		(*Command_AmendMap)(nil),
+		(*Command_ResumeKeys)(nil),
+		(*Command_SetSalvagePending)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2234,7 +2380,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_control_proto_rawDesc), len(file_internal_cluster_clusterpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

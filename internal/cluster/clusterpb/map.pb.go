@@ -621,6 +621,8 @@ type AccessKey struct {
 	UserId       uint64 `protobuf:"varint,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	// Zero for the key that `mobula init` generated.
 	CreatedUnixMs int64 `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// A recovery may have undone its revocation. The key is refused until an administrator resumes it.
+	IsSuspended   bool `protobuf:"varint,30,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,13 @@ func (x *AccessKey) GetCreatedUnixMs() int64 {
 		return x.CreatedUnixMs
 	}
 	return 0
+}
+
+func (x *AccessKey) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 type Bucket struct {
@@ -975,13 +984,14 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x04User\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
-	"\radministrator\x18\x03 \x01(\bR\radministrator\"\x99\x01\n" +
+	"\radministrator\x18\x03 \x01(\bR\radministrator\"\xbc\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12#\n" +
 	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\x04R\x06userId\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\xbd\x03\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12!\n" +
+	"\fis_suspended\x18\x1e \x01(\bR\visSuspended\"\xbd\x03\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +

@@ -120,39 +120,41 @@ const (
 	// This attempt is not applied, and the outcome of the others is not known.
 	Code_CODE_ATTEMPT_VOID Code = 72
 	// This unidentified request is not applied, because its resend may have been.
-	Code_CODE_OVERTAKEN Code = 73
+	Code_CODE_OVERTAKEN      Code = 73
+	Code_CODE_NO_SUCH_BACKUP Code = 100
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "CODE_OK",
-		1:  "CODE_INVALID",
-		2:  "CODE_STALE_BUCKET",
-		3:  "CODE_OVERLOADED",
-		40: "CODE_STALE_PLACEMENT",
-		70: "CODE_LATE",
-		4:  "CODE_DEFERRED",
-		5:  "CODE_SEQUENCE_CLOSED",
-		6:  "CODE_WRITER_EXPIRED",
-		30: "CODE_STAGING_ABORTED",
-		31: "CODE_UNVERIFIED",
-		7:  "CODE_NO_SUCH_KEY",
-		8:  "CODE_PRECONDITION_FAILED",
-		9:  "CODE_NO_SUCH_UPLOAD",
-		10: "CODE_PART_CHANGED",
-		11: "CODE_NO_SUCH_SNAPSHOT",
-		12: "CODE_HOLD_LAPSED",
-		13: "CODE_NO_SUCH_JOB",
-		14: "CODE_JOB_REVISION",
-		15: "CODE_JOB_CLOSED",
-		16: "CODE_RESULT_EXISTS",
-		17: "CODE_BLOB_CHANGED",
-		50: "CODE_NO_SUCH_VERSION",
-		51: "CODE_DELETE_MARKER",
-		71: "CODE_ALREADY_APPLIED",
-		72: "CODE_ATTEMPT_VOID",
-		73: "CODE_OVERTAKEN",
+		0:   "CODE_OK",
+		1:   "CODE_INVALID",
+		2:   "CODE_STALE_BUCKET",
+		3:   "CODE_OVERLOADED",
+		40:  "CODE_STALE_PLACEMENT",
+		70:  "CODE_LATE",
+		4:   "CODE_DEFERRED",
+		5:   "CODE_SEQUENCE_CLOSED",
+		6:   "CODE_WRITER_EXPIRED",
+		30:  "CODE_STAGING_ABORTED",
+		31:  "CODE_UNVERIFIED",
+		7:   "CODE_NO_SUCH_KEY",
+		8:   "CODE_PRECONDITION_FAILED",
+		9:   "CODE_NO_SUCH_UPLOAD",
+		10:  "CODE_PART_CHANGED",
+		11:  "CODE_NO_SUCH_SNAPSHOT",
+		12:  "CODE_HOLD_LAPSED",
+		13:  "CODE_NO_SUCH_JOB",
+		14:  "CODE_JOB_REVISION",
+		15:  "CODE_JOB_CLOSED",
+		16:  "CODE_RESULT_EXISTS",
+		17:  "CODE_BLOB_CHANGED",
+		50:  "CODE_NO_SUCH_VERSION",
+		51:  "CODE_DELETE_MARKER",
+		71:  "CODE_ALREADY_APPLIED",
+		72:  "CODE_ATTEMPT_VOID",
+		73:  "CODE_OVERTAKEN",
+		100: "CODE_NO_SUCH_BACKUP",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -182,6 +184,7 @@ var (
 		"CODE_ALREADY_APPLIED":     71,
 		"CODE_ATTEMPT_VOID":        72,
 		"CODE_OVERTAKEN":           73,
+		"CODE_NO_SUCH_BACKUP":      100,
 	}
 )
 
@@ -855,6 +858,7 @@ type Mutation struct {
 	//	*Mutation_SetClock
 	//	*Mutation_RefuseAttempts
 	//	*Mutation_AdmitAttempt
+	//	*Mutation_ChangeRecovery
 	Operation isMutation_Operation `protobuf_oneof:"operation"`
 	// The placement epoch of a cluster map that allows the mutation's new copies, or zero.
 	PlacementEpoch uint64   `protobuf:"varint,41,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
@@ -1164,6 +1168,15 @@ func (x *Mutation) GetAdmitAttempt() *AdmitAttempt {
 	return nil
 }
 
+func (x *Mutation) GetChangeRecovery() *RecoveryChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ChangeRecovery); ok {
+			return x.ChangeRecovery
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetPlacementEpoch() uint64 {
 	if x != nil {
 		return x.PlacementEpoch
@@ -1295,6 +1308,10 @@ type Mutation_AdmitAttempt struct {
 	AdmitAttempt *AdmitAttempt `protobuf:"bytes,71,opt,name=admit_attempt,json=admitAttempt,proto3,oneof"`
 }
 
+type Mutation_ChangeRecovery struct {
+	ChangeRecovery *RecoveryChange `protobuf:"bytes,100,opt,name=change_recovery,json=changeRecovery,proto3,oneof"`
+}
+
 func (*Mutation_PutObject) isMutation_Operation() {}
 
 func (*Mutation_DeleteObject) isMutation_Operation() {}
@@ -1348,6 +1365,8 @@ func (*Mutation_SetClock) isMutation_Operation() {}
 func (*Mutation_RefuseAttempts) isMutation_Operation() {}
 
 func (*Mutation_AdmitAttempt) isMutation_Operation() {}
+
+func (*Mutation_ChangeRecovery) isMutation_Operation() {}
 
 type PutObject struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2984,7 +3003,7 @@ var File_internal_metadata_metadatapb_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\"\xf2\x02\n" +
+	"*internal/metadata/metadatapb/command.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\"\xf2\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x12\n" +
@@ -3034,7 +3053,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\xcd\r\n" +
+	"registered\"\x99\x0e\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -3072,7 +3091,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12\x1d\n" +
 	"\tset_clock\x182 \x01(\x03H\x00R\bsetClock\x12J\n" +
 	"\x0frefuse_attempts\x18F \x01(\v2\x1f.mobula.metadata.RefuseAttemptsH\x00R\x0erefuseAttempts\x12D\n" +
-	"\radmit_attempt\x18G \x01(\v2\x1d.mobula.metadata.AdmitAttemptH\x00R\fadmitAttempt\x12'\n" +
+	"\radmit_attempt\x18G \x01(\v2\x1d.mobula.metadata.AdmitAttemptH\x00R\fadmitAttempt\x12J\n" +
+	"\x0fchange_recovery\x18d \x01(\v2\x1f.mobula.metadata.RecoveryChangeH\x00R\x0echangeRecovery\x12'\n" +
 	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpoch\x122\n" +
 	"\aattempt\x18H \x01(\v2\x18.mobula.metadata.AttemptR\aattemptB\v\n" +
 	"\toperation\"\x9a\x01\n" +
@@ -3216,7 +3236,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\xec\x04\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\x85\x05\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -3245,7 +3265,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x12CODE_DELETE_MARKER\x103\x12\x18\n" +
 	"\x14CODE_ALREADY_APPLIED\x10G\x12\x15\n" +
 	"\x11CODE_ATTEMPT_VOID\x10H\x12\x12\n" +
-	"\x0eCODE_OVERTAKEN\x10IB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
+	"\x0eCODE_OVERTAKEN\x10I\x12\x17\n" +
+	"\x13CODE_NO_SUCH_BACKUP\x10dB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_command_proto_rawDescOnce sync.Once
@@ -3300,17 +3321,18 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*BucketRef)(nil),           // 35: mobula.metadata.BucketRef
 	(*Upload)(nil),              // 36: mobula.metadata.Upload
 	(*Job)(nil),                 // 37: mobula.metadata.Job
-	(*Object)(nil),              // 38: mobula.metadata.Object
-	(*Condition)(nil),           // 39: mobula.metadata.Condition
-	(*TaskResult)(nil),          // 40: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),        // 41: mobula.metadata.OutputNaming
-	(*Provenance)(nil),          // 42: mobula.metadata.Provenance
-	(*blobpb.Blob)(nil),         // 43: mobula.blob.Blob
-	(*blobpb.WriteID)(nil),      // 44: mobula.blob.WriteID
-	(*Pair)(nil),                // 45: mobula.metadata.Pair
-	(*Part)(nil),                // 46: mobula.metadata.Part
-	(*NamedKey)(nil),            // 47: mobula.metadata.NamedKey
-	(*Selector)(nil),            // 48: mobula.metadata.Selector
+	(*RecoveryChange)(nil),      // 38: mobula.metadata.RecoveryChange
+	(*Object)(nil),              // 39: mobula.metadata.Object
+	(*Condition)(nil),           // 40: mobula.metadata.Condition
+	(*TaskResult)(nil),          // 41: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),        // 42: mobula.metadata.OutputNaming
+	(*Provenance)(nil),          // 43: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),         // 44: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),      // 45: mobula.blob.WriteID
+	(*Pair)(nil),                // 46: mobula.metadata.Pair
+	(*Part)(nil),                // 47: mobula.metadata.Part
+	(*NamedKey)(nil),            // 48: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 49: mobula.metadata.Selector
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -3339,43 +3361,44 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	28, // 23: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
 	6,  // 24: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
 	7,  // 25: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
-	4,  // 26: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	38, // 27: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	39, // 28: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	39, // 29: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	13, // 30: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	40, // 31: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	38, // 32: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	41, // 33: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	42, // 34: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	43, // 35: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	44, // 36: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
-	9,  // 37: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	45, // 38: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	35, // 39: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	20, // 40: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	46, // 41: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	44, // 42: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	22, // 43: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	38, // 44: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	39, // 45: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	47, // 46: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	48, // 47: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	47, // 48: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	43, // 49: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	34, // 50: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	34, // 51: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 52: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	38, // 53: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	29, // 54: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 55: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	30, // 56: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 57: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	38, // 26: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
+	4,  // 27: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
+	39, // 28: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	40, // 29: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	40, // 30: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	13, // 31: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	41, // 32: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	39, // 33: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	42, // 34: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	43, // 35: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	44, // 36: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	45, // 37: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	9,  // 38: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
+	46, // 39: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	35, // 40: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	20, // 41: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	47, // 42: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	45, // 43: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	22, // 44: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	39, // 45: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	40, // 46: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	48, // 47: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	49, // 48: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	48, // 49: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	44, // 50: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	34, // 51: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	34, // 52: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 53: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	39, // 54: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	29, // 55: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 56: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	30, // 57: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 58: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -3384,6 +3407,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		return
 	}
 	file_internal_metadata_metadatapb_records_proto_init()
+	file_internal_metadata_metadatapb_recovery_proto_init()
 	file_internal_metadata_metadatapb_command_proto_msgTypes[8].OneofWrappers = []any{
 		(*Mutation_PutObject)(nil),
 		(*Mutation_DeleteObject)(nil),
@@ -3412,6 +3436,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_SetClock)(nil),
 		(*Mutation_RefuseAttempts)(nil),
 		(*Mutation_AdmitAttempt)(nil),
+		(*Mutation_ChangeRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -34,18 +34,20 @@ const (
 	Table_TABLE_UPLOADS     Table = 5
 	Table_TABLE_BUCKETS     Table = 6
 	Table_TABLE_CLOCK_GAPS  Table = 90
+	Table_TABLE_RECOVERY    Table = 100
 )
 
 // Enum value maps for Table.
 var (
 	Table_name = map[int32]string{
-		0:  "TABLE_UNSPECIFIED",
-		1:  "TABLE_BLOBS",
-		3:  "TABLE_WRITERS",
-		4:  "TABLE_PINS",
-		5:  "TABLE_UPLOADS",
-		6:  "TABLE_BUCKETS",
-		90: "TABLE_CLOCK_GAPS",
+		0:   "TABLE_UNSPECIFIED",
+		1:   "TABLE_BLOBS",
+		3:   "TABLE_WRITERS",
+		4:   "TABLE_PINS",
+		5:   "TABLE_UPLOADS",
+		6:   "TABLE_BUCKETS",
+		90:  "TABLE_CLOCK_GAPS",
+		100: "TABLE_RECOVERY",
 	}
 	Table_value = map[string]int32{
 		"TABLE_UNSPECIFIED": 0,
@@ -55,6 +57,7 @@ var (
 		"TABLE_UPLOADS":     5,
 		"TABLE_BUCKETS":     6,
 		"TABLE_CLOCK_GAPS":  90,
+		"TABLE_RECOVERY":    100,
 	}
 )
 
@@ -93,16 +96,19 @@ const (
 	OwnerKind_OWNER_KIND_RETAINED_VERSION   OwnerKind = 2
 	OwnerKind_OWNER_KIND_PART               OwnerKind = 3
 	OwnerKind_OWNER_KIND_NONCURRENT_VERSION OwnerKind = 4
+	// A deleted version or part that only a backup lists. Its bucket may be deleted too.
+	OwnerKind_OWNER_KIND_BACKUP OwnerKind = 100
 )
 
 // Enum value maps for OwnerKind.
 var (
 	OwnerKind_name = map[int32]string{
-		0: "OWNER_KIND_UNSPECIFIED",
-		1: "OWNER_KIND_OBJECT",
-		2: "OWNER_KIND_RETAINED_VERSION",
-		3: "OWNER_KIND_PART",
-		4: "OWNER_KIND_NONCURRENT_VERSION",
+		0:   "OWNER_KIND_UNSPECIFIED",
+		1:   "OWNER_KIND_OBJECT",
+		2:   "OWNER_KIND_RETAINED_VERSION",
+		3:   "OWNER_KIND_PART",
+		4:   "OWNER_KIND_NONCURRENT_VERSION",
+		100: "OWNER_KIND_BACKUP",
 	}
 	OwnerKind_value = map[string]int32{
 		"OWNER_KIND_UNSPECIFIED":        0,
@@ -110,6 +116,7 @@ var (
 		"OWNER_KIND_RETAINED_VERSION":   2,
 		"OWNER_KIND_PART":               3,
 		"OWNER_KIND_NONCURRENT_VERSION": 4,
+		"OWNER_KIND_BACKUP":             100,
 	}
 )
 
@@ -1414,6 +1421,7 @@ type Answer struct {
 	Pins          []*Pin         `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
 	Buckets       []*BucketState `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	ClockGaps     []*ClockGap    `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
+	Recovery      *RecoveryState `protobuf:"bytes,100,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// wait_for_hold: zero if the hold was never granted.
 	PinIndex uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
 	// The replica of the answering one's site to which later requests should go, or zero.
@@ -1606,6 +1614,13 @@ func (x *Answer) GetClockGaps() []*ClockGap {
 	return nil
 }
 
+func (x *Answer) GetRecovery() *RecoveryState {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 func (x *Answer) GetPinIndex() uint64 {
 	if x != nil {
 		return x.PinIndex
@@ -1624,7 +1639,7 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\x88\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\x88\n" +
 	"\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -1716,7 +1731,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"version_id\x18\b \x01(\tR\tversionId\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xad\b\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xe9\b\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -1741,9 +1756,10 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04pins\x18\x14 \x03(\v2\x14.mobula.metadata.PinR\x04pins\x126\n" +
 	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets\x128\n" +
 	"\n" +
-	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12\x1b\n" +
+	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12:\n" +
+	"\brecovery\x18d \x01(\v2\x1e.mobula.metadata.RecoveryStateR\brecovery\x12\x1b\n" +
 	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex\x12!\n" +
-	"\flease_holder\x182 \x01(\aR\vleaseHolder*\x8e\x01\n" +
+	"\flease_holder\x182 \x01(\aR\vleaseHolder*\xa2\x01\n" +
 	"\x05Table\x12\x15\n" +
 	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTABLE_BLOBS\x10\x01\x12\x11\n" +
@@ -1752,13 +1768,15 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"TABLE_PINS\x10\x04\x12\x11\n" +
 	"\rTABLE_UPLOADS\x10\x05\x12\x11\n" +
 	"\rTABLE_BUCKETS\x10\x06\x12\x14\n" +
-	"\x10TABLE_CLOCK_GAPS\x10Z*\x97\x01\n" +
+	"\x10TABLE_CLOCK_GAPS\x10Z\x12\x12\n" +
+	"\x0eTABLE_RECOVERY\x10d*\xae\x01\n" +
 	"\tOwnerKind\x12\x1a\n" +
 	"\x16OWNER_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OWNER_KIND_OBJECT\x10\x01\x12\x1f\n" +
 	"\x1bOWNER_KIND_RETAINED_VERSION\x10\x02\x12\x13\n" +
 	"\x0fOWNER_KIND_PART\x10\x03\x12!\n" +
-	"\x1dOWNER_KIND_NONCURRENT_VERSION\x10\x04*d\n" +
+	"\x1dOWNER_KIND_NONCURRENT_VERSION\x10\x04\x12\x15\n" +
+	"\x11OWNER_KIND_BACKUP\x10d*d\n" +
 	"\n" +
 	"CopyStatus\x12\x19\n" +
 	"\x15COPY_STATUS_UNDECIDED\x10\x00\x12\x1a\n" +
@@ -1818,6 +1836,7 @@ var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(*Pin)(nil),              // 35: mobula.metadata.Pin
 	(*BucketState)(nil),      // 36: mobula.metadata.BucketState
 	(*ClockGap)(nil),         // 37: mobula.metadata.ClockGap
+	(*RecoveryState)(nil),    // 38: mobula.metadata.RecoveryState
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	6,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
@@ -1866,11 +1885,12 @@ var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	35, // 43: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
 	36, // 44: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
 	37, // 45: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	38, // 46: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }
@@ -1879,6 +1899,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		return
 	}
 	file_internal_metadata_metadatapb_records_proto_init()
+	file_internal_metadata_metadatapb_recovery_proto_init()
 	file_internal_metadata_metadatapb_command_proto_init()
 	file_internal_metadata_metadatapb_state_proto_init()
 	file_internal_metadata_metadatapb_query_proto_msgTypes[0].OneofWrappers = []any{

@@ -428,8 +428,10 @@ type Object struct {
 	DeleteMarker bool `protobuf:"varint,22,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
 	// When the version last stopped being current. Zero while it is current.
 	NoncurrentUnixMs int64 `protobuf:"varint,23,opt,name=noncurrent_unix_ms,json=noncurrentUnixMs,proto3" json:"noncurrent_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The index at which the version was written, once it has become current again. Since format version 4.
+	FirstIndex    uint64 `protobuf:"varint,100,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -556,6 +558,13 @@ func (x *Object) GetDeleteMarker() bool {
 func (x *Object) GetNoncurrentUnixMs() int64 {
 	if x != nil {
 		return x.NoncurrentUnixMs
+	}
+	return 0
+}
+
+func (x *Object) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
 	}
 	return 0
 }
@@ -817,8 +826,10 @@ type Part struct {
 	Checksum       *ClientChecksum        `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// See Object.
 	CopySourceVersionId string `protobuf:"bytes,6,opt,name=copy_source_version_id,json=copySourceVersionId,proto3" json:"copy_source_version_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set by the shard: the log index of the entry that wrote the part. Since format version 4.
+	Index         uint64 `protobuf:"varint,100,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -891,6 +902,13 @@ func (x *Part) GetCopySourceVersionId() string {
 		return x.CopySourceVersionId
 	}
 	return ""
+}
+
+func (x *Part) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // Selector matches the keys that start with prefix and, if glob is set, match
@@ -1493,7 +1511,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x12;\n" +
 	"\n" +
 	"provenance\x18\x04 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\x8c\x04\n" +
+	"provenance\"\xad\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
@@ -1512,7 +1530,9 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"version_id\x18\x14 \x01(\tR\tversionId\x12\x18\n" +
 	"\aordinal\x18\x15 \x01(\x04R\aordinal\x12#\n" +
 	"\rdelete_marker\x18\x16 \x01(\bR\fdeleteMarker\x12,\n" +
-	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\"3\n" +
+	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\x12\x1f\n" +
+	"\vfirst_index\x18d \x01(\x04R\n" +
+	"firstIndex\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\xea\x02\n" +
@@ -1534,14 +1554,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\v2\x1b.mobula.metadata.AttributesR\n" +
 	"attributes\x12\x14\n" +
-	"\x05nodes\x18\x05 \x03(\aR\x05nodes\"\xf3\x01\n" +
+	"\x05nodes\x18\x05 \x03(\aR\x05nodes\"\x89\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
 	"\x03md5\x18\x03 \x01(\fR\x03md5\x12(\n" +
 	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12;\n" +
 	"\bchecksum\x18\x05 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x123\n" +
-	"\x16copy_source_version_id\x18\x06 \x01(\tR\x13copySourceVersionId\"\x8b\x01\n" +
+	"\x16copy_source_version_id\x18\x06 \x01(\tR\x13copySourceVersionId\x12\x14\n" +
+	"\x05index\x18d \x01(\x04R\x05index\"\x8b\x01\n" +
 	"\bSelector\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
