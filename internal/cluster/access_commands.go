@@ -115,7 +115,7 @@ func putGrant(m *Map, grant *clusterpb.Grant) ([]*clusterpb.Row, error) {
 		grantCount += len(set.byPrefix)
 	}
 	switch {
-	case m.buckets[grant.BucketId] == nil:
+	case m.buckets[grant.BucketId] == nil && !IsImageBucket(grant.BucketId):
 		return nil, rpc.Errorf(rpc.Absent, "bucket %d does not exist", grant.BucketId)
 	case m.users[grant.GranteeId] == nil && m.userGroups[grant.GranteeId] == nil:
 		return nil, rpc.Errorf(rpc.Absent, "grantee %d does not exist", grant.GranteeId)

@@ -66,6 +66,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return replaceClearSecrets(m, operation.SealSecrets), nil
 	case *clusterpb.Command_ChangeAccess:
 		return changeAccess(m, newID, operation.ChangeAccess)
+	case *clusterpb.Command_SetSetting:
+		return setSetting(m, version, operation.SetSetting)
 	default:
 		return nil, rpc.Errorf(rpc.Invalid, "unknown operation %T", operation)
 	}

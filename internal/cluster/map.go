@@ -38,6 +38,8 @@ type Map struct {
 	accessKeys    map[string]*clusterpb.AccessKey
 	buckets       map[uint64]*clusterpb.Bucket
 	bucketsByName map[string]*clusterpb.Bucket
+	// operatorSettings are by name.
+	operatorSettings map[string]*clusterpb.OperatorSetting
 	accessTables
 }
 
@@ -76,10 +78,13 @@ func (m *Map) ListNodes(role clusterpb.Role) []*clusterpb.Node { return m.nodesB
 // GetBucket returns a user's bucket.
 func (m *Map) GetBucket(name string) *clusterpb.Bucket { return m.bucketsByName[name] }
 
-// GetBucketByID returns a user's bucket or an intermediate bucket.
+// GetBucketByID returns a user's bucket, an intermediate bucket or an image bucket.
 func (m *Map) GetBucketByID(id uint64) *clusterpb.Bucket {
 	if IsIntermediateBucket(id) {
 		return NewIntermediateBucket(id)
+	}
+	if IsImageBucket(id) {
+		return NewImageBucket(id)
 	}
 	return m.buckets[id]
 }
@@ -143,6 +148,7 @@ func (m *Map) applyRows(version uint64, rows []*clusterpb.Row) *Map {
 	groups, nodes := newTableWriter(&next.groups), newTableWriter(&next.nodes)
 	users, accessKeys := newTableWriter(&next.users), newTableWriter(&next.accessKeys)
 	buckets, bucketsByName := newTableWriter(&next.buckets), newTableWriter(&next.bucketsByName)
+	operatorSettings := newTableWriter(&next.operatorSettings)
 	for _, row := range rows {
 		if isTopologyRow(row) {
 			next.topologyVersion = max(next.topologyVersion, row.Version)
@@ -159,6 +165,8 @@ func (m *Map) applyRows(version uint64, rows []*clusterpb.Row) *Map {
 			users.write(value.User.Id, value.User, row.Deleted)
 		case *clusterpb.Row_AccessKey:
 			accessKeys.write(value.AccessKey.Id, value.AccessKey, row.Deleted)
+		case *clusterpb.Row_OperatorSetting:
+			operatorSettings.write(value.OperatorSetting.Name, value.OperatorSetting, row.Deleted)
 		case *clusterpb.Row_Bucket:
 			buckets.write(value.Bucket.Id, value.Bucket, row.Deleted)
 			bucketsByName.write(value.Bucket.Name, value.Bucket, row.Deleted)

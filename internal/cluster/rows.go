@@ -70,6 +70,8 @@ func encodeRowKey(row *clusterpb.Row) []byte {
 		return append(key, value.Grant.Prefix...)
 	case *clusterpb.Row_Quota:
 		return encodeNumericKey(rowPrefix+"q", value.Quota.UserId)
+	case *clusterpb.Row_OperatorSetting:
+		return []byte(rowPrefix + "o" + value.OperatorSetting.Name)
 	default:
 		return []byte(rowPrefix + "s")
 	}

@@ -259,6 +259,7 @@ type Row struct {
 	//	*Row_UserGroup
 	//	*Row_Grant
 	//	*Row_Quota
+	//	*Row_OperatorSetting
 	Value         isRow_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -396,6 +397,15 @@ func (x *Row) GetQuota() *Quota {
 	return nil
 }
 
+func (x *Row) GetOperatorSetting() *OperatorSetting {
+	if x != nil {
+		if x, ok := x.Value.(*Row_OperatorSetting); ok {
+			return x.OperatorSetting
+		}
+	}
+	return nil
+}
+
 type isRow_Value interface {
 	isRow_Value()
 }
@@ -436,6 +446,10 @@ type Row_Quota struct {
 	Quota *Quota `protobuf:"bytes,22,opt,name=quota,proto3,oneof"`
 }
 
+type Row_OperatorSetting struct {
+	OperatorSetting *OperatorSetting `protobuf:"bytes,23,opt,name=operator_setting,json=operatorSetting,proto3,oneof"`
+}
+
 func (*Row_Settings) isRow_Value() {}
 
 func (*Row_Group) isRow_Value() {}
@@ -453,6 +467,8 @@ func (*Row_UserGroup) isRow_Value() {}
 func (*Row_Grant) isRow_Value() {}
 
 func (*Row_Quota) isRow_Value() {}
+
+func (*Row_OperatorSetting) isRow_Value() {}
 
 // MapDelta advances a map from the requested version to version.
 type MapDelta struct {
@@ -879,6 +895,7 @@ type Command struct {
 	//	*Command_SetLifecycle
 	//	*Command_SetNodeCordon
 	//	*Command_AmendMap
+	//	*Command_SetSetting
 	//	*Command_ResumeKeys
 	//	*Command_SetSalvagePending
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
@@ -1145,6 +1162,15 @@ func (x *Command) GetAmendMap() []byte {
 	return nil
 }
 
+func (x *Command) GetSetSetting() *OperatorSetting {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetSetting); ok {
+			return x.SetSetting
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResumeKeys() *KeySelection {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ResumeKeys); ok {
@@ -1257,6 +1283,10 @@ type Command_AmendMap struct {
 	AmendMap []byte `protobuf:"bytes,42,opt,name=amend_map,json=amendMap,proto3,oneof"`
 }
 
+type Command_SetSetting struct {
+	SetSetting *OperatorSetting `protobuf:"bytes,61,opt,name=set_setting,json=setSetting,proto3,oneof"`
+}
+
 type Command_ResumeKeys struct {
 	ResumeKeys *KeySelection `protobuf:"bytes,80,opt,name=resume_keys,json=resumeKeys,proto3,oneof"`
 }
@@ -1304,6 +1334,8 @@ func (*Command_SetLifecycle) isCommand_Operation() {}
 func (*Command_SetNodeCordon) isCommand_Operation() {}
 
 func (*Command_AmendMap) isCommand_Operation() {}
+
+func (*Command_SetSetting) isCommand_Operation() {}
 
 func (*Command_ResumeKeys) isCommand_Operation() {}
 
@@ -2072,7 +2104,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\"\x83\x05\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\x83\x05\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2095,7 +2127,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\aR\breplicas\"\x89\x04\n" +
+	"\breplicas\x18\x03 \x03(\aR\breplicas\"\xd7\x04\n" +
 	"\x03Row\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x126\n" +
@@ -2109,7 +2141,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
 	"user_group\x18\x14 \x01(\v2\x19.mobula.cluster.UserGroupH\x00R\tuserGroup\x12-\n" +
 	"\x05grant\x18\x15 \x01(\v2\x15.mobula.cluster.GrantH\x00R\x05grant\x12-\n" +
-	"\x05quota\x18\x16 \x01(\v2\x15.mobula.cluster.QuotaH\x00R\x05quotaB\a\n" +
+	"\x05quota\x18\x16 \x01(\v2\x15.mobula.cluster.QuotaH\x00R\x05quota\x12L\n" +
+	"\x10operator_setting\x18\x17 \x01(\v2\x1f.mobula.cluster.OperatorSettingH\x00R\x0foperatorSettingB\a\n" +
 	"\x05value\"\xac\x01\n" +
 	"\bMapDelta\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -2141,7 +2174,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
 	"\x06forced\x18\x05 \x01(\bR\x06forced\x122\n" +
 	"\x15completes_site_return\x18\x06 \x01(\bR\x13completesSiteReturn\x12%\n" +
-	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\"\xd8\f\n" +
+	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\"\x9c\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -2171,7 +2204,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
 	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycle\x12>\n" +
 	"\x0fset_node_cordon\x18< \x01(\v2\x14.mobula.cluster.NodeH\x00R\rsetNodeCordon\x12\x1d\n" +
-	"\tamend_map\x18* \x01(\fH\x00R\bamendMap\x12?\n" +
+	"\tamend_map\x18* \x01(\fH\x00R\bamendMap\x12B\n" +
+	"\vset_setting\x18= \x01(\v2\x1f.mobula.cluster.OperatorSettingH\x00R\n" +
+	"setSetting\x12?\n" +
 	"\vresume_keys\x18P \x01(\v2\x1c.mobula.cluster.KeySelectionH\x00R\n" +
 	"resumeKeys\x120\n" +
 	"\x13set_salvage_pending\x18Q \x01(\bH\x00R\x11setSalvagePendingB\v\n" +
@@ -2274,8 +2309,9 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*UserGroup)(nil),         // 26: mobula.cluster.UserGroup
 	(*Grant)(nil),             // 27: mobula.cluster.Grant
 	(*Quota)(nil),             // 28: mobula.cluster.Quota
-	(*AccessChange)(nil),      // 29: mobula.cluster.AccessChange
-	(*NodeStatus)(nil),        // 30: mobula.cluster.NodeStatus
+	(*OperatorSetting)(nil),   // 29: mobula.cluster.OperatorSetting
+	(*AccessChange)(nil),      // 30: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 31: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
@@ -2287,49 +2323,51 @@ var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	26, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
 	27, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
 	28, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
-	2,  // 9: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	23, // 10: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	24, // 11: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	24, // 12: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
-	1,  // 13: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
-	2,  // 14: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	22, // 15: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	22, // 16: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
-	1,  // 17: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
-	0,  // 18: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	25, // 19: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
-	4,  // 20: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	4,  // 21: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	25, // 22: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
-	5,  // 23: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	24, // 24: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
-	7,  // 25: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
-	29, // 26: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
-	8,  // 27: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	25, // 28: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
-	25, // 29: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	22, // 30: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
-	6,  // 31: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
-	2,  // 32: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	9,  // 33: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	11, // 34: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	10, // 35: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 36: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	30, // 37: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	30, // 38: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	16, // 39: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	17, // 40: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	11, // 41: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	16, // 42: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 43: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	18, // 44: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	3,  // 45: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
-	5,  // 46: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 9: mobula.cluster.Row.operator_setting:type_name -> mobula.cluster.OperatorSetting
+	2,  // 10: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
+	23, // 11: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	24, // 12: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	24, // 13: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
+	1,  // 14: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
+	2,  // 15: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
+	22, // 16: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	22, // 17: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	1,  // 18: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
+	0,  // 19: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
+	25, // 20: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	4,  // 21: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	4,  // 22: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	25, // 23: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	5,  // 24: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
+	24, // 25: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	7,  // 26: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
+	30, // 27: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	8,  // 28: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
+	25, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	25, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	22, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	29, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
+	6,  // 33: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
+	2,  // 34: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	9,  // 35: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	11, // 36: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	10, // 37: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 38: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	31, // 39: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	31, // 40: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	16, // 41: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	17, // 42: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	11, // 43: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	16, // 44: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 45: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	18, // 46: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	3,  // 47: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
+	5,  // 48: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -2339,6 +2377,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 	}
 	file_internal_cluster_clusterpb_access_proto_init()
 	file_internal_cluster_clusterpb_map_proto_init()
+	file_internal_cluster_clusterpb_settings_proto_init()
 	file_internal_cluster_clusterpb_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*Row_Settings)(nil),
 		(*Row_Group)(nil),
@@ -2349,6 +2388,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Row_UserGroup)(nil),
 		(*Row_Grant)(nil),
 		(*Row_Quota)(nil),
+		(*Row_OperatorSetting)(nil),
 	}
 	file_internal_cluster_clusterpb_control_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_RegisterNode)(nil),
@@ -2371,6 +2411,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_SetLifecycle)(nil),
 		(*Command_SetNodeCordon)(nil),
 		(*Command_AmendMap)(nil),
+		(*Command_SetSetting)(nil),
 		(*Command_ResumeKeys)(nil),
 		(*Command_SetSalvagePending)(nil),
 	}
