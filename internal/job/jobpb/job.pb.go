@@ -2267,7 +2267,9 @@ type ExchangeResponse struct {
 	// The CPU time of the commands that have ended since the last response.
 	CpuUs int64 `protobuf:"varint,60,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// Why outputs cannot commit.
-	Waiting       string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Why the node takes no tasks.
+	Fault         string `protobuf:"bytes,70,opt,name=fault,proto3" json:"fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2347,6 +2349,13 @@ func (x *ExchangeResponse) GetCpuUs() int64 {
 func (x *ExchangeResponse) GetWaiting() string {
 	if x != nil {
 		return x.Waiting
+	}
+	return ""
+}
+
+func (x *ExchangeResponse) GetFault() string {
+	if x != nil {
+		return x.Fault
 	}
 	return ""
 }
@@ -3452,7 +3461,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\rtool_checksum\x18  \x01(\aR\ftoolChecksum\x12\x16\n" +
 	"\x06result\x18\t \x01(\fR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
-	"isRetained\"\x86\x02\n" +
+	"isRetained\"\x9c\x02\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -3460,7 +3469,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06window\x18\x04 \x01(\rR\x06window\x12(\n" +
 	"\x10task_interval_us\x18\x06 \x01(\rR\x0etaskIntervalUs\x12\x15\n" +
 	"\x06cpu_us\x18< \x01(\x03R\x05cpuUs\x12\x18\n" +
-	"\awaiting\x18\x05 \x01(\tR\awaiting\"#\n" +
+	"\awaiting\x18\x05 \x01(\tR\awaiting\x12\x14\n" +
+	"\x05fault\x18F \x01(\tR\x05fault\"#\n" +
 	"\n" +
 	"EndRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"?\n" +
