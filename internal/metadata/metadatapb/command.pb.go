@@ -91,6 +91,8 @@ const (
 	Code_CODE_STALE_PLACEMENT Code = 40
 	// The mutation arrived after its attempt's deadline.
 	Code_CODE_LATE Code = 70
+	// The key is reserved for a job's file.
+	Code_CODE_KEY_RESERVED Code = 110
 	// The mutation waits in the shard for the end of a hold.
 	Code_CODE_DEFERRED Code = 4
 	// These codes say nothing of an earlier delivery of the mutation.
@@ -120,7 +122,9 @@ const (
 	// This attempt is not applied, and the outcome of the others is not known.
 	Code_CODE_ATTEMPT_VOID Code = 72
 	// This unidentified request is not applied, because its resend may have been.
-	Code_CODE_OVERTAKEN      Code = 73
+	Code_CODE_OVERTAKEN Code = 73
+	// A snapshot's hold covers the key of a StagedFile.
+	Code_CODE_KEY_HELD       Code = 111
 	Code_CODE_NO_SUCH_BACKUP Code = 100
 )
 
@@ -133,6 +137,7 @@ var (
 		3:   "CODE_OVERLOADED",
 		40:  "CODE_STALE_PLACEMENT",
 		70:  "CODE_LATE",
+		110: "CODE_KEY_RESERVED",
 		4:   "CODE_DEFERRED",
 		5:   "CODE_SEQUENCE_CLOSED",
 		6:   "CODE_WRITER_EXPIRED",
@@ -154,6 +159,7 @@ var (
 		71:  "CODE_ALREADY_APPLIED",
 		72:  "CODE_ATTEMPT_VOID",
 		73:  "CODE_OVERTAKEN",
+		111: "CODE_KEY_HELD",
 		100: "CODE_NO_SUCH_BACKUP",
 	}
 	Code_value = map[string]int32{
@@ -163,6 +169,7 @@ var (
 		"CODE_OVERLOADED":          3,
 		"CODE_STALE_PLACEMENT":     40,
 		"CODE_LATE":                70,
+		"CODE_KEY_RESERVED":        110,
 		"CODE_DEFERRED":            4,
 		"CODE_SEQUENCE_CLOSED":     5,
 		"CODE_WRITER_EXPIRED":      6,
@@ -184,6 +191,7 @@ var (
 		"CODE_ALREADY_APPLIED":     71,
 		"CODE_ATTEMPT_VOID":        72,
 		"CODE_OVERTAKEN":           73,
+		"CODE_KEY_HELD":            111,
 		"CODE_NO_SUCH_BACKUP":      100,
 	}
 )
@@ -858,6 +866,10 @@ type Mutation struct {
 	//	*Mutation_SetClock
 	//	*Mutation_RefuseAttempts
 	//	*Mutation_AdmitAttempt
+	//	*Mutation_ReserveFiles
+	//	*Mutation_LinkFiles
+	//	*Mutation_ReleaseFiles
+	//	*Mutation_ReleaseOldReservations
 	//	*Mutation_ChangeRecovery
 	Operation isMutation_Operation `protobuf_oneof:"operation"`
 	// The placement epoch of a cluster map that allows the mutation's new copies, or zero.
@@ -1168,6 +1180,42 @@ func (x *Mutation) GetAdmitAttempt() *AdmitAttempt {
 	return nil
 }
 
+func (x *Mutation) GetReserveFiles() *FileBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ReserveFiles); ok {
+			return x.ReserveFiles
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetLinkFiles() *FileBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_LinkFiles); ok {
+			return x.LinkFiles
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetReleaseFiles() *FileBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ReleaseFiles); ok {
+			return x.ReleaseFiles
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetReleaseOldReservations() *FileBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ReleaseOldReservations); ok {
+			return x.ReleaseOldReservations
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetChangeRecovery() *RecoveryChange {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_ChangeRecovery); ok {
@@ -1308,6 +1356,23 @@ type Mutation_AdmitAttempt struct {
 	AdmitAttempt *AdmitAttempt `protobuf:"bytes,71,opt,name=admit_attempt,json=admitAttempt,proto3,oneof"`
 }
 
+type Mutation_ReserveFiles struct {
+	ReserveFiles *FileBatch `protobuf:"bytes,110,opt,name=reserve_files,json=reserveFiles,proto3,oneof"`
+}
+
+type Mutation_LinkFiles struct {
+	LinkFiles *FileBatch `protobuf:"bytes,111,opt,name=link_files,json=linkFiles,proto3,oneof"`
+}
+
+type Mutation_ReleaseFiles struct {
+	ReleaseFiles *FileBatch `protobuf:"bytes,112,opt,name=release_files,json=releaseFiles,proto3,oneof"`
+}
+
+type Mutation_ReleaseOldReservations struct {
+	// Has no files. It ends the phase's reservations of earlier epochs.
+	ReleaseOldReservations *FileBatch `protobuf:"bytes,113,opt,name=release_old_reservations,json=releaseOldReservations,proto3,oneof"`
+}
+
 type Mutation_ChangeRecovery struct {
 	ChangeRecovery *RecoveryChange `protobuf:"bytes,100,opt,name=change_recovery,json=changeRecovery,proto3,oneof"`
 }
@@ -1365,6 +1430,14 @@ func (*Mutation_SetClock) isMutation_Operation() {}
 func (*Mutation_RefuseAttempts) isMutation_Operation() {}
 
 func (*Mutation_AdmitAttempt) isMutation_Operation() {}
+
+func (*Mutation_ReserveFiles) isMutation_Operation() {}
+
+func (*Mutation_LinkFiles) isMutation_Operation() {}
+
+func (*Mutation_ReleaseFiles) isMutation_Operation() {}
+
+func (*Mutation_ReleaseOldReservations) isMutation_Operation() {}
 
 func (*Mutation_ChangeRecovery) isMutation_Operation() {}
 
@@ -1851,6 +1924,198 @@ func (x *NewResult) GetPlacementEpoch() uint64 {
 	return 0
 }
 
+// FileBatch has staged files of one phase of a job. Their keys belong to Mutation.bucket and to the shard, as do their staged objects.
+type FileBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	// As in ResultBatch.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A file's staged object has the key staging_prefix and StagedFile.id.
+	StagingBucketId uint64        `protobuf:"varint,4,opt,name=staging_bucket_id,json=stagingBucketId,proto3" json:"staging_bucket_id,omitempty"`
+	StagingPrefix   string        `protobuf:"bytes,5,opt,name=staging_prefix,json=stagingPrefix,proto3" json:"staging_prefix,omitempty"`
+	Files           []*StagedFile `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	// reserve_files: a granted hold defers the mutation, and a queued one is overtaken. Otherwise both refuse the keys that they cover.
+	WaitsForHolds bool `protobuf:"varint,7,opt,name=waits_for_holds,json=waitsForHolds,proto3" json:"waits_for_holds,omitempty"`
+	// reserve_files: a staged object with fewer copies counts as absent.
+	MinCopyCount uint32 `protobuf:"varint,8,opt,name=min_copy_count,json=minCopyCount,proto3" json:"min_copy_count,omitempty"`
+	// release_files: the staged objects are deleted too.
+	DeletesStagedObjects bool `protobuf:"varint,9,opt,name=deletes_staged_objects,json=deletesStagedObjects,proto3" json:"deletes_staged_objects,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *FileBatch) Reset() {
+	*x = FileBatch{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileBatch) ProtoMessage() {}
+
+func (x *FileBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
+func (*FileBatch) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FileBatch) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *FileBatch) GetPhase() uint32 {
+	if x != nil {
+		return x.Phase
+	}
+	return 0
+}
+
+func (x *FileBatch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FileBatch) GetStagingBucketId() uint64 {
+	if x != nil {
+		return x.StagingBucketId
+	}
+	return 0
+}
+
+func (x *FileBatch) GetStagingPrefix() string {
+	if x != nil {
+		return x.StagingPrefix
+	}
+	return ""
+}
+
+func (x *FileBatch) GetFiles() []*StagedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *FileBatch) GetWaitsForHolds() bool {
+	if x != nil {
+		return x.WaitsForHolds
+	}
+	return false
+}
+
+func (x *FileBatch) GetMinCopyCount() uint32 {
+	if x != nil {
+		return x.MinCopyCount
+	}
+	return 0
+}
+
+func (x *FileBatch) GetDeletesStagedObjects() bool {
+	if x != nil {
+		return x.DeletesStagedObjects
+	}
+	return false
+}
+
+// StagedFile is a hidden object that is to become the current version of key.
+type StagedFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The remaining fields are for reserve_files, which evaluates condition. They apply to the version that link_files makes.
+	Condition      *Condition  `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	Attributes     *Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	ModifiedUnixMs int64       `protobuf:"varint,5,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StagedFile) Reset() {
+	*x = StagedFile{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedFile) ProtoMessage() {}
+
+func (x *StagedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedFile.ProtoReflect.Descriptor instead.
+func (*StagedFile) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StagedFile) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *StagedFile) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *StagedFile) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *StagedFile) GetAttributes() *Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *StagedFile) GetModifiedUnixMs() int64 {
+	if x != nil {
+		return x.ModifiedUnixMs
+	}
+	return 0
+}
+
 type SetTags struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1863,7 +2128,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2140,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2153,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetTags) GetKey() string {
@@ -1923,7 +2188,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2200,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2213,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -1976,7 +2241,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2253,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2266,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -2028,7 +2293,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2305,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2318,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UploadName) GetKey() string {
@@ -2080,7 +2345,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2357,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2370,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -2132,7 +2397,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2409,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2422,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -2186,7 +2451,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2463,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2476,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -2253,7 +2518,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2530,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2543,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -2314,7 +2579,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2591,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2604,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -2403,7 +2668,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2680,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2693,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -2466,7 +2731,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2743,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2756,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -2524,7 +2789,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2801,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2814,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -2570,7 +2835,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2847,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2860,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -2642,7 +2907,7 @@ type Outcome struct {
 	LastSignedUnixS int64 `protobuf:"varint,71,opt,name=last_signed_unix_s,json=lastSignedUnixS,proto3" json:"last_signed_unix_s,omitempty"`
 	// CreateUpload: the upload that another attempt of the invocation has created.
 	UploadId string `protobuf:"bytes,72,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	// ResultBatch: one code for each result, unless all are CODE_OK.
+	// ResultBatch and FileBatch: one code for each result or file, unless all are CODE_OK.
 	ResultCodes   []Code `protobuf:"varint,90,rep,packed,name=result_codes,json=resultCodes,proto3,enum=mobula.metadata.Code" json:"result_codes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2650,7 +2915,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2927,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2940,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -2775,7 +3040,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3052,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3065,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -2839,7 +3104,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +3116,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +3129,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -2922,7 +3187,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3199,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3212,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -3053,7 +3318,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\x99\x0e\n" +
+	"registered\"\xb4\x10\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -3091,7 +3356,12 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12\x1d\n" +
 	"\tset_clock\x182 \x01(\x03H\x00R\bsetClock\x12J\n" +
 	"\x0frefuse_attempts\x18F \x01(\v2\x1f.mobula.metadata.RefuseAttemptsH\x00R\x0erefuseAttempts\x12D\n" +
-	"\radmit_attempt\x18G \x01(\v2\x1d.mobula.metadata.AdmitAttemptH\x00R\fadmitAttempt\x12J\n" +
+	"\radmit_attempt\x18G \x01(\v2\x1d.mobula.metadata.AdmitAttemptH\x00R\fadmitAttempt\x12A\n" +
+	"\rreserve_files\x18n \x01(\v2\x1a.mobula.metadata.FileBatchH\x00R\freserveFiles\x12;\n" +
+	"\n" +
+	"link_files\x18o \x01(\v2\x1a.mobula.metadata.FileBatchH\x00R\tlinkFiles\x12A\n" +
+	"\rrelease_files\x18p \x01(\v2\x1a.mobula.metadata.FileBatchH\x00R\freleaseFiles\x12V\n" +
+	"\x18release_old_reservations\x18q \x01(\v2\x1a.mobula.metadata.FileBatchH\x00R\x16releaseOldReservations\x12J\n" +
 	"\x0fchange_recovery\x18d \x01(\v2\x1f.mobula.metadata.RecoveryChangeH\x00R\x0echangeRecovery\x12'\n" +
 	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpoch\x122\n" +
 	"\aattempt\x18H \x01(\v2\x18.mobula.metadata.AttemptR\aattemptB\v\n" +
@@ -3140,7 +3410,26 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bprogress\x18\t \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x12\n" +
 	"\x04node\x18\n" +
 	" \x01(\aR\x04node\x12'\n" +
-	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"e\n" +
+	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"\xd8\x02\n" +
+	"\tFileBatch\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
+	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12*\n" +
+	"\x11staging_bucket_id\x18\x04 \x01(\x04R\x0fstagingBucketId\x12%\n" +
+	"\x0estaging_prefix\x18\x05 \x01(\tR\rstagingPrefix\x121\n" +
+	"\x05files\x18\x06 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x12&\n" +
+	"\x0fwaits_for_holds\x18\a \x01(\bR\rwaitsForHolds\x12$\n" +
+	"\x0emin_copy_count\x18\b \x01(\rR\fminCopyCount\x124\n" +
+	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\"\xcf\x01\n" +
+	"\n" +
+	"StagedFile\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x128\n" +
+	"\tcondition\x18\x03 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12;\n" +
+	"\n" +
+	"attributes\x18\x04 \x01(\v2\x1b.mobula.metadata.AttributesR\n" +
+	"attributes\x12(\n" +
+	"\x10modified_unix_ms\x18\x05 \x01(\x03R\x0emodifiedUnixMs\"e\n" +
 	"\aSetTags\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.mobula.metadata.PairR\x04tags\x12\x1d\n" +
@@ -3236,14 +3525,15 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\x85\x05\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\xaf\x05\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
 	"\x11CODE_STALE_BUCKET\x10\x02\x12\x13\n" +
 	"\x0fCODE_OVERLOADED\x10\x03\x12\x18\n" +
 	"\x14CODE_STALE_PLACEMENT\x10(\x12\r\n" +
-	"\tCODE_LATE\x10F\x12\x11\n" +
+	"\tCODE_LATE\x10F\x12\x15\n" +
+	"\x11CODE_KEY_RESERVED\x10n\x12\x11\n" +
 	"\rCODE_DEFERRED\x10\x04\x12\x18\n" +
 	"\x14CODE_SEQUENCE_CLOSED\x10\x05\x12\x17\n" +
 	"\x13CODE_WRITER_EXPIRED\x10\x06\x12\x18\n" +
@@ -3265,7 +3555,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x12CODE_DELETE_MARKER\x103\x12\x18\n" +
 	"\x14CODE_ALREADY_APPLIED\x10G\x12\x15\n" +
 	"\x11CODE_ATTEMPT_VOID\x10H\x12\x12\n" +
-	"\x0eCODE_OVERTAKEN\x10I\x12\x17\n" +
+	"\x0eCODE_OVERTAKEN\x10I\x12\x11\n" +
+	"\rCODE_KEY_HELD\x10o\x12\x17\n" +
 	"\x13CODE_NO_SUCH_BACKUP\x10dB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
@@ -3281,7 +3572,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: mobula.metadata.Verdict
 	(Code)(0),                   // 1: mobula.metadata.Code
@@ -3300,39 +3591,42 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*CommitResult)(nil),        // 14: mobula.metadata.CommitResult
 	(*ResultBatch)(nil),         // 15: mobula.metadata.ResultBatch
 	(*NewResult)(nil),           // 16: mobula.metadata.NewResult
-	(*SetTags)(nil),             // 17: mobula.metadata.SetTags
-	(*FenceBucket)(nil),         // 18: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),        // 19: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),          // 20: mobula.metadata.UploadName
-	(*PutPart)(nil),             // 21: mobula.metadata.PutPart
-	(*PartVersion)(nil),         // 22: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),      // 23: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),          // 24: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),           // 25: mobula.metadata.BeginHold
-	(*EndHold)(nil),             // 26: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),          // 27: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),            // 28: mobula.metadata.CopyList
-	(*PhaseCount)(nil),          // 29: mobula.metadata.PhaseCount
-	(*Outcome)(nil),             // 30: mobula.metadata.Outcome
-	(*Reply)(nil),               // 31: mobula.metadata.Reply
-	(*ProposeRequest)(nil),      // 32: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil),     // 33: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),         // 34: mobula.blob.Copy
-	(*BucketRef)(nil),           // 35: mobula.metadata.BucketRef
-	(*Upload)(nil),              // 36: mobula.metadata.Upload
-	(*Job)(nil),                 // 37: mobula.metadata.Job
-	(*RecoveryChange)(nil),      // 38: mobula.metadata.RecoveryChange
-	(*Object)(nil),              // 39: mobula.metadata.Object
-	(*Condition)(nil),           // 40: mobula.metadata.Condition
-	(*TaskResult)(nil),          // 41: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),        // 42: mobula.metadata.OutputNaming
-	(*Provenance)(nil),          // 43: mobula.metadata.Provenance
-	(*blobpb.Blob)(nil),         // 44: mobula.blob.Blob
-	(*blobpb.WriteID)(nil),      // 45: mobula.blob.WriteID
-	(*Pair)(nil),                // 46: mobula.metadata.Pair
-	(*Part)(nil),                // 47: mobula.metadata.Part
-	(*NamedKey)(nil),            // 48: mobula.metadata.NamedKey
-	(*Selector)(nil),            // 49: mobula.metadata.Selector
+	(*FileBatch)(nil),           // 17: mobula.metadata.FileBatch
+	(*StagedFile)(nil),          // 18: mobula.metadata.StagedFile
+	(*SetTags)(nil),             // 19: mobula.metadata.SetTags
+	(*FenceBucket)(nil),         // 20: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),        // 21: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),          // 22: mobula.metadata.UploadName
+	(*PutPart)(nil),             // 23: mobula.metadata.PutPart
+	(*PartVersion)(nil),         // 24: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),      // 25: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),          // 26: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),           // 27: mobula.metadata.BeginHold
+	(*EndHold)(nil),             // 28: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),          // 29: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),            // 30: mobula.metadata.CopyList
+	(*PhaseCount)(nil),          // 31: mobula.metadata.PhaseCount
+	(*Outcome)(nil),             // 32: mobula.metadata.Outcome
+	(*Reply)(nil),               // 33: mobula.metadata.Reply
+	(*ProposeRequest)(nil),      // 34: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil),     // 35: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),         // 36: mobula.blob.Copy
+	(*BucketRef)(nil),           // 37: mobula.metadata.BucketRef
+	(*Upload)(nil),              // 38: mobula.metadata.Upload
+	(*Job)(nil),                 // 39: mobula.metadata.Job
+	(*RecoveryChange)(nil),      // 40: mobula.metadata.RecoveryChange
+	(*Object)(nil),              // 41: mobula.metadata.Object
+	(*Condition)(nil),           // 42: mobula.metadata.Condition
+	(*TaskResult)(nil),          // 43: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),        // 44: mobula.metadata.OutputNaming
+	(*Provenance)(nil),          // 45: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),         // 46: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),      // 47: mobula.blob.WriteID
+	(*Attributes)(nil),          // 48: mobula.metadata.Attributes
+	(*Pair)(nil),                // 49: mobula.metadata.Pair
+	(*Part)(nil),                // 50: mobula.metadata.Part
+	(*NamedKey)(nil),            // 51: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 52: mobula.metadata.Selector
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -3340,65 +3634,72 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
 	5,  // 3: mobula.metadata.Attempt.unidentified:type_name -> mobula.metadata.UnidentifiedRequest
 	0,  // 4: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	34, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	35, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	36, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	37, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	11, // 7: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
 	12, // 8: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
 	14, // 9: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
 	15, // 10: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
-	17, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	18, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	19, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	36, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	21, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	23, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	20, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	24, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	25, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	26, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	37, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	27, // 22: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	28, // 23: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	19, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	20, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	21, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	38, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	23, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	25, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	22, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	26, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	27, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	28, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	39, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	29, // 22: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	30, // 23: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
 	6,  // 24: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
 	7,  // 25: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
-	38, // 26: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
-	4,  // 27: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	39, // 28: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	40, // 29: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	40, // 30: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	13, // 31: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	41, // 32: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	39, // 33: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	42, // 34: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	43, // 35: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	44, // 36: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	45, // 37: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
-	9,  // 38: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	46, // 39: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	35, // 40: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	20, // 41: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	47, // 42: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	45, // 43: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	22, // 44: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	39, // 45: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	40, // 46: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	48, // 47: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	49, // 48: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	48, // 49: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	44, // 50: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	34, // 51: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	34, // 52: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 53: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	39, // 54: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	29, // 55: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 56: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	30, // 57: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 58: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	17, // 26: mobula.metadata.Mutation.reserve_files:type_name -> mobula.metadata.FileBatch
+	17, // 27: mobula.metadata.Mutation.link_files:type_name -> mobula.metadata.FileBatch
+	17, // 28: mobula.metadata.Mutation.release_files:type_name -> mobula.metadata.FileBatch
+	17, // 29: mobula.metadata.Mutation.release_old_reservations:type_name -> mobula.metadata.FileBatch
+	40, // 30: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
+	4,  // 31: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
+	41, // 32: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	42, // 33: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	42, // 34: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	13, // 35: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	43, // 36: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	41, // 37: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	44, // 38: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	45, // 39: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	46, // 40: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	47, // 41: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	9,  // 42: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
+	18, // 43: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
+	42, // 44: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
+	48, // 45: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
+	49, // 46: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	37, // 47: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	22, // 48: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	50, // 49: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	47, // 50: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	24, // 51: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	41, // 52: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	42, // 53: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	51, // 54: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	52, // 55: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	51, // 56: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	46, // 57: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	36, // 58: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	36, // 59: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 60: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	41, // 61: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	31, // 62: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 63: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	32, // 64: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 65: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -3436,6 +3737,10 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_SetClock)(nil),
 		(*Mutation_RefuseAttempts)(nil),
 		(*Mutation_AdmitAttempt)(nil),
+		(*Mutation_ReserveFiles)(nil),
+		(*Mutation_LinkFiles)(nil),
+		(*Mutation_ReleaseFiles)(nil),
+		(*Mutation_ReleaseOldReservations)(nil),
 		(*Mutation_ChangeRecovery)(nil),
 	}
 	type x struct{}
@@ -3444,7 +3749,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

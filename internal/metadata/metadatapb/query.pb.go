@@ -27,14 +27,15 @@ const (
 type Table int32
 
 const (
-	Table_TABLE_UNSPECIFIED Table = 0
-	Table_TABLE_BLOBS       Table = 1
-	Table_TABLE_WRITERS     Table = 3
-	Table_TABLE_PINS        Table = 4
-	Table_TABLE_UPLOADS     Table = 5
-	Table_TABLE_BUCKETS     Table = 6
-	Table_TABLE_CLOCK_GAPS  Table = 90
-	Table_TABLE_RECOVERY    Table = 100
+	Table_TABLE_UNSPECIFIED  Table = 0
+	Table_TABLE_BLOBS        Table = 1
+	Table_TABLE_WRITERS      Table = 3
+	Table_TABLE_PINS         Table = 4
+	Table_TABLE_UPLOADS      Table = 5
+	Table_TABLE_BUCKETS      Table = 6
+	Table_TABLE_CLOCK_GAPS   Table = 90
+	Table_TABLE_RESERVATIONS Table = 110
+	Table_TABLE_RECOVERY     Table = 100
 )
 
 // Enum value maps for Table.
@@ -47,17 +48,19 @@ var (
 		5:   "TABLE_UPLOADS",
 		6:   "TABLE_BUCKETS",
 		90:  "TABLE_CLOCK_GAPS",
+		110: "TABLE_RESERVATIONS",
 		100: "TABLE_RECOVERY",
 	}
 	Table_value = map[string]int32{
-		"TABLE_UNSPECIFIED": 0,
-		"TABLE_BLOBS":       1,
-		"TABLE_WRITERS":     3,
-		"TABLE_PINS":        4,
-		"TABLE_UPLOADS":     5,
-		"TABLE_BUCKETS":     6,
-		"TABLE_CLOCK_GAPS":  90,
-		"TABLE_RECOVERY":    100,
+		"TABLE_UNSPECIFIED":  0,
+		"TABLE_BLOBS":        1,
+		"TABLE_WRITERS":      3,
+		"TABLE_PINS":         4,
+		"TABLE_UPLOADS":      5,
+		"TABLE_BUCKETS":      6,
+		"TABLE_CLOCK_GAPS":   90,
+		"TABLE_RESERVATIONS": 110,
+		"TABLE_RECOVERY":     100,
 	}
 )
 
@@ -1421,6 +1424,7 @@ type Answer struct {
 	Pins          []*Pin         `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
 	Buckets       []*BucketState `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	ClockGaps     []*ClockGap    `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
+	Reservations  []*Reservation `protobuf:"bytes,110,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	Recovery      *RecoveryState `protobuf:"bytes,100,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// wait_for_hold: zero if the hold was never granted.
 	PinIndex uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
@@ -1614,6 +1618,13 @@ func (x *Answer) GetClockGaps() []*ClockGap {
 	return nil
 }
 
+func (x *Answer) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
 func (x *Answer) GetRecovery() *RecoveryState {
 	if x != nil {
 		return x.Recovery
@@ -1731,7 +1742,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"version_id\x18\b \x01(\tR\tversionId\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xe9\b\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xab\t\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -1756,10 +1767,11 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04pins\x18\x14 \x03(\v2\x14.mobula.metadata.PinR\x04pins\x126\n" +
 	"\abuckets\x18\x15 \x03(\v2\x1c.mobula.metadata.BucketStateR\abuckets\x128\n" +
 	"\n" +
-	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12:\n" +
+	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12@\n" +
+	"\freservations\x18n \x03(\v2\x1c.mobula.metadata.ReservationR\freservations\x12:\n" +
 	"\brecovery\x18d \x01(\v2\x1e.mobula.metadata.RecoveryStateR\brecovery\x12\x1b\n" +
 	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex\x12!\n" +
-	"\flease_holder\x182 \x01(\aR\vleaseHolder*\xa2\x01\n" +
+	"\flease_holder\x182 \x01(\aR\vleaseHolder*\xba\x01\n" +
 	"\x05Table\x12\x15\n" +
 	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTABLE_BLOBS\x10\x01\x12\x11\n" +
@@ -1768,7 +1780,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"TABLE_PINS\x10\x04\x12\x11\n" +
 	"\rTABLE_UPLOADS\x10\x05\x12\x11\n" +
 	"\rTABLE_BUCKETS\x10\x06\x12\x14\n" +
-	"\x10TABLE_CLOCK_GAPS\x10Z\x12\x12\n" +
+	"\x10TABLE_CLOCK_GAPS\x10Z\x12\x16\n" +
+	"\x12TABLE_RESERVATIONS\x10n\x12\x12\n" +
 	"\x0eTABLE_RECOVERY\x10d*\xae\x01\n" +
 	"\tOwnerKind\x12\x1a\n" +
 	"\x16OWNER_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -1836,7 +1849,8 @@ var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(*Pin)(nil),              // 35: mobula.metadata.Pin
 	(*BucketState)(nil),      // 36: mobula.metadata.BucketState
 	(*ClockGap)(nil),         // 37: mobula.metadata.ClockGap
-	(*RecoveryState)(nil),    // 38: mobula.metadata.RecoveryState
+	(*Reservation)(nil),      // 38: mobula.metadata.Reservation
+	(*RecoveryState)(nil),    // 39: mobula.metadata.RecoveryState
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	6,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
@@ -1885,12 +1899,13 @@ var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	35, // 43: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
 	36, // 44: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
 	37, // 45: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
-	38, // 46: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	38, // 46: mobula.metadata.Answer.reservations:type_name -> mobula.metadata.Reservation
+	39, // 47: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }

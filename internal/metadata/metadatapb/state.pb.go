@@ -746,6 +746,75 @@ func (x *JobState) GetEpoch() uint64 {
 	return 0
 }
 
+// Reservation keeps a key from changing until its file is linked or released. It owns no blob.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	File          *StagedFile            `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Reservation) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *Reservation) GetPhase() uint32 {
+	if x != nil {
+		return x.Phase
+	}
+	return 0
+}
+
+func (x *Reservation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Reservation) GetFile() *StagedFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 // ResultRow holds the results that one batch committed. Its field numbers
 // differ from those of TaskResult, which is the row of format version 1.
 type ResultRow struct {
@@ -760,7 +829,7 @@ type ResultRow struct {
 
 func (x *ResultRow) Reset() {
 	*x = ResultRow{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +841,7 @@ func (x *ResultRow) String() string {
 func (*ResultRow) ProtoMessage() {}
 
 func (x *ResultRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +854,7 @@ func (x *ResultRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRow.ProtoReflect.Descriptor instead.
 func (*ResultRow) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResultRow) GetNaming() *OutputNaming {
@@ -814,7 +883,7 @@ type ResultCursor struct {
 
 func (x *ResultCursor) Reset() {
 	*x = ResultCursor{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +895,7 @@ func (x *ResultCursor) String() string {
 func (*ResultCursor) ProtoMessage() {}
 
 func (x *ResultCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +908,7 @@ func (x *ResultCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCursor.ProtoReflect.Descriptor instead.
 func (*ResultCursor) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResultCursor) GetAfterTask() []byte {
@@ -868,7 +937,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +949,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +962,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyRange) GetBucketId() uint64 {
@@ -939,7 +1008,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1020,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1033,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pin) GetSnapshotId() string {
@@ -1059,7 +1128,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1140,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1153,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetainedVersion) GetBucketId() uint64 {
@@ -1127,7 +1196,7 @@ type SupersededVersion struct {
 
 func (x *SupersededVersion) Reset() {
 	*x = SupersededVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1208,7 @@ func (x *SupersededVersion) String() string {
 func (*SupersededVersion) ProtoMessage() {}
 
 func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1221,7 @@ func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
 func (*SupersededVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
@@ -1181,7 +1250,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1262,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1275,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -1243,7 +1312,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1324,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1337,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -1330,7 +1399,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1411,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1424,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -1429,7 +1498,12 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +
 	"\x06counts\x18\x03 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\\\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x81\x01\n" +
+	"\vReservation\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
+	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12/\n" +
+	"\x04file\x18\x04 \x01(\v2\x1b.mobula.metadata.StagedFileR\x04file\"\\\n" +
 	"\tResultRow\x125\n" +
 	"\x06naming\x18\x14 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12\x18\n" +
 	"\aresults\x18\x15 \x03(\fR\aresults\"J\n" +
@@ -1501,7 +1575,7 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),               // 0: mobula.metadata.PinState
 	(*Header)(nil),              // 1: mobula.metadata.Header
@@ -1511,46 +1585,49 @@ var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(*Writer)(nil),              // 5: mobula.metadata.Writer
 	(*BucketState)(nil),         // 6: mobula.metadata.BucketState
 	(*JobState)(nil),            // 7: mobula.metadata.JobState
-	(*ResultRow)(nil),           // 8: mobula.metadata.ResultRow
-	(*ResultCursor)(nil),        // 9: mobula.metadata.ResultCursor
-	(*KeyRange)(nil),            // 10: mobula.metadata.KeyRange
-	(*Pin)(nil),                 // 11: mobula.metadata.Pin
-	(*RetainedVersion)(nil),     // 12: mobula.metadata.RetainedVersion
-	(*SupersededVersion)(nil),   // 13: mobula.metadata.SupersededVersion
-	(*RetainedList)(nil),        // 14: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),        // 15: mobula.metadata.PendingWrite
-	(*PendingList)(nil),         // 16: mobula.metadata.PendingList
-	(*Outcome)(nil),             // 17: mobula.metadata.Outcome
-	(*UnidentifiedRequest)(nil), // 18: mobula.metadata.UnidentifiedRequest
-	(*Progress)(nil),            // 19: mobula.metadata.Progress
-	(*PhaseCount)(nil),          // 20: mobula.metadata.PhaseCount
-	(*OutputNaming)(nil),        // 21: mobula.metadata.OutputNaming
-	(*Selector)(nil),            // 22: mobula.metadata.Selector
-	(*Object)(nil),              // 23: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),      // 24: mobula.blob.WriteID
-	(*Mutation)(nil),            // 25: mobula.metadata.Mutation
+	(*Reservation)(nil),         // 8: mobula.metadata.Reservation
+	(*ResultRow)(nil),           // 9: mobula.metadata.ResultRow
+	(*ResultCursor)(nil),        // 10: mobula.metadata.ResultCursor
+	(*KeyRange)(nil),            // 11: mobula.metadata.KeyRange
+	(*Pin)(nil),                 // 12: mobula.metadata.Pin
+	(*RetainedVersion)(nil),     // 13: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil),   // 14: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),        // 15: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),        // 16: mobula.metadata.PendingWrite
+	(*PendingList)(nil),         // 17: mobula.metadata.PendingList
+	(*Outcome)(nil),             // 18: mobula.metadata.Outcome
+	(*UnidentifiedRequest)(nil), // 19: mobula.metadata.UnidentifiedRequest
+	(*Progress)(nil),            // 20: mobula.metadata.Progress
+	(*PhaseCount)(nil),          // 21: mobula.metadata.PhaseCount
+	(*StagedFile)(nil),          // 22: mobula.metadata.StagedFile
+	(*OutputNaming)(nil),        // 23: mobula.metadata.OutputNaming
+	(*Selector)(nil),            // 24: mobula.metadata.Selector
+	(*Object)(nil),              // 25: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),      // 26: mobula.blob.WriteID
+	(*Mutation)(nil),            // 27: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	2,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
-	17, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	18, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
 	4,  // 2: mobula.metadata.Fence.fingerprint:type_name -> mobula.metadata.FingerprintState
-	18, // 3: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
-	19, // 4: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	20, // 5: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	21, // 6: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
-	0,  // 7: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	22, // 8: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	10, // 9: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	23, // 10: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	24, // 11: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	24, // 12: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	25, // 13: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	15, // 14: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 3: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
+	20, // 4: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	21, // 5: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	22, // 6: mobula.metadata.Reservation.file:type_name -> mobula.metadata.StagedFile
+	23, // 7: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	0,  // 8: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	24, // 9: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	11, // 10: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	25, // 11: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	26, // 12: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	26, // 13: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	27, // 14: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	16, // 15: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1566,7 +1643,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
