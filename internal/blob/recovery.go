@@ -154,16 +154,10 @@ func (s *Store) recoverSegment(g *segment) error {
 			return err
 		}
 		stored.entries = scanRecords(content, g.number, g.salt)
+		s.rewriteLastBatch(g, content, stored.entries)
 	}
 	if g.file, err = s.fs.Open(g.path + segmentSuffix); err != nil {
 		return classifyReadError(g.path+segmentSuffix, err)
-	}
-	if !stored.hasTable {
-		// After a process crash, the last batch may be in the page cache only.
-		if err := g.file.SyncData(); err != nil {
-			g.release()
-			return classifyReadError(g.path+segmentSuffix, err)
-		}
 	}
 	s.segments[g.number] = g
 	for _, e := range stored.entries {
@@ -179,6 +173,29 @@ func (s *Store) recoverSegment(g *segment) error {
 	}
 	s.space.addUsage(g.size)
 	return nil
+}
+
+// rewriteLastBatch makes the end of a segment durable, or else marks the entries there as corrupt, so that they are repaired.
+// After a process crash, the last batch may be in the page cache only. If its fsync had failed, those pages are clean,
+// and another fsync would succeed without writing them. The rewrite is in place, because the disk may be full.
+func (s *Store) rewriteLastBatch(g *segment, content []byte, entries []entry) {
+	offset := int64(max(len(content)-maxUnsyncedBytes, 0))
+	file, err := s.fs.OpenReadWrite(g.path+segmentSuffix, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if _, err = file.WriteAt(content[offset:], offset); err == nil {
+			err = file.SyncData()
+		}
+		err = errors.Join(err, file.Close())
+	}
+	if err == nil {
+		return
+	}
+	s.logger.Error("the last batch of a segment may not be durable", "segment", g.path, "error", err)
+	for index, e := range entries {
+		if e.getOffset()+e.getRecordSize() > offset {
+			entries[index].location |= corruptFlag
+		}
+	}
 }
 
 // recoverSmallEntry resolves a duplicate in favor of the older record unless only the
