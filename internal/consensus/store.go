@@ -101,10 +101,11 @@ func newStore(g *Group) *store {
 
 func (s *store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
 
-// NewDatabaseOptions returns the format and tuning of a group's database. See journal/compaction.md, scale.md and sustained-writes.md.
+// NewDatabaseOptions returns the format and tuning of a group's database. The format is the first whose tables
+// have a footer checksum (table_footer.go). For the tuning, see journal/compaction.md, scale.md and sustained-writes.md.
 func NewDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatVirtualSSTables,
+		DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize: maxMemtableBytes, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
