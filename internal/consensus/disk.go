@@ -173,3 +173,26 @@ func (d databaseDirectory) Sync() error {
 	}
 	return nil
 }
+
+// syncBeforeMarker orders the changes of the markers that name the manifest and the format. Pebble creates a manifest
+// and a marker, and removes the old marker, before it syncs the directory. A power loss could keep only the later steps.
+func (fs databaseFS) syncBeforeMarker(name string) error {
+	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
+		return nil
+	}
+	return durable.SyncDirectory(fs, fs.PathDir(name))
+}
+
+func (fs databaseFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.syncBeforeMarker(name); err != nil {
+		return nil, err
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs databaseFS) Remove(name string) error {
+	if err := fs.syncBeforeMarker(name); err != nil {
+		return err
+	}
+	return fs.FS.Remove(name)
+}
