@@ -912,9 +912,11 @@ func (x *ComposeRequest) GetLabel() []byte {
 }
 
 type ReplicateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Source        *Blob                  `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Source *Blob                  `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// The store refuses the copy unless it leaves this much free space.
+	MinFreeBytes  int64 `protobuf:"varint,3,opt,name=min_free_bytes,json=minFreeBytes,proto3" json:"min_free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +963,13 @@ func (x *ReplicateRequest) GetSource() *Blob {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *ReplicateRequest) GetMinFreeBytes() int64 {
+	if x != nil {
+		return x.MinFreeBytes
+	}
+	return 0
 }
 
 type CheckRequest struct {
@@ -1229,10 +1238,11 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12.\n" +
 	"\asources\x18\x02 \x03(\v2\x14.mobula.blob.WriteIDR\asources\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x14\n" +
-	"\x05label\x18\x0f \x01(\fR\x05label\"c\n" +
+	"\x05label\x18\x0f \x01(\fR\x05label\"\x89\x01\n" +
 	"\x10ReplicateRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12)\n" +
-	"\x06source\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x06source\"N\n" +
+	"\x06source\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x06source\x12$\n" +
+	"\x0emin_free_bytes\x18\x03 \x01(\x03R\fminFreeBytes\"N\n" +
 	"\fCheckRequest\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\"7\n" +

@@ -46,6 +46,8 @@ type Settings struct {
 	SiteReturnPlacementEpoch  uint64 `protobuf:"varint,13,opt,name=site_return_placement_epoch,json=siteReturnPlacementEpoch,proto3" json:"site_return_placement_epoch,omitempty"`
 	// The sum of the shards' recovery generations during the scan of that return. A higher sum shows a later restore.
 	SiteReturnGenerationSum uint64 `protobuf:"varint,14,opt,name=site_return_generation_sum,json=siteReturnGenerationSum,proto3" json:"site_return_generation_sum,omitempty"`
+	// The removed site is expected back, so the blobs with a copy there get no second one in the other.
+	IsRemovalTemporary bool `protobuf:"varint,15,opt,name=is_removal_temporary,json=isRemovalTemporary,proto3" json:"is_removal_temporary,omitempty"`
 	// A recovery may have undone confirmed writes, and no salvage has ended since.
 	IsSalvagePending bool `protobuf:"varint,30,opt,name=is_salvage_pending,json=isSalvagePending,proto3" json:"is_salvage_pending,omitempty"`
 	// Every node saves the settings, so this outlives the loss of the control group.
@@ -166,6 +168,13 @@ func (x *Settings) GetSiteReturnGenerationSum() uint64 {
 		return x.SiteReturnGenerationSum
 	}
 	return 0
+}
+
+func (x *Settings) GetIsRemovalTemporary() bool {
+	if x != nil {
+		return x.IsRemovalTemporary
+	}
+	return false
 }
 
 func (x *Settings) GetIsSalvagePending() bool {
@@ -775,8 +784,10 @@ type TopologyChange struct {
 	CompletesSiteReturn bool `protobuf:"varint,6,opt,name=completes_site_return,json=completesSiteReturn,proto3" json:"completes_site_return,omitempty"`
 	// With completes_site_return: the new Settings.site_return_generation_sum.
 	GenerationSum uint64 `protobuf:"varint,7,opt,name=generation_sum,json=generationSum,proto3" json:"generation_sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Settings. It is ignored with two data_sites.
+	IsRemovalTemporary bool `protobuf:"varint,8,opt,name=is_removal_temporary,json=isRemovalTemporary,proto3" json:"is_removal_temporary,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TopologyChange) Reset() {
@@ -856,6 +867,13 @@ func (x *TopologyChange) GetGenerationSum() uint64 {
 		return x.GenerationSum
 	}
 	return 0
+}
+
+func (x *TopologyChange) GetIsRemovalTemporary() bool {
+	if x != nil {
+		return x.IsRemovalTemporary
+	}
+	return false
 }
 
 type Command struct {
@@ -2104,7 +2122,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\x83\x05\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xb5\x05\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2121,7 +2139,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x11last_joining_site\x18\v \x01(\tR\x0flastJoiningSite\x12?\n" +
 	"\x1csite_return_recovery_version\x18\f \x01(\x04R\x19siteReturnRecoveryVersion\x12=\n" +
 	"\x1bsite_return_placement_epoch\x18\r \x01(\x04R\x18siteReturnPlacementEpoch\x12;\n" +
-	"\x1asite_return_generation_sum\x18\x0e \x01(\x04R\x17siteReturnGenerationSum\x12,\n" +
+	"\x1asite_return_generation_sum\x18\x0e \x01(\x04R\x17siteReturnGenerationSum\x120\n" +
+	"\x14is_removal_temporary\x18\x0f \x01(\bR\x12isRemovalTemporary\x12,\n" +
 	"\x12is_salvage_pending\x18\x1e \x01(\bR\x10isSalvagePending\x123\n" +
 	"\x16is_initial_key_revoked\x18\x1f \x01(\bR\x13isInitialKeyRevoked\"Z\n" +
 	"\x05Group\x12\x0e\n" +
@@ -2165,7 +2184,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\x04R\x06userId\">\n" +
 	"\rAccessKeyList\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\xa8\x02\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.mobula.cluster.AccessKeyR\x04keys\"\xda\x02\n" +
 	"\x0eTopologyChange\x122\n" +
 	"\x15base_topology_version\x18\x01 \x01(\x04R\x13baseTopologyVersion\x12\x1d\n" +
 	"\n" +
@@ -2174,7 +2193,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x15.mobula.cluster.GroupR\x06groups\x12\x16\n" +
 	"\x06forced\x18\x05 \x01(\bR\x06forced\x122\n" +
 	"\x15completes_site_return\x18\x06 \x01(\bR\x13completesSiteReturn\x12%\n" +
-	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\"\x9c\r\n" +
+	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\x120\n" +
+	"\x14is_removal_temporary\x18\b \x01(\bR\x12isRemovalTemporary\"\x9c\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +

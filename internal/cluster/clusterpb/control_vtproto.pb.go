@@ -73,6 +73,16 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsRemovalTemporary {
+		i--
+		if m.IsRemovalTemporary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.SiteReturnGenerationSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteReturnGenerationSum))
 		i--
@@ -808,6 +818,16 @@ func (m *TopologyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRemovalTemporary {
+		i--
+		if m.IsRemovalTemporary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.GenerationSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationSum))
@@ -2243,6 +2263,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.SiteReturnGenerationSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteReturnGenerationSum))
 	}
+	if m.IsRemovalTemporary {
+		n += 2
+	}
 	if m.IsSalvagePending {
 		n += 3
 	}
@@ -2563,6 +2586,9 @@ func (m *TopologyChange) SizeVT() (n int) {
 	}
 	if m.GenerationSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GenerationSum))
+	}
+	if m.IsRemovalTemporary {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3499,6 +3525,26 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemovalTemporary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemovalTemporary = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSalvagePending", wireType)
@@ -5100,6 +5146,26 @@ func (m *TopologyChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemovalTemporary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemovalTemporary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

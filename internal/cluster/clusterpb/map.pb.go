@@ -347,8 +347,10 @@ type NodeStatus struct {
 	// The error of the store's disk while that fails, and for how long it has.
 	StoreProblem             string `protobuf:"bytes,70,opt,name=store_problem,json=storeProblem,proto3" json:"store_problem,omitempty"`
 	StoreFailureMilliseconds uint64 `protobuf:"varint,71,opt,name=store_failure_milliseconds,json=storeFailureMilliseconds,proto3" json:"store_failure_milliseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The sums over the shards that the node leads, while there is one data site.
+	SingleCopies  *SingleCopies `protobuf:"bytes,72,opt,name=single_copies,json=singleCopies,proto3" json:"single_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -507,6 +509,74 @@ func (x *NodeStatus) GetStoreFailureMilliseconds() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetSingleCopies() *SingleCopies {
+	if x != nil {
+		return x.SingleCopies
+	}
+	return nil
+}
+
+// SingleCopies counts the blobs with fewer than two copies in the only data site, as of each shard's last scan.
+type SingleCopies struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ScannedShardCount uint32                 `protobuf:"varint,1,opt,name=scanned_shard_count,json=scannedShardCount,proto3" json:"scanned_shard_count,omitempty"`
+	BlobCount         int64                  `protobuf:"varint,2,opt,name=blob_count,json=blobCount,proto3" json:"blob_count,omitempty"`
+	ByteCount         int64                  `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SingleCopies) Reset() {
+	*x = SingleCopies{}
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SingleCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SingleCopies) ProtoMessage() {}
+
+func (x *SingleCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SingleCopies.ProtoReflect.Descriptor instead.
+func (*SingleCopies) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SingleCopies) GetScannedShardCount() uint32 {
+	if x != nil {
+		return x.ScannedShardCount
+	}
+	return 0
+}
+
+func (x *SingleCopies) GetBlobCount() int64 {
+	if x != nil {
+		return x.BlobCount
+	}
+	return 0
+}
+
+func (x *SingleCopies) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // ProgramList holds the size of each program on the PATH of a node's tasks.
 type ProgramList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -517,7 +587,7 @@ type ProgramList struct {
 
 func (x *ProgramList) Reset() {
 	*x = ProgramList{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +599,7 @@ func (x *ProgramList) String() string {
 func (*ProgramList) ProtoMessage() {}
 
 func (x *ProgramList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[2]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +612,7 @@ func (x *ProgramList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramList.ProtoReflect.Descriptor instead.
 func (*ProgramList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProgramList) GetSizes() map[string]int64 {
@@ -563,7 +633,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +645,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[3]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +658,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *User) GetId() uint64 {
@@ -629,7 +699,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +711,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[4]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +724,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccessKey) GetId() string {
@@ -726,7 +796,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +808,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +821,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Bucket) GetId() uint64 {
@@ -850,7 +920,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +932,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +945,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -951,7 +1021,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1a\n" +
 	"\bcordoned\x18= \x01(\bR\bcordoned\x12&\n" +
-	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\"\xe1\x05\n" +
+	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\"\xa4\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -974,7 +1044,14 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\x12:\n" +
 	"\x19reconciled_generation_sum\x18? \x01(\x04R\x17reconciledGenerationSum\x12#\n" +
 	"\rstore_problem\x18F \x01(\tR\fstoreProblem\x12<\n" +
-	"\x1astore_failure_milliseconds\x18G \x01(\x04R\x18storeFailureMilliseconds\"\x85\x01\n" +
+	"\x1astore_failure_milliseconds\x18G \x01(\x04R\x18storeFailureMilliseconds\x12A\n" +
+	"\rsingle_copies\x18H \x01(\v2\x1c.mobula.cluster.SingleCopiesR\fsingleCopies\"|\n" +
+	"\fSingleCopies\x12.\n" +
+	"\x13scanned_shard_count\x18\x01 \x01(\rR\x11scannedShardCount\x12\x1d\n" +
+	"\n" +
+	"blob_count\x18\x02 \x01(\x03R\tblobCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x03R\tbyteCount\"\x85\x01\n" +
 	"\vProgramList\x12<\n" +
 	"\x05sizes\x18\x01 \x03(\v2&.mobula.cluster.ProgramList.SizesEntryR\x05sizes\x1a8\n" +
 	"\n" +
@@ -1046,31 +1123,33 @@ func file_internal_cluster_clusterpb_map_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_cluster_clusterpb_map_proto_goTypes = []any{
 	(Role)(0),             // 0: mobula.cluster.Role
 	(NodeState)(0),        // 1: mobula.cluster.NodeState
 	(Versioning)(0),       // 2: mobula.cluster.Versioning
 	(*Node)(nil),          // 3: mobula.cluster.Node
 	(*NodeStatus)(nil),    // 4: mobula.cluster.NodeStatus
-	(*ProgramList)(nil),   // 5: mobula.cluster.ProgramList
-	(*User)(nil),          // 6: mobula.cluster.User
-	(*AccessKey)(nil),     // 7: mobula.cluster.AccessKey
-	(*Bucket)(nil),        // 8: mobula.cluster.Bucket
-	(*LifecycleRule)(nil), // 9: mobula.cluster.LifecycleRule
-	nil,                   // 10: mobula.cluster.ProgramList.SizesEntry
+	(*SingleCopies)(nil),  // 5: mobula.cluster.SingleCopies
+	(*ProgramList)(nil),   // 6: mobula.cluster.ProgramList
+	(*User)(nil),          // 7: mobula.cluster.User
+	(*AccessKey)(nil),     // 8: mobula.cluster.AccessKey
+	(*Bucket)(nil),        // 9: mobula.cluster.Bucket
+	(*LifecycleRule)(nil), // 10: mobula.cluster.LifecycleRule
+	nil,                   // 11: mobula.cluster.ProgramList.SizesEntry
 }
 var file_internal_cluster_clusterpb_map_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Node.roles:type_name -> mobula.cluster.Role
 	1,  // 1: mobula.cluster.Node.state:type_name -> mobula.cluster.NodeState
-	10, // 2: mobula.cluster.ProgramList.sizes:type_name -> mobula.cluster.ProgramList.SizesEntry
-	2,  // 3: mobula.cluster.Bucket.versioning:type_name -> mobula.cluster.Versioning
-	9,  // 4: mobula.cluster.Bucket.lifecycle_rules:type_name -> mobula.cluster.LifecycleRule
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	5,  // 2: mobula.cluster.NodeStatus.single_copies:type_name -> mobula.cluster.SingleCopies
+	11, // 3: mobula.cluster.ProgramList.sizes:type_name -> mobula.cluster.ProgramList.SizesEntry
+	2,  // 4: mobula.cluster.Bucket.versioning:type_name -> mobula.cluster.Versioning
+	10, // 5: mobula.cluster.Bucket.lifecycle_rules:type_name -> mobula.cluster.LifecycleRule
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_map_proto_init() }
@@ -1084,7 +1163,7 @@ func file_internal_cluster_clusterpb_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_map_proto_rawDesc), len(file_internal_cluster_clusterpb_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
