@@ -61,8 +61,7 @@ func confineThread(setup *sandboxpb.Setup, hasCgroups bool) error {
 		unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0),
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 		setCapabilities(false),
-		resetSignals(),
-		installSeccompFilter())
+		resetSignals())
 }
 
 func lowerLimit(resource int, value int64) error {

@@ -154,7 +154,7 @@ func TestSpareSandboxMonitorsANewCondaEnvironment(t *testing.T) {
 	t.Parallel()
 	directory := installGzipCopies(t, "envs/old/bin/gzip", "staging/qc/bin/gzip")
 	f := newFixture(t, Config{ToolDirectories: []string{directory}, SpareCount: 1})
-	f.manager.prepareSpare()
+	f.manager.prepareSpare(Root{})
 	require.NoError(t, os.Rename(directory+"/staging/qc", directory+"/envs/qc"))
 	f.newSandbox(Spec{}).requireFailure("PATH="+directory+"/envs/qc/bin:$PATH; seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, damageMessage)
 }

@@ -47,6 +47,8 @@ type runnerHandle struct {
 
 	// mountSources is the result of describeMountSources from before the runner built its root.
 	mountSources string
+	// affinityListener is nil if the kernel answers the tasks' sched_getaffinity.
+	affinityListener *os.File
 
 	command string
 }
@@ -55,14 +57,14 @@ func (s *Sandbox) startRunner(ctx context.Context) (err error) {
 	if err := removeContents(filepath.Join(s.directory, scratchDirectory)); err != nil {
 		return err
 	}
-	if s.runner, err = s.manager.prepareRunner(s.directory, s.spec.HasTerminal); err != nil {
+	if s.runner, err = s.manager.prepareRunner(s.directory, s.spec.Root, s.spec.HasTerminal); err != nil {
 		return err
 	}
 	return s.configureRunner(ctx)
 }
 
 // prepareRunner returns a runner that has entered its root and its cgroup, and waits for its job.
-func (m *Manager) prepareRunner(directory string, hasTerminal bool) (*runnerHandle, error) {
+func (m *Manager) prepareRunner(directory string, root Root, hasTerminal bool) (*runnerHandle, error) {
 	h := &runnerHandle{requests: frameWriter{socket: -1}, mountSources: m.describeMountSources()}
 	err := h.launch(&m.launcher, directory)
 	var descriptors []int
@@ -72,12 +74,7 @@ func (m *Manager) prepareRunner(directory string, hasTerminal bool) (*runnerHand
 		}
 	}
 	if err == nil {
-		err = h.sendSetup(&sandboxpb.Root{
-			HasTerminal:     hasTerminal,
-			PidFraction:     allocatePIDFraction(),
-			ToolDirectories: toAbsolutePaths(m.config.ToolDirectories),
-			PrivatePaths:    toAbsolutePaths(append([]string{m.config.Directory}, m.config.PrivatePaths...)),
-		}, descriptors...)
+		err = h.sendSetup(m.newRootRequest(root, hasTerminal), descriptors...)
 	}
 	if err != nil {
 		return nil, h.abandon(err)
@@ -110,7 +107,8 @@ func (s *Sandbox) setUpRunner() error {
 			return err
 		}
 	}
-	return s.runner.sendSetup(&sandboxpb.Setup{
+	coreDescription, maxCoreID := readHostCores()
+	err := s.runner.sendSetup(&sandboxpb.Setup{
 		JobId:              s.spec.JobID,
 		CpuLimit:           limits.CPU,
 		MemoryLimitBytes:   limits.MemoryBytes,
@@ -121,16 +119,27 @@ func (s *Sandbox) setUpRunner() error {
 		JobFiles:           s.spec.JobFiles.name,
 		RunsInit:           s.runsInit,
 		Environment:        s.spec.Environment,
-		HasInit:            s.spec.Init != "",
+		HasInit:            s.spec.Init != "" || s.spec.InitDirectory != "",
+		InitDirectory:      s.manager.getImagePath(s.spec.InitDirectory),
+		HasHardLinks:       s.spec.JobFiles.hasHardLinks,
+		CoreDescription:    coreDescription,
+		MaxCoreId:          maxCoreID,
 		KeepsPriority:      s.spec.keepsPriority,
 	})
+	if listener := s.runner.affinityListener; listener != nil {
+		go serveAffinityCalls(listener, getCoreCount(limits.CPU))
+	}
+	return err
 }
 
 func (h *runnerHandle) sendSetup(setup message, descriptors ...int) error {
 	if err := h.requests.send(setup, descriptors...); err != nil {
 		return fmt.Errorf("%w: %w", errRunnerLost, err)
 	}
-	_, err := h.receiveResult(io.Discard)
+	_, descriptors, err := h.receiveReply()
+	if len(descriptors) > 0 {
+		h.affinityListener = newPolledFile(descriptors[0])
+	}
 	return err
 }
 
@@ -370,7 +379,7 @@ func (h *runnerHandle) stop() (diagnostics string) {
 		diagnostics = string(text)
 	}
 	// Close accepts a nil file.
-	_ = errors.Join(h.process.Close(), h.replyFile.Close(), h.diagnostics.Close())
+	_ = errors.Join(h.process.Close(), h.replyFile.Close(), h.diagnostics.Close(), h.affinityListener.Close())
 	if h.cgroup != nil {
 		h.cgroup.remove()
 	}

@@ -22,7 +22,7 @@ func TestTaskSeesOnlySystemPrograms(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
 	s := f.newSandbox(Spec{})
-	for _, path := range []string{f.writeBlob([]byte("secret")), "/etc/shadow", "/root", "/home", "/sys", "/run", runnerPath + "/scratch", "/proc/1/root/tmp", "/proc/1/fd/1"} {
+	for _, path := range []string{f.writeBlob([]byte("secret")), "/etc/shadow", "/root", "/home", "/sys/kernel", "/run", runnerPath + "/scratch", "/proc/1/root/tmp", "/proc/1/fd/1"} {
 		s.requireFailure("stat -L "+path, api.NonZeroExit, "stat")
 	}
 	for _, path := range []string{"/new", "/usr/new", "/etc/passwd", "/dev/new", overridePath + "/new", originalRootPath + "/new"} {
@@ -33,14 +33,14 @@ func TestTaskSeesOnlySystemPrograms(t *testing.T) {
 	s.requireOutput("awk '$2 == 0' /proc/self/uid_map /proc/self/gid_map", "")
 }
 
-func TestTaskHasNoNetwork(t *testing.T) {
+func TestTaskCannotReachTheNodesLoopback(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	failure := s.requireFailure(fmt.Sprint("echo >/dev/tcp/127.0.0.1/", listener.Addr().(*net.TCPAddr).Port), api.NonZeroExit, "")
-	require.Contains(t, failure.Stderr, "Network is unreachable")
+	require.Contains(t, failure.Stderr, "Connection refused")
 }
 
 func TestTaskCannotAffectItsRunner(t *testing.T) {
@@ -132,7 +132,7 @@ func TestEverythingDiesWithTheNode(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
-	require.Empty(t, entries)
+	require.Len(t, entries, 1, "only the images stay")
 }
 
 func TestLauncherIsRestarted(t *testing.T) {
@@ -165,5 +165,5 @@ func TestSpareRunnerIsUsedOrReplaced(t *testing.T) {
 	f.manager.Close()
 	entries, err := os.ReadDir(f.manager.config.Directory)
 	require.NoError(t, err)
-	require.Empty(t, entries)
+	require.Len(t, entries, 1, "only the images stay")
 }

@@ -29,7 +29,7 @@ const (
 )
 
 // runnerCapabilities are held inside the sandbox's user namespace only.
-var runnerCapabilities = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_SYS_PTRACE, unix.CAP_SYS_NICE}
+var runnerCapabilities = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_SYS_PTRACE, unix.CAP_SYS_NICE, unix.CAP_NET_ADMIN}
 
 func init() {
 	// A runner's limits and credentials are set on its main thread, to which init is bound. Starting here

@@ -112,7 +112,7 @@ func NewManager(config Config) (*Manager, error) {
 	}
 	// Closing the trial sandbox has prepared the first spare.
 	for range config.SpareCount - 1 {
-		go m.prepareSpare()
+		go m.prepareSpare(Root{})
 	}
 	return m, nil
 }
@@ -133,7 +133,13 @@ func (m *Manager) prepareDirectory() (err error) {
 	if os.Geteuid() == 0 {
 		mode, gid = 0o710, rootTaskHostID
 	}
-	return errors.Join(removeContents(config.Directory), createDirectories(config.Directory, sharedDirectory), os.Chown(config.Directory, -1, gid), os.Chmod(config.Directory, mode))
+	return errors.Join(m.emptyDirectory(), createDirectories(config.Directory, sharedDirectory), createDirectories(config.Directory, imageDirectory),
+		os.Chown(config.Directory, -1, gid), os.Chmod(config.Directory, mode))
+}
+
+// emptyDirectory removes everything but the images.
+func (m *Manager) emptyDirectory() error {
+	return removeExcept(int(m.lock.Fd()), []string{imageDirectory})
 }
 
 // lockDirectory takes an exclusive flock, which ends with the file or the process.
@@ -258,8 +264,10 @@ func (m *Manager) UsesCgroups() bool { return m.cgroups != nil }
 // NewSandbox creates the namespaces for one job's tasks, and runs or awaits Init. A File.Path among
 // the assets is linked at once, and may be removed after the call.
 func (m *Manager) NewSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
-	if err := m.checkChangedTools(ctx); err != nil {
-		return nil, err
+	if spec.Root.usesHost() {
+		if err := m.checkChangedTools(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return m.createSandbox(ctx, spec)
 }
@@ -316,7 +324,7 @@ func (m *Manager) Close() {
 		m.cgroups.remove()
 	}
 	if m.lock != nil {
-		_ = removeContents(m.config.Directory) // The next start does it otherwise.
+		_ = m.emptyDirectory() // The next start does it otherwise.
 		m.lock.Close()
 	}
 }

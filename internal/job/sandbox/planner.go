@@ -1,12 +1,10 @@
 package sandbox
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -29,10 +27,12 @@ const (
 
 // planner turns a command and a task's variables into execve calls.
 type planner struct {
-	searchPath  string
+	searchPath string
+	// bashPath is empty in an image without bash.
 	bashPath    string
+	programs    programRegistry
 	environment []*byte
-	// assignments are the job's own part of environment.
+	// assignments are the image's and the job's part of environment.
 	assignments []string
 	// variables holds environment by name.
 	variables map[string]string
@@ -78,6 +78,8 @@ type executable struct {
 	target  string
 	// filterName identifies target, or else path. See identifyFilter.
 	filterName string
+	// isKnown permits a filter and a persistent process.
+	isKnown bool
 }
 
 // stage is one program to run.
@@ -93,31 +95,34 @@ type stage struct {
 	// filter is nil unless the runner may compute the stage. operand is then the argument that names the task's input, if there is one.
 	filter  filter.Filter
 	operand string
-	// history is nil for bash.
+	// history is nil for bash, and for a program that is not known.
 	history *persistentStage
 }
 
-func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error {
+func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) {
 	for _, directory := range root.ToolDirectories {
 		p.searchPath += string(directory) + "/bin:"
 	}
-	p.searchPath += overridePath + ":" + systemPathValue
-	if p.bashPath = findProgram(systemPathValue, "bash"); p.bashPath == "" {
-		return errors.New("bash is not installed")
+	if root.IsOnHost {
+		p.searchPath += overridePath + ":"
 	}
-	p.plans = map[string]*plan{}
-	coreCount := int(min(math.Ceil(setup.CpuLimit), float64(runtime.NumCPU())))
+	p.searchPath += systemPathValue
+	rootAssignments := listRootAssignments(root, p.searchPath)
+	p.assignments = slices.Concat(rootAssignments, setup.Environment)
+	p.bashPath = findProgram(systemPathValue+":"+strings.TrimPrefix(rootAssignments[len(rootAssignments)-1], "PATH="), "bash")
+	p.plans, p.programs = map[string]*plan{}, programRegistry{root: root, isKnownByPath: map[string]bool{}}
+	coreCount := getCoreCount(setup.CpuLimit)
 	p.environment = appendStrings(nil,
-		"PATH="+p.searchPath, "HOME="+workPath, "PWD="+workPath, "TMPDIR="+temporaryPath, "LC_ALL=C", "USER=task",
+		"HOME="+workPath, "PWD="+workPath, "TMPDIR="+temporaryPath, "LC_ALL=C", "USER=task",
 		// Without SHELL, bash reads the user database at each start.
-		"SHELL="+p.bashPath,
+		"SHELL="+cmp.Or(p.bashPath, "/bin/sh"),
 		// nproc, sort and OpenMP programs size their thread pools by this.
 		fmt.Sprint("OMP_NUM_THREADS=", coreCount),
 		// The JVM cannot see the task's cgroup, and would size its heap and its threads by the machine.
 		fmt.Sprintf("%s=-XX:MaxRAM=%d -XX:MaxRAMPercentage=%d -XX:ActiveProcessorCount=%d", javaOptionsVariable, setup.MemoryLimitBytes, getJavaHeapPercentage(setup.MemoryLimitBytes), coreCount),
 		outputDirectoryVariable+"="+outputPath,
 		shell.JobIDVariable+"="+replaceNUL(setup.JobId))
-	p.environment, p.assignments = applyAssignments(p.environment, setup.Environment), setup.Environment
+	p.environment = applyAssignments(p.environment, p.assignments)
 	p.variables = map[string]string{}
 	for _, entry := range p.environment {
 		name, value, _ := strings.Cut(viewCString(entry), "=")
@@ -125,11 +130,10 @@ func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) error 
 	}
 	p.searchPath = p.variables["PATH"]
 	p.searchesNodeOnly = !slices.ContainsFunc(strings.Split(p.searchPath, ":"), func(path string) bool { return !isNodePath(path) })
-	for _, assignment := range setup.Environment {
+	for _, assignment := range p.assignments {
 		p.needsBash = p.needsBash || shell.AffectsBash(assignment)
 		p.changesFilters = p.changesFilters || changesFilters(assignment)
 	}
-	return nil
 }
 
 // getJavaHeapPercentage leaves a quarter of the limit for the rest of the JVM and of the pipeline, and half of a small one.
@@ -205,6 +209,9 @@ func (p *planner) planStages(pipeline []shell.Stage, inputFile string) (stages [
 				filterName = ""
 			}
 		}
+		if !found.isKnown {
+			planned.history, filterName = nil, ""
+		}
 		if filterName != "" && !p.changesFilters && !slices.ContainsFunc(expanded.Assignments, changesFilters) {
 			planned.filter, planned.operand = history.getFilter(filterName, planned.program.arguments[1:], inputFile)
 		}
@@ -231,7 +238,9 @@ func applyAssignments(environment []*byte, assignments []string) []*byte {
 func (p *planner) getExecutable(name string) *executable {
 	found, isCached := p.current.executables[name]
 	if !isCached {
-		found = p.findExecutable(name)
+		if found = p.findExecutable(name); found != nil {
+			found.isKnown = p.programs.isKnown(cmp.Or(found.target, found.path))
+		}
 		p.current.executables[name] = found
 	}
 	return found

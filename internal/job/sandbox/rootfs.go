@@ -27,8 +27,11 @@ const (
 	runnerPath  = "/mobula/runner"
 	scratchPath = runnerPath + "/scratch"
 	assetsPath  = runnerPath + "/assets"
-	// sharedPath holds the files of all jobs, until the runner has mounted those of its own.
-	sharedPath      = runnerPath + "/shared"
+	// sharedPath and imagesPath hold the files of all jobs, until the runner has mounted those of its own.
+	sharedPath = runnerPath + "/shared"
+	imagesPath = runnerPath + "/images"
+	// generatedPath is a tmpfs with the files that are mounted over those of the image and the kernel.
+	generatedPath   = runnerPath + "/generated"
 	linkedInputPath = runnerPath + "/linked"
 	emptyPath       = runnerPath + "/empty"
 	writableInput   = runnerPath + "/input"
@@ -57,7 +60,10 @@ var generatedFiles = map[string]string{
 // rootBuilder assembles a root file system. After its first error it does nothing.
 type rootBuilder struct {
 	// prefix is the new root's path.
-	prefix string
+	prefix   string
+	hostname string
+	// frozen has a descriptor of each mount of addFrozenDirectory.
+	frozen []int
 	err    error
 }
 
@@ -76,6 +82,10 @@ func (b *rootBuilder) apply(target string, operation func(path string) error) {
 
 func (b *rootBuilder) addDirectory(target string) {
 	b.apply(target, func(path string) error { return os.MkdirAll(path, 0o755) })
+}
+
+func (b *rootBuilder) addFile(target, content string) {
+	b.apply(target, func(path string) error { return os.WriteFile(path, []byte(content), 0o644) })
 }
 
 func (b *rootBuilder) addLink(destination, target string) {
@@ -131,9 +141,17 @@ func enterRoot(root *sandboxpb.Root) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
-	b := &rootBuilder{prefix: rootDirectory}
-	b.addMount("tmpfs", "/", "mode=755")
-	b.addSystem()
+	b := &rootBuilder{prefix: rootDirectory, hostname: hostname}
+	b.addFrozenDirectory("/")
+	b.addMount("tmpfs", generatedPath, "mode=755")
+	b.addBind("../"+imageDirectory, imagesPath, readOnlyAttributes)
+	if root.IsOnHost {
+		b.addSystem()
+	} else {
+		b.addImage(root)
+	}
+	b.addVarTemporary()
+	b.addDirectory("/sys")
 	b.addDevices()
 	if root.HasTerminal {
 		b.addBind("/dev/tty", "/dev/tty", unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
@@ -141,11 +159,12 @@ func enterRoot(root *sandboxpb.Root) error {
 	b.addMount("proc", "/proc", "")
 	b.addTaskDirectories()
 	for _, directory := range root.ToolDirectories {
-		b.addBind(string(directory), string(directory), readOnlyAttributes)
+		b.addInstallation(string(directory), string(directory))
 	}
 	for _, path := range root.PrivatePaths {
 		b.hidePath(string(path))
 	}
+	b.addPrefixes(root)
 	b.apply(runnerPath, func(path string) error { return os.Chmod(path, 0) })
 	b.apply("/", func(path string) error {
 		if err := unix.Chdir(path); err != nil {
@@ -154,13 +173,13 @@ func enterRoot(root *sandboxpb.Root) error {
 		if err := unix.PivotRoot(".", "."); err != nil {
 			return err
 		}
-		return errors.Join(unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/"), unix.Sethostname([]byte(hostname)))
+		return errors.Join(unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/"), unix.Sethostname([]byte(b.hostname)))
 	})
 	b.prefix = ""
-	b.addMonitors(root)
-	b.apply("/", func(path string) error {
-		return unix.MountSetattr(unix.AT_FDCWD, path, 0, &unix.MountAttr{Attr_set: readOnlyAttributes})
-	})
+	if root.IsOnHost {
+		b.addMonitors(root)
+	}
+	b.freezeDirectories()
 	return b.err
 }
 
@@ -176,7 +195,7 @@ func (b *rootBuilder) addSystem() {
 		}
 	}
 	for target, content := range generatedFiles {
-		b.apply(target, func(path string) error { return os.WriteFile(path, []byte(content), 0o644) })
+		b.addFile(target, content)
 	}
 	b.addDirectory(overridePath)
 	// Some builds of mawk print integers above 2^31 wrongly.
@@ -207,7 +226,6 @@ func (b *rootBuilder) addTaskDirectories() {
 	b.addDirectory(workPath)
 	b.addDirectory(scratchPath + temporaryPath)
 	b.addBind(b.prefix+scratchPath+temporaryPath, temporaryPath, writableAttributes)
-	b.addLink(".."+temporaryPath, "/var/tmp") // Relative, because a tool directory below it is mounted before the root changes.
 
 	b.addMount("tmpfs", writableInput, "mode=755")
 	b.addBind(inputDirectory, linkedInputPath, readOnlyAttributes)
@@ -250,7 +268,7 @@ var errUnusableTools = errors.New("tasks cannot use the tool directory")
 // checkToolDirectories refuses a directory that a task's own mounts would cover, or that PATH cannot name. Tasks would run the system's programs instead.
 func checkToolDirectories(directories []string) error {
 	for _, directory := range toAbsolutePaths(directories) {
-		isCovered := func(mountPath string) bool { return strings.HasPrefix(string(directory)+"/", mountPath+"/") }
+		isCovered := func(mountPath string) bool { return isInDirectory(string(directory), mountPath) }
 		if isCovered(workPath) || isCovered(inputPath) || isCovered(outputPath) || strings.Contains(string(directory), ":") {
 			return fmt.Errorf("%w %s: its path must have no colon, and lie outside their own %s, %s and %s", errUnusableTools, directory, workPath, inputPath, outputPath)
 		}

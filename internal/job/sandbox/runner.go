@@ -90,6 +90,9 @@ func (r *runner) setUpRoot() (*sandboxpb.Root, error) {
 	if err := enterRoot(root); err != nil {
 		return nil, err
 	}
+	if err := enableLoopback(); err != nil {
+		return nil, err
+	}
 	slowMonitorThread()
 	setFirstPID(root.PidFraction)
 	if r.nullDevice, err = unix.Open(os.DevNull, unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
@@ -111,13 +114,19 @@ func (r *runner) setUpJob(root *sandboxpb.Root) error {
 		return err
 	}
 	r.requests.buffer = nil
-	if err := errors.Join(r.workspace.open(r.setup), r.planner.configure(root, r.setup)); err != nil {
+	if err := errors.Join(r.workspace.open(r.setup), mountCoreFiles(r.setup)); err != nil {
 		return err
 	}
+	r.planner.configure(root, r.setup)
 	if err := confineThread(r.setup, r.oomFile >= 0); err != nil {
 		return err
 	}
-	return r.replies.send(&sandboxpb.Reply{})
+	listeners, err := installSeccompFilter()
+	if err != nil {
+		return err
+	}
+	defer closeAll(listeners...)
+	return r.replies.send(&sandboxpb.Reply{}, listeners...)
 }
 
 func (r *runner) serveRequest() error {

@@ -41,10 +41,13 @@ type Limits struct {
 type Spec struct {
 	JobID  string
 	Limits Limits
+	Root   Root
 	// Assets are in each task's working directory, read-only and executable.
 	Assets []File
 	// Init runs before the first task. Each task sees the files that it leaves in the working directory.
 	Init string
+	// InitDirectory, unless empty, has the files that Init has left elsewhere, and replaces it. It lies below Manager.GetImageDirectory.
+	InitDirectory string
 	// JobFiles, if set, is shared with other sandboxes of the same Assets and Init, and Init runs once for all.
 	JobFiles *JobFiles
 	// Environment holds NAME=VALUE pairs without a NUL.
@@ -283,7 +286,7 @@ func (s *Sandbox) Close() {
 	if s.directory != "" {
 		s.manager.removeDirectory(s.directory)
 		s.directory = ""
-		s.manager.prepareSpare()
+		s.manager.prepareSpare(s.spec.Root)
 	}
 	if s.spec.JobFiles != nil {
 		s.spec.JobFiles.Release()

@@ -84,7 +84,7 @@ func returnIfArgument(argumentIndex uint32, value uint64, result bpf.Instruction
 
 // buildSeccompFilter returns a filter that the runner and its tasks share. Mounting
 // is left to the capability check, which tasks fail because they cannot create a user namespace.
-func buildSeccompFilter() []bpf.Instruction {
+func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 	architecture := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
 	program := []bpf.Instruction{
 		bpf.LoadAbsolute{Off: seccompArchitectureOffset, Size: 4},
@@ -94,6 +94,13 @@ func buildSeccompFilter() []bpf.Instruction {
 	}
 	allow, fail := allowSyscall, failSyscall
 	denyUserNamespace := returnIf(bpf.JumpBitsSet, fail(unix.EPERM), unix.CLONE_NEWUSER)
+
+	if hasListener {
+		// The reported mask is not the real one, so a program that restores it must not be pinned to its cores.
+		program = slices.Concat(program,
+			returnIf(bpf.JumpEqual, bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF}, unix.SYS_SCHED_GETAFFINITY),
+			returnIf(bpf.JumpEqual, fail(0), unix.SYS_SCHED_SETAFFINITY))
+	}
 
 	return slices.Concat(program,
 		returnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
@@ -117,17 +124,28 @@ func buildSeccompFilter() []bpf.Instruction {
 		[]bpf.Instruction{allow})
 }
 
-// installSeccompFilter applies to the calling thread and its descendants.
-func installSeccompFilter() error {
-	instructions, err := bpf.Assemble(buildSeccompFilter())
+// installSeccompFilter applies to the calling thread and its descendants. It returns the descriptor for serveAffinityCalls,
+// except before Linux 5.19, where a signal could end a call whose memory the node is writing, and under another listener.
+func installSeccompFilter() (listeners []int, err error) {
+	const listenerFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+	if listener, err := loadSeccompFilter(buildSeccompFilter(true), listenerFlags); err == nil {
+		return []int{listener}, nil
+	}
+	_, err = loadSeccompFilter(buildSeccompFilter(false), 0)
+	return nil, err
+}
+
+func loadSeccompFilter(filter []bpf.Instruction, flags uintptr) (listener int, err error) {
+	instructions, err := bpf.Assemble(filter)
 	if err != nil {
-		return err
+		return -1, err
 	}
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
 	// Without SPEC_ALLOW, kernels before 5.16 turn on slow speculation mitigations for every task.
-	_, _, errno := unix.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
+	flags |= unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
+	result, _, errno := unix.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
-		return fmt.Errorf("install seccomp filter: %w", errno)
+		return -1, fmt.Errorf("install seccomp filter: %w", errno)
 	}
-	return nil
+	return int(result), nil
 }

@@ -35,6 +35,7 @@ type JobFiles struct {
 	// assetNames are the entries that the assets have in the working directory.
 	assetNames         [][]byte
 	hasCompressedAsset bool
+	hasHardLinks       bool
 	// failure fails every task: Init failed, or the assets' names clash.
 	failure *api.TaskError
 }
@@ -48,6 +49,11 @@ func (m *Manager) NewJobFiles() *JobFiles {
 
 func (f *JobFiles) getDirectory() string {
 	return filepath.Join(f.manager.config.Directory, sharedDirectory, f.name)
+}
+
+// GetInitResult follows NewSandbox. It returns the directory of Init's files, or the failure of every task.
+func (f *JobFiles) GetInitResult() (directory string, failure *api.TaskError) {
+	return filepath.Join(f.getDirectory(), initDirectory), f.failure
 }
 
 // retain fails once the files have been removed.
@@ -87,7 +93,12 @@ func (s *Sandbox) prepareJobFiles(ctx context.Context) error {
 	if err := files.placeAssets(s.spec.Assets); err != nil {
 		return err
 	}
-	if s.spec.Init != "" && files.failure == nil {
+	if s.spec.InitDirectory != "" {
+		hardLinks, err := listHardLinks(s.spec.InitDirectory)
+		if files.hasHardLinks = len(hardLinks) > 0; err != nil {
+			return err
+		}
+	} else if files.hasHardLinks = true; s.spec.Init != "" && files.failure == nil {
 		s.runsInit = true
 		defer func() { s.runsInit = false }()
 		if err := s.ensureRunner(ctx); err != nil {

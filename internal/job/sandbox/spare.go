@@ -12,10 +12,12 @@ import (
 )
 
 // spareRunner is the part of a sandbox that does not depend on the job: empty directories, namespaces, a root file system, a cgroup and
-// a process that waits for its setup. It has run no task. A node prepares spares at its start and whenever it closes a sandbox.
+// a process that waits for its setup. It has run no task. A node prepares spares at its start and whenever it closes a sandbox,
+// whose root they then have.
 type spareRunner struct {
 	directory string
 	runner    *runnerHandle
+	root      Root
 }
 
 type spareStock struct {
@@ -45,12 +47,12 @@ func (s *Sandbox) HasOutdatedMounts() bool {
 	return s.runner != nil && s.runner.mountSources != s.manager.describeMountSources()
 }
 
-// takeSpare returns the zero value if there is no spare that suits spec. It removes the spares whose mounts are outdated.
+// takeSpare returns the zero value if there is no spare that suits spec. It removes the spares of other roots, and those whose mounts are outdated.
 func (m *Manager) takeSpare(spec Spec) spareRunner {
 	for !spec.HasTerminal {
 		select {
 		case spare := <-m.spares.runners:
-			if spare.runner.mountSources == m.describeMountSources() {
+			if spare.root.equals(spec.Root) && spare.runner.mountSources == m.describeMountSources() {
 				return spare
 			}
 			spare.runner.stop()
@@ -63,16 +65,16 @@ func (m *Manager) takeSpare(spec Spec) spareRunner {
 }
 
 // prepareSpare adds one spare if there is room. It ignores errors, since the next sandbox meets and reports them.
-func (m *Manager) prepareSpare() {
+func (m *Manager) prepareSpare(root Root) {
 	m.spares.mutex.Lock()
 	defer m.spares.mutex.Unlock()
 	if m.spares.isClosed || len(m.spares.runners) == cap(m.spares.runners) {
 		return
 	}
-	var spare spareRunner
+	spare := spareRunner{root: root}
 	var err error
 	if spare.directory, err = m.createDirectory(); err == nil {
-		spare.runner, err = m.prepareRunner(spare.directory, false)
+		spare.runner, err = m.prepareRunner(spare.directory, root, false)
 	}
 	if err != nil {
 		m.removeDirectory(spare.directory)

@@ -18,6 +18,9 @@ const (
 
 // runCommand returns when the task has no process left.
 func (e *execution) runCommand() error {
+	if e.planner.bashPath == "" {
+		return e.runWithoutBash()
+	}
 	if e.request.Shell != nil {
 		if err := e.prepareProcesses(); err != nil {
 			return err
@@ -27,17 +30,13 @@ func (e *execution) runCommand() error {
 		}
 		return e.waitForProcesses()
 	}
-	standard := shell.Channels{e.variables.OpenInput(), {Kind: shell.TaskStdout}, {Kind: shell.TaskStderr}}
-	if e.stdin >= 0 {
-		standard[0] = &shell.Channel{Kind: shell.OpenFile, Descriptor: e.stdin}
-	} else if e.variables.InputFile == "" {
-		standard[0] = &shell.Channel{Kind: shell.NullDevice}
-	}
+	standard := e.openStandardChannels()
 	// Init changes the working directory's files, so what is found before it must not be cached.
 	if plan := e.planner.current; !e.request.IsInit && !e.planner.needsBash {
 		pipeline := plan.command.ExpandPipeline(e.variables, standard)
 		stages := e.planner.planStages(pipeline, e.variables.InputFile)
-		if e.allowsShortcuts() && plan.interpretation.isDue() && (stages == nil || slices.ContainsFunc(pipeline, e.runsScript)) {
+		mayInterpret := e.allowsShortcuts() && plan.interpretation.isDue()
+		if mayInterpret && (stages == nil || slices.ContainsFunc(pipeline, e.runsScript)) && e.planner.programs.isKnown(e.planner.bashPath) {
 			return e.interpretCommand(standard)
 		}
 		if stages != nil {
@@ -45,6 +44,16 @@ func (e *execution) runCommand() error {
 		}
 	}
 	return e.runStages([]stage{e.planner.planBash(standard)}, false)
+}
+
+func (e *execution) openStandardChannels() shell.Channels {
+	standard := shell.Channels{e.variables.OpenInput(), {Kind: shell.TaskStdout}, {Kind: shell.TaskStderr}}
+	if e.stdin >= 0 {
+		standard[0] = &shell.Channel{Kind: shell.OpenFile, Descriptor: e.stdin}
+	} else if e.variables.InputFile == "" {
+		standard[0] = &shell.Channel{Kind: shell.NullDevice}
+	}
+	return standard
 }
 
 // allowsShortcuts reports whether the task may use filters, the interpreter and persistent processes. Only a task with a small input is cheap to rerun.

@@ -58,6 +58,8 @@ type treeWalk struct {
 	// root is the directory at depth 0.
 	root      int
 	usedBytes int64
+	// observe, unless nil, is called with each entry.
+	observe func(*unix.Stat_t)
 }
 
 // visit measures or removes the named entries and everything below them.
@@ -77,6 +79,9 @@ func (w *treeWalk) visit(directory int, names []string, depth int) error {
 }
 
 func (w *treeWalk) visitEntry(parent int, name string, stat *unix.Stat_t, depth int) error {
+	if w.observe != nil {
+		w.observe(stat)
+	}
 	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
 		w.usedBytes += max(stat.Blocks*statBlockBytes/max(int64(stat.Nlink), 1), minEntryBytes)
 		if w.removes {

@@ -38,6 +38,10 @@ type workspace struct {
 	isOverlay, isEntered bool
 	// initNames are the entries of initLayer.
 	initNames []string
+	// hardLinks has the paths of each file of initLayer with several. See describeHardLinks for the other two.
+	hardLinks  [][]string
+	linkDigest uint64
+	linkBytes  int64
 	// beforeReplacement ends the processes that would stay in a working directory or an IPC namespace that is about to be replaced.
 	beforeReplacement func()
 }
@@ -65,7 +69,7 @@ func (w *workspace) open(setup *sandboxpb.Setup) (err error) {
 	case setup.RunsInit:
 		err = w.mountLayer(initLayer)
 	case setup.HasInit:
-		err = w.enterInitFiles()
+		err = w.enterInitFiles(setup.HasHardLinks)
 	default:
 		err = errors.Join(os.Mkdir(taskLayer, directoryMode), w.mountLayer(taskLayer))
 	}
@@ -88,10 +92,12 @@ func mountJobFiles(setup *sandboxpb.Setup) (err error) {
 	if len(setup.Assets) > 0 {
 		err = mountPrivateView(directory+assetsDirectory, emptyPath, assetsPath)
 	}
-	if setup.HasInit {
+	if len(setup.InitDirectory) > 0 {
+		err = errors.Join(err, bindMount(imagesPath+string(setup.InitDirectory), initLayer, readOnlyAttributes))
+	} else if setup.HasInit {
 		err = errors.Join(err, bindMount(directory+initDirectory, initLayer, writableAttributes))
 	}
-	return errors.Join(err, unix.Unmount(sharedPath, unix.MNT_DETACH))
+	return errors.Join(err, unix.Unmount(sharedPath, unix.MNT_DETACH), unix.Unmount(imagesPath, unix.MNT_DETACH))
 }
 
 // mountLayer makes an empty layer the working directory.
@@ -112,8 +118,11 @@ func (w *workspace) mountLayer(layer string) error {
 }
 
 // enterInitFiles makes the finished init layer the state in which tasks start.
-func (w *workspace) enterInitFiles() (err error) {
-	if w.initNames, err = listPath(initLayer); err != nil {
+func (w *workspace) enterInitFiles(mayHaveHardLinks bool) (err error) {
+	if w.initNames, err = listPath(initLayer); err == nil && mayHaveHardLinks {
+		w.hardLinks, err = listHardLinks(initLayer)
+	}
+	if err != nil {
 		return err
 	}
 	return w.mountOverlay()
@@ -155,7 +164,10 @@ func (w *workspace) mountOverlay() error {
 		return fmt.Errorf("mount an overlay of the init command's files: %w", err)
 	}
 	w.isOverlay, w.work.isUpperLayer, w.work.kept = true, true, nil
-	return w.enter(taskLayer)
+	if err := w.enter(taskLayer); err != nil {
+		return err
+	}
+	return w.restoreHardLinks()
 }
 
 // leftovers is what a task had in its directories at its end.
@@ -167,7 +179,7 @@ type leftovers struct {
 // reset restores the state in which a task starts, except in the output directory, which the node empties.
 // After Init, what it left in the working directory becomes part of that state.
 func (w *workspace) reset(isAfterInit bool) (left leftovers, err error) {
-	left.hasWorkFiles, left.hasOutputFiles = !w.work.isClean(), !w.output.isClean()
+	left.hasWorkFiles, left.hasOutputFiles = !w.work.isClean() || w.hasChangedHardLinks(), !w.output.isClean()
 	if !isAfterInit && left == (leftovers{}) && w.temporary.isClean() && w.sharedMemory.isClean() && !hasIPCObjects() {
 		return left, nil
 	}
@@ -186,17 +198,17 @@ func (w *workspace) reset(isAfterInit bool) (left leftovers, err error) {
 
 func (w *workspace) resetWork(isAfterInit bool) error {
 	if isAfterInit {
-		return w.enterInitFiles()
+		return w.enterInitFiles(true)
 	}
 	if !w.isOverlay {
 		return w.work.clean()
 	}
-	changed, err := listDirectory(w.work.descriptor)
+	changed, err := listExcept(w.work.descriptor, w.work.kept)
 	if err != nil {
 		return err
 	}
 	// A layer must not be changed under its overlay, and only a new overlay undoes a change to Init's files.
-	if slices.ContainsFunc(changed, func(name string) bool { return slices.Contains(w.initNames, name) }) {
+	if slices.ContainsFunc(changed, func(name string) bool { return slices.Contains(w.initNames, name) }) || w.hasChangedHardLinks() {
 		return errors.Join(w.work.resetAttributes(), w.mountOverlay())
 	}
 	merged := writableDirectory{kept: w.initNames}
@@ -231,6 +243,8 @@ func (d *writableDirectory) measure() (usedBytes int64, isTooDeep bool) {
 }
 
 func (w *workspace) measureScratch() (usedBytes int64, isTooDeep bool) {
+	_, usedBytes, isTooDeep = w.describeHardLinks()
+	usedBytes -= w.linkBytes
 	for _, directory := range []*writableDirectory{&w.work, &w.output, &w.temporary} {
 		directoryBytes, isDirectoryTooDeep := directory.measure()
 		usedBytes, isTooDeep = usedBytes+directoryBytes, isTooDeep || isDirectoryTooDeep

@@ -31,9 +31,17 @@ type Root struct {
 	PrivatePaths    [][]byte               `protobuf:"bytes,2,rep,name=private_paths,json=privatePaths,proto3" json:"private_paths,omitempty"`
 	HasTerminal     bool                   `protobuf:"varint,3,opt,name=has_terminal,json=hasTerminal,proto3" json:"has_terminal,omitempty"`
 	// The first process ID of tasks, as a fraction of the kernel's limit, in units of 2^-64.
-	PidFraction   uint64 `protobuf:"fixed64,4,opt,name=pid_fraction,json=pidFraction,proto3" json:"pid_fraction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PidFraction uint64 `protobuf:"fixed64,4,opt,name=pid_fraction,json=pidFraction,proto3" json:"pid_fraction,omitempty"`
+	// image is relative to the directory of the node's images, or empty. With is_on_host, only its prefixes are mounted.
+	Image    []byte   `protobuf:"bytes,40,opt,name=image,proto3" json:"image,omitempty"`
+	Prefixes [][]byte `protobuf:"bytes,41,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	IsOnHost bool     `protobuf:"varint,44,opt,name=is_on_host,json=isOnHost,proto3" json:"is_on_host,omitempty"`
+	// The image's NAME=VALUE pairs.
+	Environment [][]byte `protobuf:"bytes,42,rep,name=environment,proto3" json:"environment,omitempty"`
+	// "MD5 NAME" of the node's programs that have a fast path.
+	HostProgramDigests []string `protobuf:"bytes,43,rep,name=host_program_digests,json=hostProgramDigests,proto3" json:"host_program_digests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -94,7 +102,42 @@ func (x *Root) GetPidFraction() uint64 {
 	return 0
 }
 
-// Setup is a runner's second request.
+func (x *Root) GetImage() []byte {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *Root) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Root) GetIsOnHost() bool {
+	if x != nil {
+		return x.IsOnHost
+	}
+	return false
+}
+
+func (x *Root) GetEnvironment() [][]byte {
+	if x != nil {
+		return x.Environment
+	}
+	return nil
+}
+
+func (x *Root) GetHostProgramDigests() []string {
+	if x != nil {
+		return x.HostProgramDigests
+	}
+	return nil
+}
+
+// Setup is a runner's second request. Its reply may carry the listener of the seccomp filter.
 type Setup struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	JobId              string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -111,9 +154,16 @@ type Setup struct {
 	JobFiles string `protobuf:"bytes,30,opt,name=job_files,json=jobFiles,proto3" json:"job_files,omitempty"`
 	RunsInit bool   `protobuf:"varint,31,opt,name=runs_init,json=runsInit,proto3" json:"runs_init,omitempty"`
 	// NAME=VALUE pairs that override the default environment.
-	Environment   []string `protobuf:"bytes,32,rep,name=environment,proto3" json:"environment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Environment []string `protobuf:"bytes,32,rep,name=environment,proto3" json:"environment,omitempty"`
+	// init_directory, unless empty, is the init layer, relative to the directory of the node's images.
+	InitDirectory []byte `protobuf:"bytes,44,opt,name=init_directory,json=initDirectory,proto3" json:"init_directory,omitempty"`
+	HasHardLinks  bool   `protobuf:"varint,41,opt,name=has_hard_links,json=hasHardLinks,proto3" json:"has_hard_links,omitempty"`
+	// One processor of the node's /proc/cpuinfo, and the highest ID that one can have.
+	CoreDescription     []byte `protobuf:"bytes,42,opt,name=core_description,json=coreDescription,proto3" json:"core_description,omitempty"`
+	MaxCoreId           uint32 `protobuf:"varint,43,opt,name=max_core_id,json=maxCoreId,proto3" json:"max_core_id,omitempty"`
+	AllowsDamagedInputs bool   `protobuf:"varint,40,opt,name=allows_damaged_inputs,json=allowsDamagedInputs,proto3" json:"allows_damaged_inputs,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Setup) Reset() {
@@ -228,6 +278,41 @@ func (x *Setup) GetEnvironment() []string {
 		return x.Environment
 	}
 	return nil
+}
+
+func (x *Setup) GetInitDirectory() []byte {
+	if x != nil {
+		return x.InitDirectory
+	}
+	return nil
+}
+
+func (x *Setup) GetHasHardLinks() bool {
+	if x != nil {
+		return x.HasHardLinks
+	}
+	return false
+}
+
+func (x *Setup) GetCoreDescription() []byte {
+	if x != nil {
+		return x.CoreDescription
+	}
+	return nil
+}
+
+func (x *Setup) GetMaxCoreId() uint32 {
+	if x != nil {
+		return x.MaxCoreId
+	}
+	return 0
+}
+
+func (x *Setup) GetAllowsDamagedInputs() bool {
+	if x != nil {
+		return x.AllowsDamagedInputs
+	}
+	return false
 }
 
 // Request runs one command. It carries a descriptor if stdin is a pipe.
@@ -461,10 +546,11 @@ type Reply struct {
 	HasOutputFiles bool `protobuf:"varint,33,opt,name=has_output_files,json=hasOutputFiles,proto3" json:"has_output_files,omitempty"`
 	LeftWorkFiles  bool `protobuf:"varint,34,opt,name=left_work_files,json=leftWorkFiles,proto3" json:"left_work_files,omitempty"`
 	// batch has the replies to the first requests of a batch. With is_declined, the next one has run and is void.
-	Batch         []*Reply `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
-	IsDeclined    bool     `protobuf:"varint,8,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Batch            []*Reply `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
+	IsDeclined       bool     `protobuf:"varint,8,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	HasTestedFailure bool     `protobuf:"varint,40,opt,name=has_tested_failure,json=hasTestedFailure,proto3" json:"has_tested_failure,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -581,6 +667,13 @@ func (x *Reply) GetIsDeclined() bool {
 	return false
 }
 
+func (x *Reply) GetHasTestedFailure() bool {
+	if x != nil {
+		return x.HasTestedFailure
+	}
+	return false
+}
+
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -653,12 +746,18 @@ var File_internal_job_sandbox_sandboxpb_sandbox_proto protoreflect.FileDescripto
 
 const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\n" +
-	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\x9c\x01\n" +
+	",internal/job/sandbox/sandboxpb/sandbox.proto\x12\x0emobula.sandbox\"\xc0\x02\n" +
 	"\x04Root\x12)\n" +
 	"\x10tool_directories\x18\x01 \x03(\fR\x0ftoolDirectories\x12#\n" +
 	"\rprivate_paths\x18\x02 \x03(\fR\fprivatePaths\x12!\n" +
 	"\fhas_terminal\x18\x03 \x01(\bR\vhasTerminal\x12!\n" +
-	"\fpid_fraction\x18\x04 \x01(\x06R\vpidFraction\"\x9f\x03\n" +
+	"\fpid_fraction\x18\x04 \x01(\x06R\vpidFraction\x12\x14\n" +
+	"\x05image\x18( \x01(\fR\x05image\x12\x1a\n" +
+	"\bprefixes\x18) \x03(\fR\bprefixes\x12\x1c\n" +
+	"\n" +
+	"is_on_host\x18, \x01(\bR\bisOnHost\x12 \n" +
+	"\venvironment\x18* \x03(\fR\venvironment\x120\n" +
+	"\x14host_program_digests\x18+ \x03(\tR\x12hostProgramDigests\"\xeb\x04\n" +
 	"\x05Setup\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x1b\n" +
 	"\tcpu_limit\x18\x02 \x01(\x01R\bcpuLimit\x12,\n" +
@@ -671,7 +770,12 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ekeeps_priority\x18\f \x01(\bR\rkeepsPriority\x12\x1b\n" +
 	"\tjob_files\x18\x1e \x01(\tR\bjobFiles\x12\x1b\n" +
 	"\truns_init\x18\x1f \x01(\bR\brunsInit\x12 \n" +
-	"\venvironment\x18  \x03(\tR\venvironment\"\xa6\x02\n" +
+	"\venvironment\x18  \x03(\tR\venvironment\x12%\n" +
+	"\x0einit_directory\x18, \x01(\fR\rinitDirectory\x12$\n" +
+	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
+	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
+	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xa6\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -687,7 +791,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xdb\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x89\x04\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -702,7 +806,8 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0fleft_work_files\x18\" \x01(\bR\rleftWorkFiles\x12+\n" +
 	"\x05batch\x18\a \x03(\v2\x15.mobula.sandbox.ReplyR\x05batch\x12\x1f\n" +
 	"\vis_declined\x18\b \x01(\bR\n" +
-	"isDeclined\"l\n" +
+	"isDeclined\x12,\n" +
+	"\x12has_tested_failure\x18( \x01(\bR\x10hasTestedFailure\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
