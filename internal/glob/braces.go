@@ -3,6 +3,7 @@ package glob
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -125,11 +126,14 @@ func splitList(text string) (items []string, size int) {
 	return nil, 0
 }
 
-// expandRange expands 1..10, 01..10 or a..f, in ascending order. It returns nil for any other text.
+// expandRange expands 1..10, 01..10 or a..f, from the first bound to the second. It returns nil for any other text.
 func expandRange(text string) (values []string, err error) {
 	if letterRangePattern.MatchString(text) {
 		for letter := min(text[0], text[3]); letter <= max(text[0], text[3]); letter++ {
 			values = append(values, string(letter))
+		}
+		if text[0] > text[3] {
+			slices.Reverse(values)
 		}
 		return values, nil
 	}
@@ -148,6 +152,9 @@ func expandRange(text string) (values []string, err error) {
 	}
 	for value := min(first, last); value <= max(first, last); value++ {
 		values = append(values, fmt.Sprintf("%0*d", width, value))
+	}
+	if first > last {
+		slices.Reverse(values)
 	}
 	return values, nil
 }

@@ -15,7 +15,11 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 )
 
-const wildcards = "*?"
+const (
+	wildcards = "*?"
+	// recursiveSuffix is the translation of a pattern's trailing slash.
+	recursiveSuffix = "/**/*"
+)
 
 var (
 	// ErrInvalid marks a pattern that is malformed, too large or ambiguous.
@@ -39,6 +43,10 @@ type Selection struct {
 	Prefix string
 	// Glob matches whole keys, in the syntax of doublestar.
 	Glob string
+	// DotElementCount is the number of Glob's path elements that start with a literal dot.
+	DotElementCount int
+	// SelectsDirectories is set if the pattern ends in a slash. Glob then ends in recursiveSuffix.
+	SelectsDirectories bool
 	// Text names the selection in messages.
 	Text string
 }
@@ -53,7 +61,34 @@ func (s Selection) Matches(key string) bool {
 	if s.IsKey() {
 		return key == s.Prefix
 	}
-	return strings.HasPrefix(key, s.Prefix) && (s.Glob == "" || doublestar.MatchUnvalidated(s.Glob, key))
+	return strings.HasPrefix(key, s.Prefix) && (s.Glob == "" || doublestar.MatchUnvalidated(s.Glob, key) && !s.IsHidden(key))
+}
+
+// IsHidden reports whether a wildcard of Glob, which matches key, has to match a leading dot for that.
+// Each element with a literal dot consumes one such element of key, so any further one is matched by a wildcard.
+func (s Selection) IsHidden(key string) bool {
+	if s.Glob == "" || countDotElements(key) <= s.DotElementCount {
+		return false
+	}
+	if !s.SelectsDirectories {
+		return true
+	}
+	// A matching directory is a prefix, which selects every key.
+	directoryGlob := strings.TrimSuffix(s.Glob, recursiveSuffix)
+	for index := range len(key) {
+		if key[index] == '/' && doublestar.MatchUnvalidated(directoryGlob, key[:index]) {
+			return countDotElements(key[:index]) > s.DotElementCount
+		}
+	}
+	return true
+}
+
+func countDotElements(key string) int {
+	count := strings.Count(key, "/.")
+	if strings.HasPrefix(key, ".") {
+		count++
+	}
+	return count
 }
 
 // Keys is the bucket against which a pattern is read.
@@ -124,7 +159,8 @@ func parseAlternative(text string) (Selection, error) {
 		selection.Text = selection.Prefix
 		return selection, nil
 	}
-	if isDirectory(text) {
+	selection.DotElementCount = countDotElements(strings.ReplaceAll("/"+text, `/\.`, "/."))
+	if selection.SelectsDirectories = isDirectory(text); selection.SelectsDirectories {
 		text += "**"
 	}
 	var err error

@@ -26,7 +26,8 @@ func (s storedKeys) ListKeys(prefix string) iter.Seq2[string, error] {
 }
 
 func TestResolve(t *testing.T) {
-	keys := storedKeys{"s1.fq", "s2.fq", "s[1].fq", "{id}", "id", "{a,b}", "a", "run[1]/a.fq", "run1/b.fq", "run1/c/d.fq", "t[1]_R1", "t1_R1", "a[b", "why?", "x*[/y"}
+	keys := storedKeys{"s1.fq", "s2.fq", "s[1].fq", "{id}", "id", "{a,b}", "a", "run[1]/a.fq", "run1/b.fq", "run1/c/d.fq", "t[1]_R1", "t1_R1", "a[b", "why?", "x*[/y",
+		"d1/.a", "d1/.b/c", ".d/e"}
 	for text, expected := range map[string]string{
 		"s[1].fq":         "s[1].fq",
 		`s\[1\].fq`:       "s[1].fq",
@@ -44,6 +45,10 @@ func TestResolve(t *testing.T) {
 		"run?/":           "run1/b.fq run1/c/d.fq",
 		"run1/*":          "run1/b.fq",
 		"t[1]_*":          "t[1]_R1",
+		"d?/":             "d1/.a d1/.b/c",
+		"?d/":             "",
+		".?/":             ".d/e",
+		"d1/*":            "",
 		"a[b":             "a[b",
 		"why?":            "why?",
 		"x*[/":            "x*[/y",
@@ -67,7 +72,7 @@ func TestResolve(t *testing.T) {
 
 func generateBraces(random *rand.Rand, depth int) (text string) {
 	for range random.IntN(3) {
-		terms := []string{"a", "é", "/", `\,`, `\{`, "{x}", "{1..3}", "{08..10}", "{c..a}", "{1..x}"}
+		terms := []string{"a", "é", "/", `\,`, `\{`, "{x}", "{1..3}", "{08..10}", "{3..1}", "{c..a}", "{1..x}"}
 		if depth > 0 && random.IntN(2) == 0 {
 			terms = []string{"{" + generateBraces(random, depth-1) + "," + generateBraces(random, depth-1) + "}"}
 		}
@@ -91,6 +96,6 @@ func TestBracesExpandAsInBash(t *testing.T) {
 		for _, selection := range selections {
 			actual = append(actual, selection.Prefix)
 		}
-		require.ElementsMatch(t, strings.Fields(strings.Split(string(output), "\n")[index]), actual, text)
+		require.Equal(t, strings.Fields(strings.Split(string(output), "\n")[index]), actual, text)
 	}
 }

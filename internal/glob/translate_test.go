@@ -14,12 +14,12 @@ import (
 
 func TestGlobsSelectWhatBashSelects(t *testing.T) {
 	directory := t.TempDir()
-	keys := strings.Fields("ab a1 a-b a]b a.b a0b aB b1 a/b a/1 a/a/b a/a/a/b b/a/1 b/b aa/b aa/a/ab 1/a")
+	keys := strings.Fields("ab a1 a-b a]b a.b a0b aB b1 a/b a/1 a/a/b a/a/a/b b/a/1 b/b aa/b aa/a/ab 1/a .b .a/b .a/.b a/.b a/.a/b a/.a/a/.1 a/..1")
 	for _, key := range keys {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, key)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(directory, key), nil, 0o600))
 	}
-	terms := strings.Fields(`a a b 1 * * ** ** *** ? / / / [!0] [^b] [.-0] [a-b] []] [!]] [a-] [\]a] [[:alpha:]] [![:digit:]] [[:punct:]1] \a`)
+	terms := strings.Fields(`a a b 1 * * ** ** *** ? / / / [!0] [^b] [.-0] [a-b] []] [!]] [a-] [\]a] [[:alpha:]] [![:digit:]] [[:punct:]1] \a .a .b \.a .[!.]`)
 	random := rand.New(rand.NewPCG(1, 2))
 	patterns := []string{"a*/**", "*/**", "a[!x]b", "a[+-9]b", "a*/**/**", `a*\/b`}
 	for len(patterns) < 5000 {

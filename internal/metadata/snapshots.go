@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,10 +33,13 @@ const (
 )
 
 // SnapshotRequest describes a snapshot. The ID is new for each call. Keys may number millions.
+// Selectors are sorted by position. A key that is selected or named twice has the smaller position.
 type SnapshotRequest struct {
 	ID        string
 	Selectors []*metadatapb.Selector
 	Keys      []*metadatapb.NamedKey
+	// SidecarRules derive from each key that Selectors select further keys, which are pinned for GetPinnedObjects.
+	SidecarRules []*metadatapb.SuffixRule
 	// OpenJobID, if set, is opened in every shard by the same entries.
 	OpenJobID string
 }
@@ -80,7 +84,8 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 		err := c.forEachShard(ctx, func(ctx context.Context, shardID uint32) (err error) {
 			snapshot.Indexes[shardID], err = c.beginHold(ctx, shardID, &anyQueued, &metadatapb.BeginHold{
 				SnapshotId: request.ID, Attempt: attempt, Priority: priority, TimeoutMs: uint32(timeout.Milliseconds()),
-				Selectors: request.Selectors, Keys: holdKeys[shardID], OpenJobId: request.OpenJobID,
+				Selectors: request.Selectors, SidecarRules: request.SidecarRules,
+				Keys: holdKeys[shardID], OpenJobId: request.OpenJobID,
 			})
 			return err
 		})
@@ -107,15 +112,11 @@ func (c *Client) addPinKeys(ctx context.Context, request SnapshotRequest) ([][]*
 		keysByShard[shardID] = append(keysByShard[shardID], key)
 	}
 	return keysByShard, c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
-		keys := keysByShard[shardID]
-		if len(keys) <= maxPinKeysPerEntry {
+		keys := compactNamedKeys(keysByShard[shardID])
+		if keysByShard[shardID] = keys; len(keys) <= maxPinKeysPerEntry {
 			return nil
 		}
 		keysByShard[shardID] = nil
-		// Sorted rows are cheaper to insert, and to compact.
-		slices.SortFunc(keys, func(first, second *metadatapb.NamedKey) int {
-			return cmp.Or(cmp.Compare(first.Bucket.GetId(), second.Bucket.GetId()), cmp.Compare(first.Key, second.Key))
-		})
 		// The hold comes later in the log, and makes these entries durable in both sites.
 		return forEachChunk(ctx, keys, maxPinKeysPerEntry, func(ctx context.Context, chunk []*metadatapb.NamedKey) error {
 			_, err := c.applyToShard(withRowCost(ctx, credit.Job, len(chunk)), shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_AddPinKeys{
@@ -124,6 +125,24 @@ func (c *Client) addPinKeys(ctx context.Context, request SnapshotRequest) ([][]*
 			return err
 		})
 	})
+}
+
+// compactNamedKeys sorts keys, because sorted rows are cheaper to insert and to compact. Among equal keys
+// it keeps the one with the smallest position, and one that is only for lookups if there is no other.
+func compactNamedKeys(keys []*metadatapb.NamedKey) []*metadatapb.NamedKey {
+	compareKeys := func(first, second *metadatapb.NamedKey) int {
+		return cmp.Or(cmp.Compare(first.Bucket.GetId(), second.Bucket.GetId()), cmp.Compare(first.Key, second.Key))
+	}
+	getRank := func(key *metadatapb.NamedKey) int64 {
+		if key.LookupOnly {
+			return math.MaxInt64
+		}
+		return int64(key.Position)
+	}
+	slices.SortFunc(keys, func(first, second *metadatapb.NamedKey) int {
+		return cmp.Or(compareKeys(first, second), cmp.Compare(getRank(first), getRank(second)))
+	})
+	return slices.CompactFunc(keys, func(first, second *metadatapb.NamedKey) bool { return compareKeys(first, second) == 0 })
 }
 
 // beginHold returns the pin's index once the hold is granted, or 0 if it expired in the queue.
@@ -193,11 +212,21 @@ func (c *Client) checkSnapshot(snapshot *Snapshot) error {
 // ScanSnapshot streams one shard's pinned objects and absent named keys, each once, in (bucket ID, key) order.
 // The objects are as StripForTask leaves them, and valid only during the call of visit. It needs no quorum.
 func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, visit func(page []*metadatapb.PinnedObject) error) error {
-	return c.ScanSnapshotFrom(ctx, snapshot, shard, nil, func(page []*metadatapb.PinnedObject, _ []byte) error { return visit(page) })
+	return c.ScanSnapshotFrom(ctx, snapshot, shard, nil, func(page SnapshotPage) error { return visit(page.Objects) })
 }
 
-// ScanSnapshotFrom is ScanSnapshot from cursor on. visit also gets the cursor of the next page, which is empty after the last.
-func (c *Client) ScanSnapshotFrom(ctx context.Context, snapshot *Snapshot, shard uint32, cursor []byte, visit func(page []*metadatapb.PinnedObject, nextCursor []byte) error) error {
+// SnapshotPage is a part of one shard's snapshot.
+type SnapshotPage struct {
+	Objects []*metadatapb.PinnedObject
+	// HiddenCount counts the objects that are left out only because a wildcard does not match a leading dot.
+	// They are not pinned, so a later scan may count fewer.
+	HiddenCount int64
+	// NextCursor is empty after the last page.
+	NextCursor []byte
+}
+
+// ScanSnapshotFrom is ScanSnapshot from cursor on.
+func (c *Client) ScanSnapshotFrom(ctx context.Context, snapshot *Snapshot, shard uint32, cursor []byte, visit func(SnapshotPage) error) error {
 	if err := c.checkSnapshot(snapshot); err != nil {
 		return err
 	}
@@ -208,7 +237,7 @@ func (c *Client) ScanSnapshotFrom(ctx context.Context, snapshot *Snapshot, shard
 		Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
 	}, func(answer *metadatapb.Answer) []*metadatapb.Answer { return []*metadatapb.Answer{answer} }, func(answers []*metadatapb.Answer) (err error) {
 		page := answers[0].EncodedPinned
-		if len(page) == 0 {
+		if len(page) == 0 && answers[0].HiddenCount == 0 {
 			return nil
 		}
 		if len(page) > len(decoders) {
@@ -219,7 +248,28 @@ func (c *Client) ScanSnapshotFrom(ctx context.Context, snapshot *Snapshot, shard
 				return rpc.Errorf(rpc.Corrupt, "decode an input of shard %d: %w", shard, err)
 			}
 		}
-		return visit(inputs[:len(page)], answers[0].Cursor)
+		return visit(SnapshotPage{inputs[:len(page)], answers[0].HiddenCount, answers[0].Cursor})
+	})
+}
+
+// ListSnapshotWriters returns the jobs that wrote the objects under prefix that the snapshot's selectors select.
+// It maps each job's ID to the smallest such key.
+func (c *Client) ListSnapshotWriters(
+	ctx context.Context, snapshot *Snapshot, bucket *metadatapb.BucketRef, prefix string,
+) (map[string]string, error) {
+	var mutex sync.Mutex
+	keyByJobID := map[string]string{}
+	request := &metadatapb.PinQuery{SnapshotId: snapshot.ID, WriterScope: &metadatapb.NamedKey{Bucket: bucket, Key: prefix}}
+	return keyByJobID, c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		query := &metadatapb.Query{MinimumIndex: snapshot.Indexes[shardID], Operation: &metadatapb.Query_ScanPin{ScanPin: request}}
+		return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetJobOutputs, func(page []*metadatapb.JobOutput) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, output := range page {
+				keyByJobID[output.JobId] = min(output.Key, cmp.Or(keyByJobID[output.JobId], output.Key))
+			}
+			return nil
+		})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -186,4 +187,64 @@ func TestBarrierRepeatsAfterLapse(t *testing.T) {
 	require.Equal(t, map[string]int64{"key": 1}, f.scanSizes(snapshot))
 	require.NoError(t, f.east.PutObject(f.ctx, ticket, testBucket, object, nil))
 	require.Empty(t, f.listGarbage(firstNode))
+}
+
+func TestSnapshotGivesEachKeyItsFirstPosition(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, 0)
+	f.putObjects([]string{"in/a", "in/b", "in/c.x", "in/.d.x", "in/slash/", "hid/.e", "hid/.f", "hid/g", "z"}, 1)
+	f.putObject("in/marker/", 0)
+	rules := &metadatapb.MatchRules{}
+	snapshot, err := f.east.PinSnapshot(f.ctx, SnapshotRequest{
+		ID: "snapshot",
+		Selectors: []*metadatapb.Selector{
+			{Bucket: testBucket, Prefix: "in/", Glob: "in/*.x", Position: 1, Rules: rules},
+			{Bucket: testBucket, Prefix: "in/", Position: 3, Rules: rules},
+			{Bucket: testBucket, Prefix: "hid/", Glob: "hid/*", Position: 4, Rules: rules},
+		},
+		Keys: []*metadatapb.NamedKey{
+			{Bucket: testBucket, Key: "in/b", LookupOnly: true},
+			{Bucket: testBucket, Key: "z"},
+			{Bucket: testBucket, Key: "in/b", Position: 2},
+			{Bucket: testBucket, Key: "z", Position: 5},
+			{Bucket: testBucket, Key: "in/a", Position: 6},
+			{Bucket: testBucket, Key: "hid/.f", Position: 300},
+		},
+	})
+	require.NoError(t, err)
+	positions, hiddenCount := map[string]uint32{}, int64(0)
+	for shardID := range f.west.GetShardCount() {
+		require.NoError(t, f.west.ScanSnapshotFrom(f.ctx, snapshot, shardID, nil, func(page SnapshotPage) error {
+			hiddenCount += page.HiddenCount
+			for _, pinned := range page.Objects {
+				positions[strings.Clone(pinned.Key)] = pinned.Position
+			}
+			return nil
+		}))
+	}
+	require.Equal(t, map[string]uint32{
+		"z": 0, "in/c.x": 1, "in/b": 2, "in/a": 3, "in/.d.x": 3, "in/slash/": 3, "hid/g": 4, "hid/.f": 300,
+	}, positions)
+	require.EqualValues(t, 1, hiddenCount, "hid/.e")
+}
+
+func TestSnapshotRetainsOnlyTheSidecarsOfMatches(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, 0)
+	keys := []string{"in/s_R1", "in/s_R2", "in/t_R2", "in/other"}
+	f.putObjects(keys, 1)
+	snapshot, err := f.east.PinSnapshot(f.ctx, SnapshotRequest{
+		ID:           "snapshot",
+		Selectors:    []*metadatapb.Selector{{Bucket: testBucket, Prefix: "in/s_R1", Glob: "in/s_R1*", Rules: &metadatapb.MatchRules{}}},
+		SidecarRules: []*metadatapb.SuffixRule{{OldSuffix: "_R1", NewSuffix: "_R2"}},
+	})
+	require.NoError(t, err)
+	f.putObjects(keys, 2)
+	f.waitForGarbageCount(2)
+	require.Equal(t, map[string]int64{"in/s_R1": 1}, f.scanSizes(snapshot))
+	pinned, err := f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("in/s_R2"))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, pinned[0].Object.Blob.Size)
+	_, err = f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("in/t_R2"))
+	require.Equal(t, rpc.Invalid, rpc.GetCode(err))
 }

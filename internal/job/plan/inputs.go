@@ -37,7 +37,7 @@ func GetPinnedObjects(ctx context.Context, records *metadata.Client, plan *jobpb
 func ListSidecarKeys(rules []*jobpb.SidecarRule, key string) (keys []string, unmatched *jobpb.SidecarRule) {
 	for _, rule := range rules {
 		stem, isMatch := strings.CutSuffix(key, rule.OldSuffix)
-		if !isMatch || GetFileName(stem+rule.NewSuffix) == "" {
+		if !isMatch || strings.HasSuffix("/"+stem+rule.NewSuffix, "/") {
 			return nil, rule
 		}
 		if sidecarKey := stem + rule.NewSuffix; !slices.Contains(keys, sidecarKey) {
@@ -79,8 +79,8 @@ var errScanPaused = errors.New("the scan of the inputs is paused")
 // ScanPages visits the next pages, until visit returns false or the shard has no more.
 func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bool, error)) (hasMore bool, err error) {
 	var tasks []*jobpb.Task
-	err = s.records.ScanSnapshotFrom(ctx, getSnapshot(s.plan), s.shard, s.cursor, func(page []*metadatapb.PinnedObject, nextCursor []byte) (err error) {
-		if tasks, err = BuildTasks(ctx, s.records, s.plan, page, tasks); err != nil {
+	err = s.records.ScanSnapshotFrom(ctx, getSnapshot(s.plan), s.shard, s.cursor, func(page metadata.SnapshotPage) (err error) {
+		if tasks, err = BuildTasks(ctx, s.records, s.plan, page.Objects, tasks); err != nil {
 			return err
 		}
 		// A dry run and a shell have no output bucket, and commit nothing.
@@ -89,10 +89,10 @@ func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bo
 				s.numbering.NumberTask(task)
 			}
 		}
-		if continues, err := visit(tasks); err != nil || continues || len(nextCursor) == 0 {
+		if continues, err := visit(tasks); err != nil || continues || len(page.NextCursor) == 0 {
 			return err
 		}
-		s.cursor = slices.Clone(nextCursor)
+		s.cursor = slices.Clone(page.NextCursor)
 		return errScanPaused
 	})
 	if errors.Is(err, errScanPaused) {

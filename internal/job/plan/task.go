@@ -55,9 +55,9 @@ func NewFailure(code api.TaskErrorCode, format string, arguments ...any) *jobpb.
 	return &jobpb.Failure{Code: string(code), Message: fmt.Sprintf(format, arguments...)}
 }
 
-// GetFileName returns the base name of key, under which a task sees the object. It is empty if key ends in a slash.
+// GetFileName returns the base name of key, under which a task sees the object. Trailing slashes do not count.
 func GetFileName(key string) string {
-	_, name := path.Split(key)
+	_, name := path.Split(strings.TrimRight(key, "/"))
 	return name
 }
 
@@ -81,23 +81,6 @@ func GetLastPhase(plan *jobpb.Plan, stage uint32) uint32 {
 // FormatURL returns the URL of a key in one of the plan's buckets.
 func FormatURL(plan *jobpb.Plan, bucketID uint64, key string) string {
 	return Location{GetBucket(plan, bucketID).GetName(), key}.String()
-}
-
-// GetRowKey returns the key of the task's row within its stage: BUCKET NUL KEY for an input, and the
-// big-endian reducer index otherwise. Bytewise order of these keys is input order.
-func GetRowKey(plan *jobpb.Plan, task *jobpb.Task) []byte {
-	if task.Stage > 0 {
-		return binary.BigEndian.AppendUint32(nil, task.Reducer)
-	}
-	bucket := GetBucket(plan, task.Input.BucketId).GetName()
-	rowKey := make([]byte, 0, len(bucket)+1+len(task.Input.Key))
-	return append(append(append(rowKey, bucket...), 0), task.Input.Key...)
-}
-
-// ParseInputRowKey is the inverse of GetRowKey for stage 0.
-func ParseInputRowKey(rowKey []byte) Location {
-	bucket, key, _ := strings.Cut(string(rowKey), "\x00")
-	return Location{bucket, key}
 }
 
 // IsFinalStage reports whether the stage's outputs are the job's outputs.

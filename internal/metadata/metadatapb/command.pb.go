@@ -2569,10 +2569,12 @@ type BeginHold struct {
 	// Orders competing barriers; the smaller value is the older barrier. Equal ones never wait for each other.
 	Priority int64 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	// A replica proposes the hold's expiry no sooner than this after it has applied the hold.
-	TimeoutMs     uint32      `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	Selectors     []*Selector `protobuf:"bytes,5,rep,name=selectors,proto3" json:"selectors,omitempty"`
-	Keys          []*NamedKey `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
-	OpenJobId     string      `protobuf:"bytes,7,opt,name=open_job_id,json=openJobId,proto3" json:"open_job_id,omitempty"`
+	TimeoutMs uint32      `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Selectors []*Selector `protobuf:"bytes,5,rep,name=selectors,proto3" json:"selectors,omitempty"`
+	Keys      []*NamedKey `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	OpenJobId string      `protobuf:"bytes,7,opt,name=open_job_id,json=openJobId,proto3" json:"open_job_id,omitempty"`
+	// As in Pin.
+	SidecarRules  []*SuffixRule `protobuf:"bytes,25,rep,name=sidecar_rules,json=sidecarRules,proto3" json:"sidecar_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2654,6 +2656,13 @@ func (x *BeginHold) GetOpenJobId() string {
 		return x.OpenJobId
 	}
 	return ""
+}
+
+func (x *BeginHold) GetSidecarRules() []*SuffixRule {
+	if x != nil {
+		return x.SidecarRules
+	}
+	return nil
 }
 
 // EndHold is the second phase of the barrier, or the expiry of a hold.
@@ -3460,7 +3469,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"AddPinKeys\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12-\n" +
-	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\"\x89\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\"\xcb\x02\n" +
 	"\tBeginHold\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12\x18\n" +
@@ -3470,7 +3479,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x127\n" +
 	"\tselectors\x18\x05 \x03(\v2\x19.mobula.metadata.SelectorR\tselectors\x12-\n" +
 	"\x04keys\x18\x06 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\x12\x1e\n" +
-	"\vopen_job_id\x18\a \x01(\tR\topenJobId\"^\n" +
+	"\vopen_job_id\x18\a \x01(\tR\topenJobId\x12@\n" +
+	"\rsidecar_rules\x18\x19 \x03(\v2\x1b.mobula.metadata.SuffixRuleR\fsidecarRules\"^\n" +
 	"\aEndHold\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12\x18\n" +
@@ -3627,6 +3637,7 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*Part)(nil),                // 50: mobula.metadata.Part
 	(*NamedKey)(nil),            // 51: mobula.metadata.NamedKey
 	(*Selector)(nil),            // 52: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 53: mobula.metadata.SuffixRule
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -3686,20 +3697,21 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	51, // 54: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
 	52, // 55: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
 	51, // 56: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	46, // 57: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	36, // 58: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	36, // 59: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 60: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	41, // 61: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	31, // 62: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 63: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	32, // 64: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 65: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	53, // 57: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	46, // 58: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	36, // 59: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	36, // 60: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 61: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	41, // 62: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	31, // 63: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 64: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	32, // 65: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 66: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }

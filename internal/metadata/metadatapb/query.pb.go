@@ -1006,7 +1006,9 @@ type PinQuery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// get_pinned only.
-	Keys          []*NamedKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []*NamedKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// scan_pin only: a bucket and a prefix. The answer has job_outputs for the selectors' matches under it.
+	WriterScope   *NamedKey `protobuf:"bytes,3,opt,name=writer_scope,json=writerScope,proto3" json:"writer_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1057,66 @@ func (x *PinQuery) GetKeys() []*NamedKey {
 	return nil
 }
 
+func (x *PinQuery) GetWriterScope() *NamedKey {
+	if x != nil {
+		return x.WriterScope
+	}
+	return nil
+}
+
+// JobOutput is the key of an object and the job of its provenance.
+type JobOutput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobOutput) Reset() {
+	*x = JobOutput{}
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobOutput) ProtoMessage() {}
+
+func (x *JobOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobOutput.ProtoReflect.Descriptor instead.
+func (*JobOutput) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *JobOutput) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *JobOutput) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type ListJobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OwnerId       uint64                 `protobuf:"varint,1,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
@@ -1066,7 +1128,7 @@ type ListJobs struct {
 
 func (x *ListJobs) Reset() {
 	*x = ListJobs{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1140,7 @@ func (x *ListJobs) String() string {
 func (*ListJobs) ProtoMessage() {}
 
 func (x *ListJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1153,7 @@ func (x *ListJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobs.ProtoReflect.Descriptor instead.
 func (*ListJobs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListJobs) GetOwnerId() uint64 {
@@ -1129,7 +1191,7 @@ type ScanResults struct {
 
 func (x *ScanResults) Reset() {
 	*x = ScanResults{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1203,7 @@ func (x *ScanResults) String() string {
 func (*ScanResults) ProtoMessage() {}
 
 func (x *ScanResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1216,7 @@ func (x *ScanResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResults.ProtoReflect.Descriptor instead.
 func (*ScanResults) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanResults) GetJobId() string {
@@ -1196,7 +1258,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1270,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1283,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lookup) GetCode() Code {
@@ -1258,7 +1320,7 @@ type BlobRecord struct {
 
 func (x *BlobRecord) Reset() {
 	*x = BlobRecord{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1332,7 @@ func (x *BlobRecord) String() string {
 func (*BlobRecord) ProtoMessage() {}
 
 func (x *BlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1345,7 @@ func (x *BlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRecord.ProtoReflect.Descriptor instead.
 func (*BlobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlobRecord) GetKind() OwnerKind {
@@ -1352,7 +1414,7 @@ type BucketUpload struct {
 
 func (x *BucketUpload) Reset() {
 	*x = BucketUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1426,7 @@ func (x *BucketUpload) String() string {
 func (*BucketUpload) ProtoMessage() {}
 
 func (x *BucketUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1439,7 @@ func (x *BucketUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUpload.ProtoReflect.Descriptor instead.
 func (*BucketUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BucketUpload) GetBucketId() uint64 {
@@ -1412,20 +1474,23 @@ type Answer struct {
 	Parts   []*Part         `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
 	Pinned  []*PinnedObject `protobuf:"bytes,10,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	// scan_pin: each is a PinnedObject, for an InputDecoder.
-	EncodedPinned [][]byte       `protobuf:"bytes,23,rep,name=encoded_pinned,json=encodedPinned,proto3" json:"encoded_pinned,omitempty"`
-	Matched       []bool         `protobuf:"varint,11,rep,packed,name=matched,proto3" json:"matched,omitempty"`
-	Jobs          []*Job         `protobuf:"bytes,12,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Counts        []*PhaseCount  `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
-	Results       []*TaskResult  `protobuf:"bytes,14,rep,name=results,proto3" json:"results,omitempty"`
-	Blobs         []*BlobRecord  `protobuf:"bytes,15,rep,name=blobs,proto3" json:"blobs,omitempty"`
-	Copies        []*blobpb.Copy `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
-	CopyStatuses  []CopyStatus   `protobuf:"varint,17,rep,packed,name=copy_statuses,json=copyStatuses,proto3,enum=mobula.metadata.CopyStatus" json:"copy_statuses,omitempty"`
-	Writers       []*Writer      `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
-	Pins          []*Pin         `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
-	Buckets       []*BucketState `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	ClockGaps     []*ClockGap    `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
-	Reservations  []*Reservation `protobuf:"bytes,110,rep,name=reservations,proto3" json:"reservations,omitempty"`
-	Recovery      *RecoveryState `protobuf:"bytes,100,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	EncodedPinned [][]byte `protobuf:"bytes,23,rep,name=encoded_pinned,json=encodedPinned,proto3" json:"encoded_pinned,omitempty"`
+	// scan_pin: see metadata.SnapshotPage.
+	HiddenCount  int64          `protobuf:"varint,60,opt,name=hidden_count,json=hiddenCount,proto3" json:"hidden_count,omitempty"`
+	JobOutputs   []*JobOutput   `protobuf:"bytes,61,rep,name=job_outputs,json=jobOutputs,proto3" json:"job_outputs,omitempty"`
+	Matched      []bool         `protobuf:"varint,11,rep,packed,name=matched,proto3" json:"matched,omitempty"`
+	Jobs         []*Job         `protobuf:"bytes,12,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Counts       []*PhaseCount  `protobuf:"bytes,13,rep,name=counts,proto3" json:"counts,omitempty"`
+	Results      []*TaskResult  `protobuf:"bytes,14,rep,name=results,proto3" json:"results,omitempty"`
+	Blobs        []*BlobRecord  `protobuf:"bytes,15,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	Copies       []*blobpb.Copy `protobuf:"bytes,16,rep,name=copies,proto3" json:"copies,omitempty"`
+	CopyStatuses []CopyStatus   `protobuf:"varint,17,rep,packed,name=copy_statuses,json=copyStatuses,proto3,enum=mobula.metadata.CopyStatus" json:"copy_statuses,omitempty"`
+	Writers      []*Writer      `protobuf:"bytes,19,rep,name=writers,proto3" json:"writers,omitempty"`
+	Pins         []*Pin         `protobuf:"bytes,20,rep,name=pins,proto3" json:"pins,omitempty"`
+	Buckets      []*BucketState `protobuf:"bytes,21,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	ClockGaps    []*ClockGap    `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
+	Reservations []*Reservation `protobuf:"bytes,110,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	Recovery     *RecoveryState `protobuf:"bytes,100,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// wait_for_hold: zero if the hold was never granted.
 	PinIndex uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
 	// The replica of the answering one's site to which later requests should go, or zero.
@@ -1436,7 +1501,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1513,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1526,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetCode() Code {
@@ -1537,6 +1602,20 @@ func (x *Answer) GetPinned() []*PinnedObject {
 func (x *Answer) GetEncodedPinned() [][]byte {
 	if x != nil {
 		return x.EncodedPinned
+	}
+	return nil
+}
+
+func (x *Answer) GetHiddenCount() int64 {
+	if x != nil {
+		return x.HiddenCount
+	}
+	return 0
+}
+
+func (x *Answer) GetJobOutputs() []*JobOutput {
+	if x != nil {
+		return x.JobOutputs
 	}
 	return nil
 }
@@ -1709,11 +1788,15 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\vListUploads\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x121\n" +
-	"\x05after\x18\x03 \x01(\v2\x1b.mobula.metadata.UploadNameR\x05after\"Z\n" +
+	"\x05after\x18\x03 \x01(\v2\x1b.mobula.metadata.UploadNameR\x05after\"\x98\x01\n" +
 	"\bPinQuery\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12-\n" +
-	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\"i\n" +
+	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\x12<\n" +
+	"\fwriter_scope\x18\x03 \x01(\v2\x19.mobula.metadata.NamedKeyR\vwriterScope\"4\n" +
+	"\tJobOutput\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"i\n" +
 	"\bListJobs\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vactive_only\x18\x02 \x01(\bR\n" +
@@ -1742,7 +1825,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"version_id\x18\b \x01(\tR\tversionId\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xab\t\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\x8b\n" +
+	"\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
@@ -1755,7 +1839,10 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x05parts\x18\t \x03(\v2\x15.mobula.metadata.PartR\x05parts\x125\n" +
 	"\x06pinned\x18\n" +
 	" \x03(\v2\x1d.mobula.metadata.PinnedObjectR\x06pinned\x12%\n" +
-	"\x0eencoded_pinned\x18\x17 \x03(\fR\rencodedPinned\x12\x18\n" +
+	"\x0eencoded_pinned\x18\x17 \x03(\fR\rencodedPinned\x12!\n" +
+	"\fhidden_count\x18< \x01(\x03R\vhiddenCount\x12;\n" +
+	"\vjob_outputs\x18= \x03(\v2\x1a.mobula.metadata.JobOutputR\n" +
+	"jobOutputs\x12\x18\n" +
 	"\amatched\x18\v \x03(\bR\amatched\x12(\n" +
 	"\x04jobs\x18\f \x03(\v2\x14.mobula.metadata.JobR\x04jobs\x123\n" +
 	"\x06counts\x18\r \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x125\n" +
@@ -1809,7 +1896,7 @@ func file_internal_metadata_metadatapb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(Table)(0),               // 0: mobula.metadata.Table
 	(OwnerKind)(0),           // 1: mobula.metadata.OwnerKind
@@ -1823,34 +1910,35 @@ var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(*GetUpload)(nil),        // 9: mobula.metadata.GetUpload
 	(*ListUploads)(nil),      // 10: mobula.metadata.ListUploads
 	(*PinQuery)(nil),         // 11: mobula.metadata.PinQuery
-	(*ListJobs)(nil),         // 12: mobula.metadata.ListJobs
-	(*ScanResults)(nil),      // 13: mobula.metadata.ScanResults
-	(*Lookup)(nil),           // 14: mobula.metadata.Lookup
-	(*BlobRecord)(nil),       // 15: mobula.metadata.BlobRecord
-	(*BucketUpload)(nil),     // 16: mobula.metadata.BucketUpload
-	(*Answer)(nil),           // 17: mobula.metadata.Answer
-	(*CopyList)(nil),         // 18: mobula.metadata.CopyList
-	(*blobpb.WriteID)(nil),   // 19: mobula.blob.WriteID
-	(*Attempt)(nil),          // 20: mobula.metadata.Attempt
-	(*NamedKey)(nil),         // 21: mobula.metadata.NamedKey
-	(*BucketRef)(nil),        // 22: mobula.metadata.BucketRef
-	(*UploadName)(nil),       // 23: mobula.metadata.UploadName
-	(Code)(0),                // 24: mobula.metadata.Code
-	(*Object)(nil),           // 25: mobula.metadata.Object
-	(*blobpb.Blob)(nil),      // 26: mobula.blob.Blob
-	(*blobpb.Copy)(nil),      // 27: mobula.blob.Copy
-	(*Upload)(nil),           // 28: mobula.metadata.Upload
-	(*Part)(nil),             // 29: mobula.metadata.Part
-	(*PinnedObject)(nil),     // 30: mobula.metadata.PinnedObject
-	(*Job)(nil),              // 31: mobula.metadata.Job
-	(*PhaseCount)(nil),       // 32: mobula.metadata.PhaseCount
-	(*TaskResult)(nil),       // 33: mobula.metadata.TaskResult
-	(*Writer)(nil),           // 34: mobula.metadata.Writer
-	(*Pin)(nil),              // 35: mobula.metadata.Pin
-	(*BucketState)(nil),      // 36: mobula.metadata.BucketState
-	(*ClockGap)(nil),         // 37: mobula.metadata.ClockGap
-	(*Reservation)(nil),      // 38: mobula.metadata.Reservation
-	(*RecoveryState)(nil),    // 39: mobula.metadata.RecoveryState
+	(*JobOutput)(nil),        // 12: mobula.metadata.JobOutput
+	(*ListJobs)(nil),         // 13: mobula.metadata.ListJobs
+	(*ScanResults)(nil),      // 14: mobula.metadata.ScanResults
+	(*Lookup)(nil),           // 15: mobula.metadata.Lookup
+	(*BlobRecord)(nil),       // 16: mobula.metadata.BlobRecord
+	(*BucketUpload)(nil),     // 17: mobula.metadata.BucketUpload
+	(*Answer)(nil),           // 18: mobula.metadata.Answer
+	(*CopyList)(nil),         // 19: mobula.metadata.CopyList
+	(*blobpb.WriteID)(nil),   // 20: mobula.blob.WriteID
+	(*Attempt)(nil),          // 21: mobula.metadata.Attempt
+	(*NamedKey)(nil),         // 22: mobula.metadata.NamedKey
+	(*BucketRef)(nil),        // 23: mobula.metadata.BucketRef
+	(*UploadName)(nil),       // 24: mobula.metadata.UploadName
+	(Code)(0),                // 25: mobula.metadata.Code
+	(*Object)(nil),           // 26: mobula.metadata.Object
+	(*blobpb.Blob)(nil),      // 27: mobula.blob.Blob
+	(*blobpb.Copy)(nil),      // 28: mobula.blob.Copy
+	(*Upload)(nil),           // 29: mobula.metadata.Upload
+	(*Part)(nil),             // 30: mobula.metadata.Part
+	(*PinnedObject)(nil),     // 31: mobula.metadata.PinnedObject
+	(*Job)(nil),              // 32: mobula.metadata.Job
+	(*PhaseCount)(nil),       // 33: mobula.metadata.PhaseCount
+	(*TaskResult)(nil),       // 34: mobula.metadata.TaskResult
+	(*Writer)(nil),           // 35: mobula.metadata.Writer
+	(*Pin)(nil),              // 36: mobula.metadata.Pin
+	(*BucketState)(nil),      // 37: mobula.metadata.BucketState
+	(*ClockGap)(nil),         // 38: mobula.metadata.ClockGap
+	(*Reservation)(nil),      // 39: mobula.metadata.Reservation
+	(*RecoveryState)(nil),    // 40: mobula.metadata.RecoveryState
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	6,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
@@ -1860,52 +1948,54 @@ var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	11, // 4: mobula.metadata.Query.scan_pin:type_name -> mobula.metadata.PinQuery
 	11, // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
 	11, // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
-	12, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
-	13, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
+	13, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
+	14, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
 	5,  // 9: mobula.metadata.Query.scan_garbage:type_name -> mobula.metadata.NodeList
-	18, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
+	19, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
 	0,  // 11: mobula.metadata.Query.scan_table:type_name -> mobula.metadata.Table
-	19, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
+	20, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
 	8,  // 13: mobula.metadata.Query.list_versions:type_name -> mobula.metadata.ListVersions
 	4,  // 14: mobula.metadata.Query.find_foreign_fence:type_name -> mobula.metadata.FindForeignFence
-	20, // 15: mobula.metadata.FindForeignFence.attempt:type_name -> mobula.metadata.Attempt
-	21, // 16: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
-	22, // 17: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
+	21, // 15: mobula.metadata.FindForeignFence.attempt:type_name -> mobula.metadata.Attempt
+	22, // 16: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
+	23, // 17: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
 	7,  // 18: mobula.metadata.ListVersions.keys:type_name -> mobula.metadata.ListObjects
-	22, // 19: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
-	23, // 20: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
-	22, // 21: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
-	23, // 22: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
-	21, // 23: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
-	24, // 24: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
-	25, // 25: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
-	1,  // 26: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
-	26, // 27: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
-	27, // 28: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
-	28, // 29: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
-	24, // 30: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
-	14, // 31: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
-	25, // 32: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
-	16, // 33: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
-	29, // 34: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
-	30, // 35: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
-	31, // 36: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
-	32, // 37: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
-	33, // 38: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
-	15, // 39: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
-	27, // 40: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
-	2,  // 41: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
-	34, // 42: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
-	35, // 43: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
-	36, // 44: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
-	37, // 45: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
-	38, // 46: mobula.metadata.Answer.reservations:type_name -> mobula.metadata.Reservation
-	39, // 47: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	23, // 19: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
+	24, // 20: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
+	23, // 21: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
+	24, // 22: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
+	22, // 23: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
+	22, // 24: mobula.metadata.PinQuery.writer_scope:type_name -> mobula.metadata.NamedKey
+	25, // 25: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
+	26, // 26: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
+	1,  // 27: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
+	27, // 28: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
+	28, // 29: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
+	29, // 30: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
+	25, // 31: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
+	15, // 32: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
+	26, // 33: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
+	17, // 34: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
+	30, // 35: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
+	31, // 36: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
+	12, // 37: mobula.metadata.Answer.job_outputs:type_name -> mobula.metadata.JobOutput
+	32, // 38: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
+	33, // 39: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
+	34, // 40: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
+	16, // 41: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
+	28, // 42: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
+	2,  // 43: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
+	35, // 44: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
+	36, // 45: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
+	37, // 46: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
+	38, // 47: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
+	39, // 48: mobula.metadata.Answer.reservations:type_name -> mobula.metadata.Reservation
+	40, // 49: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }
@@ -1939,14 +2029,14 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_ListVersions)(nil),
 		(*Query_FindForeignFence)(nil),
 	}
-	file_internal_metadata_metadatapb_query_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_metadata_metadatapb_query_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_query_proto_rawDesc), len(file_internal_metadata_metadatapb_query_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -911,15 +911,19 @@ func (x *Part) GetIndex() uint64 {
 	return 0
 }
 
-// Selector matches the keys that start with prefix and, if glob is set, match
-// glob (doublestar syntax, whole key). It never matches a key that ends in "/".
+// Selector matches the keys that start with prefix and, if glob is set, match glob (doublestar syntax, whole key).
+// A scan leaves out an empty object whose key ends in "/".
 type Selector struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Glob   string                 `protobuf:"bytes,3,opt,name=glob,proto3" json:"glob,omitempty"`
-	// The matches are pinned for GetPinnedObjects and left out of ScanSnapshot.
-	LookupOnly    bool `protobuf:"varint,4,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
+	// Formats 1 to 3 only. As in NamedKey.
+	LookupOnly bool `protobuf:"varint,4,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
+	// As in PinnedObject.
+	Position uint32 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	// Unset in formats 1 to 3, where wildcards match a leading dot and no key that ends in "/" matches.
+	Rules         *MatchRules `protobuf:"bytes,6,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,13 +986,135 @@ func (x *Selector) GetLookupOnly() bool {
 	return false
 }
 
+func (x *Selector) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Selector) GetRules() *MatchRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+// MatchRules has the fields of glob.Selection that decide which keys are hidden.
+type MatchRules struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	DotElementCount    uint32                 `protobuf:"varint,1,opt,name=dot_element_count,json=dotElementCount,proto3" json:"dot_element_count,omitempty"`
+	SelectsDirectories bool                   `protobuf:"varint,2,opt,name=selects_directories,json=selectsDirectories,proto3" json:"selects_directories,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MatchRules) Reset() {
+	*x = MatchRules{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchRules) ProtoMessage() {}
+
+func (x *MatchRules) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchRules.ProtoReflect.Descriptor instead.
+func (*MatchRules) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MatchRules) GetDotElementCount() uint32 {
+	if x != nil {
+		return x.DotElementCount
+	}
+	return 0
+}
+
+func (x *MatchRules) GetSelectsDirectories() bool {
+	if x != nil {
+		return x.SelectsDirectories
+	}
+	return false
+}
+
+// SuffixRule derives a key from another by replacing old_suffix with new_suffix. Neither has a slash.
+type SuffixRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OldSuffix     string                 `protobuf:"bytes,1,opt,name=old_suffix,json=oldSuffix,proto3" json:"old_suffix,omitempty"`
+	NewSuffix     string                 `protobuf:"bytes,2,opt,name=new_suffix,json=newSuffix,proto3" json:"new_suffix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuffixRule) Reset() {
+	*x = SuffixRule{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuffixRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuffixRule) ProtoMessage() {}
+
+func (x *SuffixRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuffixRule.ProtoReflect.Descriptor instead.
+func (*SuffixRule) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SuffixRule) GetOldSuffix() string {
+	if x != nil {
+		return x.OldSuffix
+	}
+	return ""
+}
+
+func (x *SuffixRule) GetNewSuffix() string {
+	if x != nil {
+		return x.NewSuffix
+	}
+	return ""
+}
+
 // NamedKey is one literal key of a snapshot.
 type NamedKey struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// As in Selector.
+	// The key is pinned for GetPinnedObjects and left out of ScanSnapshot.
 	LookupOnly bool `protobuf:"varint,3,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
+	// As in PinnedObject.
+	Position uint32 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	// get_objects only: an S3 version ID, or empty for the current version.
 	VersionId     string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -997,7 +1123,7 @@ type NamedKey struct {
 
 func (x *NamedKey) Reset() {
 	*x = NamedKey{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1135,7 @@ func (x *NamedKey) String() string {
 func (*NamedKey) ProtoMessage() {}
 
 func (x *NamedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1148,7 @@ func (x *NamedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedKey.ProtoReflect.Descriptor instead.
 func (*NamedKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NamedKey) GetBucket() *BucketRef {
@@ -1046,6 +1172,13 @@ func (x *NamedKey) GetLookupOnly() bool {
 	return false
 }
 
+func (x *NamedKey) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 func (x *NamedKey) GetVersionId() string {
 	if x != nil {
 		return x.VersionId
@@ -1059,14 +1192,16 @@ type PinnedObject struct {
 	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Unset if a named key did not exist. The copies are the current ones.
-	Object        *Object `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
+	Object *Object `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
+	// Set by a scan: the smallest position among the selectors and named keys that select the key.
+	Position      uint32 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinnedObject) Reset() {
 	*x = PinnedObject{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1213,7 @@ func (x *PinnedObject) String() string {
 func (*PinnedObject) ProtoMessage() {}
 
 func (x *PinnedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1226,7 @@ func (x *PinnedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedObject.ProtoReflect.Descriptor instead.
 func (*PinnedObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PinnedObject) GetBucketId() uint64 {
@@ -1115,6 +1250,13 @@ func (x *PinnedObject) GetObject() *Object {
 	return nil
 }
 
+func (x *PinnedObject) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Job is a compare-and-swap register in the shard of the job's ID.
 type Job struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1278,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1290,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1303,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Job) GetId() string {
@@ -1219,7 +1361,7 @@ type TaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	Phase uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	// Identifies the task within its phase; rows are sorted bytewise by it.
+	// Identifies the task within its phase; rows are sorted bytewise by it. See AppendTaskPosition.
 	Task           []byte `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
 	Failed         bool   `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`
 	OutputBucketId uint64 `protobuf:"varint,5,opt,name=output_bucket_id,json=outputBucketId,proto3" json:"output_bucket_id,omitempty"`
@@ -1241,7 +1383,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1395,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1408,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TaskResult) GetJobId() string {
@@ -1359,7 +1501,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1513,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1526,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OutputRange) GetOffset() int64 {
@@ -1409,7 +1551,7 @@ func (x *OutputRange) GetChecksum() uint32 {
 }
 
 // OutputNaming gives the keys of a batch's outputs: key_prefix and the output's name. An output
-// without a name of its own has that of its task, with a slash for the first NUL, followed by key_suffix.
+// without a name of its own has that of its task without the position, with a slash for the first NUL, followed by key_suffix.
 type OutputNaming struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1421,7 +1563,7 @@ type OutputNaming struct {
 
 func (x *OutputNaming) Reset() {
 	*x = OutputNaming{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1575,7 @@ func (x *OutputNaming) String() string {
 func (*OutputNaming) ProtoMessage() {}
 
 func (x *OutputNaming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1588,7 @@ func (x *OutputNaming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputNaming.ProtoReflect.Descriptor instead.
 func (*OutputNaming) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutputNaming) GetBucketId() uint64 {
@@ -1562,24 +1704,38 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12;\n" +
 	"\bchecksum\x18\x05 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x123\n" +
 	"\x16copy_source_version_id\x18\x06 \x01(\tR\x13copySourceVersionId\x12\x14\n" +
-	"\x05index\x18d \x01(\x04R\x05index\"\x8b\x01\n" +
+	"\x05index\x18d \x01(\x04R\x05index\"\xda\x01\n" +
 	"\bSelector\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04glob\x18\x03 \x01(\tR\x04glob\x12\x1f\n" +
 	"\vlookup_only\x18\x04 \x01(\bR\n" +
-	"lookupOnly\"\x90\x01\n" +
+	"lookupOnly\x12\x1a\n" +
+	"\bposition\x18\x05 \x01(\rR\bposition\x121\n" +
+	"\x05rules\x18\x06 \x01(\v2\x1b.mobula.metadata.MatchRulesR\x05rules\"i\n" +
+	"\n" +
+	"MatchRules\x12*\n" +
+	"\x11dot_element_count\x18\x01 \x01(\rR\x0fdotElementCount\x12/\n" +
+	"\x13selects_directories\x18\x02 \x01(\bR\x12selectsDirectories\"J\n" +
+	"\n" +
+	"SuffixRule\x12\x1d\n" +
+	"\n" +
+	"old_suffix\x18\x01 \x01(\tR\toldSuffix\x12\x1d\n" +
+	"\n" +
+	"new_suffix\x18\x02 \x01(\tR\tnewSuffix\"\xac\x01\n" +
 	"\bNamedKey\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
 	"\vlookup_only\x18\x03 \x01(\bR\n" +
-	"lookupOnly\x12\x1d\n" +
+	"lookupOnly\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\rR\bposition\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x14 \x01(\tR\tversionId\"n\n" +
+	"version_id\x18\x14 \x01(\tR\tversionId\"\x8a\x01\n" +
 	"\fPinnedObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12/\n" +
-	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\"\xb9\x01\n" +
+	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\rR\bposition\"\xb9\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12\x1a\n" +
@@ -1628,7 +1784,7 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_records_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*BucketRef)(nil),         // 0: mobula.metadata.BucketRef
 	(*Pair)(nil),              // 1: mobula.metadata.Pair
@@ -1641,42 +1797,45 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*Upload)(nil),            // 8: mobula.metadata.Upload
 	(*Part)(nil),              // 9: mobula.metadata.Part
 	(*Selector)(nil),          // 10: mobula.metadata.Selector
-	(*NamedKey)(nil),          // 11: mobula.metadata.NamedKey
-	(*PinnedObject)(nil),      // 12: mobula.metadata.PinnedObject
-	(*Job)(nil),               // 13: mobula.metadata.Job
-	(*TaskResult)(nil),        // 14: mobula.metadata.TaskResult
-	(*OutputRange)(nil),       // 15: mobula.metadata.OutputRange
-	(*OutputNaming)(nil),      // 16: mobula.metadata.OutputNaming
-	(clusterpb.Versioning)(0), // 17: mobula.cluster.Versioning
-	(*blobpb.WriteID)(nil),    // 18: mobula.blob.WriteID
-	(*blobpb.Blob)(nil),       // 19: mobula.blob.Blob
+	(*MatchRules)(nil),        // 11: mobula.metadata.MatchRules
+	(*SuffixRule)(nil),        // 12: mobula.metadata.SuffixRule
+	(*NamedKey)(nil),          // 13: mobula.metadata.NamedKey
+	(*PinnedObject)(nil),      // 14: mobula.metadata.PinnedObject
+	(*Job)(nil),               // 15: mobula.metadata.Job
+	(*TaskResult)(nil),        // 16: mobula.metadata.TaskResult
+	(*OutputRange)(nil),       // 17: mobula.metadata.OutputRange
+	(*OutputNaming)(nil),      // 18: mobula.metadata.OutputNaming
+	(clusterpb.Versioning)(0), // 19: mobula.cluster.Versioning
+	(*blobpb.WriteID)(nil),    // 20: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),       // 21: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	17, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
-	18, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
+	19, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	20, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
 	1,  // 2: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
 	1,  // 3: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
 	2,  // 4: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
 	3,  // 5: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	19, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	21, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
 	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
 	6,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
-	18, // 9: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
+	20, // 9: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
 	4,  // 10: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
 	4,  // 11: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	19, // 12: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	21, // 12: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
 	2,  // 13: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
 	0,  // 14: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	0,  // 15: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	5,  // 16: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	18, // 17: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 18: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	15, // 19: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 15: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
+	0,  // 16: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	5,  // 17: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	20, // 18: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 19: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	17, // 20: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -1690,7 +1849,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

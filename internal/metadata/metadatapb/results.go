@@ -2,6 +2,7 @@ package metadatapb
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -13,6 +14,30 @@ func PeekResultTask(encoded []byte) []byte {
 	_, _, tagSize := protowire.ConsumeTag(encoded)
 	task, _ := protowire.ConsumeBytes(encoded[max(0, tagSize):])
 	return task
+}
+
+const (
+	// positionMarker starts a task that has a position. It sorts after every name, since those are UTF-8.
+	positionMarker = 0xff
+	// TaskPositionSize is the largest number of bytes that AppendTaskPosition appends.
+	TaskPositionSize = 5
+)
+
+// AppendTaskPosition appends the start of a TaskResult's task, which its name follows. Tasks then sort by position, and
+// by name within one. Position 0 has no bytes, so all tasks of formats 1 to 3 have that position.
+func AppendTaskPosition(task []byte, position uint32) []byte {
+	if position == 0 {
+		return task
+	}
+	return binary.BigEndian.AppendUint32(append(task, positionMarker), position)
+}
+
+// CutTaskPosition is the inverse of AppendTaskPosition.
+func CutTaskPosition(task []byte) (position uint32, name []byte) {
+	if len(task) < TaskPositionSize || task[0] != positionMarker {
+		return 0, task
+	}
+	return binary.BigEndian.Uint32(task[1:]), task[TaskPositionSize:]
 }
 
 // ResultDecoder decodes a NewResult with an inline output without an allocation.
@@ -43,6 +68,7 @@ func (n *OutputNaming) AppendOutputKey(key, task []byte, name string) []byte {
 	if name != "" {
 		return append(key, name...)
 	}
+	_, task = CutTaskPosition(task)
 	bucket, inputKey, hasBucket := bytes.Cut(task, []byte{0})
 	if key = append(key, bucket...); hasBucket {
 		key = append(append(key, '/'), inputKey...)

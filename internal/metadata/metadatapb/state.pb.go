@@ -1002,6 +1002,8 @@ type Pin struct {
 	KeyRanges     []*KeyRange `protobuf:"bytes,9,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
 	CreatedUnixMs int64       `protobuf:"varint,10,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	JobId         string      `protobuf:"bytes,11,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// The keys that these derive from the matches of selectors are pinned for lookups.
+	SidecarRules  []*SuffixRule `protobuf:"bytes,25,rep,name=sidecar_rules,json=sidecarRules,proto3" json:"sidecar_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1113,13 @@ func (x *Pin) GetJobId() string {
 		return x.JobId
 	}
 	return ""
+}
+
+func (x *Pin) GetSidecarRules() []*SuffixRule {
+	if x != nil {
+		return x.SidecarRules
+	}
+	return nil
 }
 
 // RetainedVersion is a superseded version that pins can still read.
@@ -1514,7 +1523,7 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\tR\x04last\"\x8c\x03\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\"\xce\x03\n" +
 	"\x03Pin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12\x16\n" +
@@ -1530,7 +1539,8 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"key_ranges\x18\t \x03(\v2\x19.mobula.metadata.KeyRangeR\tkeyRanges\x12&\n" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12\x15\n" +
-	"\x06job_id\x18\v \x01(\tR\x05jobId\"\x90\x01\n" +
+	"\x06job_id\x18\v \x01(\tR\x05jobId\x12@\n" +
+	"\rsidecar_rules\x18\x19 \x03(\v2\x1b.mobula.metadata.SuffixRuleR\fsidecarRules\"\x90\x01\n" +
 	"\x0fRetainedVersion\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x1b\n" +
@@ -1602,9 +1612,10 @@ var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(*StagedFile)(nil),          // 22: mobula.metadata.StagedFile
 	(*OutputNaming)(nil),        // 23: mobula.metadata.OutputNaming
 	(*Selector)(nil),            // 24: mobula.metadata.Selector
-	(*Object)(nil),              // 25: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),      // 26: mobula.blob.WriteID
-	(*Mutation)(nil),            // 27: mobula.metadata.Mutation
+	(*SuffixRule)(nil),          // 25: mobula.metadata.SuffixRule
+	(*Object)(nil),              // 26: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),      // 27: mobula.blob.WriteID
+	(*Mutation)(nil),            // 28: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	2,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
@@ -1618,16 +1629,17 @@ var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	0,  // 8: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
 	24, // 9: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
 	11, // 10: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	25, // 11: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	26, // 12: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	26, // 13: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	27, // 14: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	16, // 15: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	25, // 11: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	26, // 12: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	27, // 13: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	27, // 14: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	28, // 15: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	16, // 16: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }

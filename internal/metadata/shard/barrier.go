@@ -143,7 +143,7 @@ func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
 	}
 	m.putPinKeys(pin, request.Keys)
 	pin.State, pin.Attempt, pin.Priority, pin.TimeoutMs = metadatapb.PinState_PIN_STATE_QUEUED, request.Attempt, request.Priority, request.TimeoutMs
-	pin.Selectors, pin.JobId = request.Selectors, request.OpenJobId
+	pin.Selectors, pin.SidecarRules, pin.JobId = request.Selectors, request.SidecarRules, request.OpenJobId
 	pin.buildFilters()
 	position, _ := slices.BinarySearchFunc(m.holds, pin, compareBarriers)
 	m.holds, m.holdsChanged = slices.Insert(m.holds, position, pin), true

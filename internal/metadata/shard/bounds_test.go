@@ -124,6 +124,12 @@ func TestFilterAcceptsEveryMatch(t *testing.T) {
 			require.True(t, doublestar.ValidatePattern(glob), glob)
 			pin.Selectors = append(pin.Selectors, &metadatapb.Selector{Bucket: boundsBucket, Prefix: glob[:strings.IndexAny(glob+"*", `*?[{\`)], Glob: glob})
 		}
+		if random.IntN(2) == 0 {
+			for _, selector := range pin.Selectors {
+				selector.Rules = &metadatapb.MatchRules{}
+			}
+			pin.SidecarRules = []*metadatapb.SuffixRule{{OldSuffix: "a", NewSuffix: "b"}, {NewSuffix: "]"}}[:random.IntN(3)]
+		}
 		state, reader := newPinState(pin), &rowReader{}
 		for range 10 {
 			key := generateText("a", "b", "/", "*", "]")

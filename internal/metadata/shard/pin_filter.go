@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"path"
 	"slices"
 	"strings"
 
@@ -22,7 +23,11 @@ type keyFilter struct {
 	namedKeys *metadatapb.KeyRange
 }
 
-type keyPattern struct{ prefix, suffix string }
+type keyPattern struct {
+	prefix, suffix string
+	// acceptsTrailingSlash is unset in the pins of formats 1 to 3.
+	acceptsTrailingSlash bool
+}
 
 func newPinState(pin *metadatapb.Pin) *pinState {
 	state := &pinState{Pin: pin}
@@ -36,18 +41,36 @@ func (p *pinState) buildFilters() {
 	for _, keyRange := range p.KeyRanges {
 		p.filters[keyRange.BucketId] = &keyFilter{namedKeys: keyRange}
 	}
-	for _, merged := range mergeSelectors(p.Selectors) {
-		outermost := merged.selectors[0]
-		pattern := keyPattern{outermost.Prefix, getLiteralSuffix(outermost.Glob)}
+	selectors := p.Selectors
+	if len(p.SidecarRules) > 0 {
+		selectors = listDirectorySelectors(selectors)
+	}
+	for _, merged := range mergeSelectors(selectors) {
+		first := merged.selectors[0]
+		pattern := keyPattern{string(merged.prefix[numberKeySize:]), getLiteralSuffix(first.Glob), first.Rules != nil}
 		for _, selector := range merged.selectors[1:] {
 			pattern.suffix = getCommonSuffix(pattern.suffix, getLiteralSuffix(selector.Glob))
 		}
-		if p.filters[outermost.Bucket.Id] == nil {
-			p.filters[outermost.Bucket.Id] = &keyFilter{}
+		if p.filters[first.Bucket.Id] == nil {
+			p.filters[first.Bucket.Id] = &keyFilter{}
 		}
-		filter := p.filters[outermost.Bucket.Id]
+		filter := p.filters[first.Bucket.Id]
 		filter.patterns = append(filter.patterns, pattern)
 	}
+}
+
+// listDirectorySelectors widens each selector to the directory of its prefix. That covers the sidecars of its
+// matches, because a suffix has no slash.
+func listDirectorySelectors(selectors []*metadatapb.Selector) (widened []*metadatapb.Selector) {
+	for _, selector := range selectors {
+		directory, _ := path.Split(selector.Prefix)
+		widened = append(widened, &metadatapb.Selector{Bucket: selector.Bucket, Prefix: directory, Rules: selector.Rules})
+	}
+	return widened
+}
+
+func (p *keyPattern) acceptsEnding(key string) bool {
+	return strings.HasSuffix(key, p.suffix) && (p.acceptsTrailingSlash || !strings.HasSuffix(key, "/"))
 }
 
 // getLiteralSuffix returns a suffix of every match of glob. It omits leading slashes, which "**/" can absorb.
@@ -81,7 +104,7 @@ func (r *rowReader) mayPinKey(pin *pinState, bucketID uint64, key string) bool {
 	if filter == nil {
 		return false
 	}
-	if _, pattern := filter.findPattern(key); pattern != nil && strings.HasSuffix(key, pattern.suffix) && !strings.HasSuffix(key, "/") {
+	if _, pattern := filter.findPattern(key); pattern != nil && pattern.acceptsEnding(key) {
 		return true
 	}
 	return r.isNamed(pin.Pin, filter.namedKeys, key)

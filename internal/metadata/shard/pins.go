@@ -1,13 +1,14 @@
 package shard
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// The values of tablePinKey.
+// The first byte of a value of tablePinKey. A position other than 0 follows namedForScan as a uvarint.
 const (
 	namedForScan   = 0
 	namedForLookup = 1
@@ -86,7 +87,11 @@ func (m *Machine) putPinKeys(pin *pinState, keys []*metadatapb.NamedKey) {
 		bucketID := named.Bucket.GetId()
 		key := makePinRowKey(tablePinKey, pin.Number, bucketID, named.Key)
 		if !named.LookupOnly {
-			m.putValue(key, []byte{namedForScan})
+			value := []byte{namedForScan}
+			if named.Position > 0 {
+				value = binary.AppendUvarint(value, uint64(named.Position))
+			}
+			m.putValue(key, value)
 		} else if !m.hasRow(key) {
 			m.putValue(key, []byte{namedForLookup})
 		}

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,20 +58,49 @@ func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 }
 
 func (q *queryRun) scanPin(pin *metadatapb.Pin) {
-	selectors := slices.DeleteFunc(slices.Clone(pin.Selectors), (*metadatapb.Selector).GetLookupOnly)
-	examinedCount, deadline := 0, time.Now().Add(maxPageDuration)
-	scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(selectors), withNamedKeys: true}
-	scan.visitKeys(q.query.Cursor, func(key []byte, pinned *metadatapb.PinnedObject) bool {
-		if examinedCount++; q.isPageFull() || examinedCount > 1 && time.Now().After(deadline) {
-			q.answer.Cursor = bytes.Clone(key)
-			return false
-		}
-		if pinned != nil {
+	scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(listInputSelectors(pin.Selectors))}
+	if scope := q.query.GetScanPin().WriterScope; scope != nil {
+		scan.scanWriters(makeKey(tableObject, scope.Bucket.GetId(), scope.Key))
+		return
+	}
+	scan.withNamedKeys = true
+	scan.visitPage(nil, func(pinned *metadatapb.PinnedObject) {
+		if scan.isHidden {
+			q.answer.HiddenCount++
+		} else if pinned != nil {
 			encoded, err := pinned.StripForTask().MarshalVT()
 			q.recordError(err)
 			q.answer.EncodedPinned = append(q.answer.EncodedPinned, encoded)
 			q.countRow(len(encoded))
 		}
+	})
+}
+
+// scanWriters answers with one selected object under prefix, a prefix of tableObject, for each job that wrote any in the page.
+func (s *pinScan) scanWriters(prefix []byte) {
+	s.withAttributes = true
+	isListed := map[string]bool{"": true}
+	s.visitPage(prefix, func(pinned *metadatapb.PinnedObject) {
+		if jobID := pinned.GetObject().GetAttributes().GetProvenance().GetJobId(); !isListed[jobID] {
+			isListed[jobID] = true
+			s.answer.JobOutputs = append(s.answer.JobOutputs, &metadatapb.JobOutput{JobId: jobID, Key: pinned.Key})
+			s.countRow(len(jobID) + len(pinned.Key))
+		}
+	})
+}
+
+// visitPage is visitKeys for the candidates of the query's page whose keys in tableObject start with prefix.
+func (s *pinScan) visitPage(prefix []byte, visit func(*metadatapb.PinnedObject)) {
+	examinedCount, deadline := 0, time.Now().Add(maxPageDuration)
+	s.visitKeys(selectLaterKey(prefix, s.query.Cursor), func(key []byte, pinned *metadatapb.PinnedObject) bool {
+		if !bytes.HasPrefix(key, prefix) {
+			return false
+		}
+		if examinedCount++; s.isPageFull() || examinedCount > 1 && time.Now().After(deadline) {
+			s.answer.Cursor = bytes.Clone(key)
+			return false
+		}
+		visit(pinned)
 		return true
 	})
 }
@@ -94,7 +125,7 @@ func (q *queryRun) matchSelectors(pin *metadatapb.Pin) {
 	}
 }
 
-// selectorRange is a prefix of tableObject and the selectors that lie within it.
+// selectorRange is a prefix of tableObject and the selectors that lie within it, sorted by position.
 type selectorRange struct {
 	prefix    []byte
 	selectors []*metadatapb.Selector
@@ -114,6 +145,11 @@ func mergeSelectors(selectors []*metadatapb.Selector) []selectorRange {
 			merged = append(merged, next)
 		}
 	}
+	for _, current := range merged {
+		slices.SortFunc(current.selectors, func(first, second *metadatapb.Selector) int {
+			return cmp.Compare(first.Position, second.Position)
+		})
+	}
 	return merged
 }
 
@@ -123,6 +159,8 @@ type pinScan struct {
 	pin           *metadatapb.Pin
 	ranges        []selectorRange
 	withNamedKeys bool
+	// withAttributes selects the slower decoder, which keeps all fields.
+	withAttributes bool
 
 	objects, superseded, retained, named *pebble.Iterator
 	// supersededKey is the key in tableObject at which superseded is, or nil.
@@ -132,6 +170,8 @@ type pinScan struct {
 	row     []byte
 	decoder metadatapb.InputDecoder
 	entry   metadatapb.PinnedObject
+	// isHidden is set for an object that is not in the snapshot only because of a leading dot.
+	isHidden bool
 }
 
 // visitKeys visits each candidate from cursor on, by its key in tableObject, until
@@ -221,19 +261,16 @@ func (s *pinScan) seekSuperseded(rowKey []byte) {
 // consumeKey advances the iterators that are at key, and returns the key's entry in the snapshot or nil.
 func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *metadatapb.PinnedObject {
 	bucketID, name := parseNumber(key), string(key[numberKeySize:])
-	isNamed := false
-	if s.named.Valid() && bytes.Equal(s.named.Key()[numberKeySize:], key[1:]) {
-		isNamed = bytes.Equal(s.getIteratorValue(s.named), []byte{namedForScan})
-		s.named.Next()
+	match := matchKey(selectors, bucketID, name)
+	namedPosition, isNamed := s.consumeNamedKey(key)
+	if isNamed && (!match.isSelected || namedPosition < match.position) {
+		match = selectorMatch{isSelected: true, position: namedPosition}
 	}
-	included := isNamed || matchAnySelector(selectors, bucketID, name)
+	isCandidate := match.isSelected || match.isHidden
 	var current *metadatapb.Object
 	if s.objects.Valid() && bytes.Equal(s.objects.Key(), key) {
-		if included {
-			var err error
-			s.row = append(s.row[:0], s.getIteratorValue(s.objects)...)
-			current, err = s.decoder.DecodeObject(s.row)
-			s.recordDecodeError(key, err)
+		if isCandidate {
+			current = s.decodeCurrent(key)
 		}
 		s.objects.Next()
 	}
@@ -245,13 +282,39 @@ func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *meta
 	if bytes.Equal(s.supersededKey, key) {
 		s.seekSuperseded(computePrefixEnd(makeSupersededPrefix(bucketID, name)))
 	}
-	if !included {
+	if s.isHidden = false; !isCandidate {
 		return nil
 	}
 	object := s.resolveVersion(s.pin, bucketID, name, current, retained)
-	if object == nil && !isNamed {
+	isDirectoryMarker := strings.HasSuffix(name, "/") && object.GetBlob().GetSize() == 0
+	if (object == nil || isDirectoryMarker) && !isNamed {
 		return nil
 	}
-	s.entry = metadatapb.PinnedObject{BucketId: bucketID, Key: name, Object: object}
+	if s.isHidden = match.isHidden; s.isHidden {
+		return nil
+	}
+	s.entry = metadatapb.PinnedObject{BucketId: bucketID, Key: name, Object: object, Position: match.position}
 	return &s.entry
+}
+
+// consumeNamedKey advances the iterator of the named keys if it is at key, and reports whether key is named for the scan.
+func (s *pinScan) consumeNamedKey(key []byte) (position uint32, isNamed bool) {
+	if !s.named.Valid() || !bytes.Equal(s.named.Key()[numberKeySize:], key[1:]) {
+		return 0, false
+	}
+	encoded, isNamed := bytes.CutPrefix(s.getIteratorValue(s.named), []byte{namedForScan})
+	decoded, _ := binary.Uvarint(encoded)
+	s.named.Next()
+	return uint32(decoded), isNamed
+}
+
+// decodeCurrent decodes the row at which the iterator of the current objects is.
+func (s *pinScan) decodeCurrent(key []byte) *metadatapb.Object {
+	if s.withAttributes {
+		return decodeRow[metadatapb.Object](&s.rowReader, key, s.getIteratorValue(s.objects))
+	}
+	s.row = append(s.row[:0], s.getIteratorValue(s.objects)...)
+	current, err := s.decoder.DecodeObject(s.row)
+	s.recordDecodeError(key, err)
+	return current
 }

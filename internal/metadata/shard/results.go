@@ -22,6 +22,9 @@ const (
 	MaxBatchResultCount = 512
 	// bitmapChunkSize is the size in bytes of one row of a bitmap.
 	bitmapChunkSize = 256
+	// A row holds the tasks of one block of positionsPerBlock positions. A list of inputs runs in the order of its
+	// keys, so its rows would otherwise all overlap, and each page of a scan would read all of them.
+	positionsPerBlock = 1 << 16
 )
 
 func validateBatch(bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch) error {
@@ -54,11 +57,10 @@ func (m *Machine) commitBatch(bucket *metadatapb.BucketRef, batch *metadatapb.Re
 			}
 		}
 	})
-	if len(w.row.Results) > 0 {
-		m.putRow(makeResultKey(batch.JobId, batch.Phase, w.firstTask), &w.row)
+	if w.flushRow(); w.committedCount > 0 {
 		w.committed.save()
 	}
-	if len(w.row.Results) == len(batch.Results) {
+	if w.committedCount == len(batch.Results) {
 		return nil
 	}
 	return outcome
@@ -74,6 +76,8 @@ type batchApplier struct {
 	// row collects the committed results, of which firstTask is the first. previousTask is the last that was decoded.
 	row                     metadatapb.ResultRow
 	firstTask, previousTask []byte
+	rowBlock                uint32
+	committedCount          int
 
 	decoder        metadatapb.ResultDecoder
 	key, rowBuffer []byte
@@ -127,9 +131,11 @@ func (w *batchApplier) applyResult(result *metadatapb.NewResult, getObject func(
 	if result.Blob != nil && (stored.OutputBlobId == nil || len(result.Partitions) > 0) {
 		stored.Output = &metadatapb.Object{Blob: result.Blob}
 	}
-	if w.firstTask == nil {
-		w.firstTask = result.Task
+	if position, _ := metadatapb.CutTaskPosition(result.Task); w.firstTask == nil || position/positionsPerBlock != w.rowBlock {
+		w.flushRow()
+		w.firstTask, w.rowBlock = result.Task, position/positionsPerBlock
 	}
+	w.committedCount++
 	w.committed.insert(result.Ordinal)
 	countResult(w.state, w.request.Phase, result.Failed)
 	size := stored.SizeVT()
@@ -140,6 +146,13 @@ func (w *batchApplier) applyResult(result *metadatapb.NewResult, getObject func(
 	w.recordError(err)
 	w.row.Results, w.rowBuffer = append(w.row.Results, w.rowBuffer[:size]), w.rowBuffer[size:]
 	return metadatapb.Code_CODE_OK
+}
+
+func (w *batchApplier) flushRow() {
+	if len(w.row.Results) > 0 {
+		w.putRow(makeResultKey(w.request.JobId, w.request.Phase, w.firstTask), &w.row)
+		w.row.Results = w.row.Results[:0]
+	}
 }
 
 // putOutput writes the record of result's output. With CODE_DEFERRED the result must be sent again,

@@ -104,6 +104,34 @@ func TestScanMergesOverlappingRowsOfBothFormats(t *testing.T) {
 	}
 }
 
+// The open rows in a cursor are those that its page reads again.
+func TestRowsOfDistantPositionsDoNotOverlap(t *testing.T) {
+	const blockCount, batchCount = 20, 10
+	w := newBatchWriter(t)
+	for batch := range batchCount {
+		var results []*metadatapb.NewResult
+		for block := range blockCount {
+			result := newResult(batch*blockCount + block)
+			result.Task = append(metadatapb.AppendTaskPosition(nil, uint32(block*positionsPerBlock+batch)), result.Task...)
+			results = append(results, result)
+		}
+		require.Nil(t, w.sendMutation(encodeBatch(results...)))
+	}
+	scan := &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: "job", WithOutputs: true}}
+	for _, page := range w.runQuery(&metadatapb.Query{Limit: 7, Operation: scan}) {
+		var cursor metadatapb.ResultCursor
+		require.NoError(t, cursor.UnmarshalVT(page.Cursor))
+		require.Empty(t, cursor.OpenRows)
+	}
+	results := w.scanResults(7)
+	require.Len(t, results, blockCount*batchCount)
+	for index, result := range results {
+		number := index%batchCount*blockCount + index/batchCount
+		require.Equal(t, fmt.Sprintln(number), string(result.Output.Blob.Data))
+		require.Contains(t, result.OutputKey, fmt.Sprintf("hjk/runs/2027/flowcell-0042/sample-%09d.", number))
+	}
+}
+
 func TestOnlyAReaderGetsAShuffleOutputWithoutItsRecord(t *testing.T) {
 	w, result := newBatchWriter(t), newResult(1)
 	result.Partitions = metadatapb.EncodePartitions([]int64{2, 0}, nil)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bmatcuk/doublestar/v4"
 
+	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -24,7 +25,7 @@ const (
 // ValidateNewSelectors checks the syntax and the bounds of a new snapshot's selectors.
 func ValidateNewSelectors(selectors []*metadatapb.Selector) error {
 	size, expansionCount := 0, 0
-	for _, selector := range listInputSelectors(selectors) {
+	for _, selector := range selectors {
 		size += len(selector.Prefix) + len(selector.Glob)
 		expansionCount += countExpansions(selector.Glob)
 	}
@@ -37,15 +38,15 @@ func ValidateNewSelectors(selectors []*metadatapb.Selector) error {
 	return ValidateSelectors(selectors)
 }
 
-// listInputSelectors omits the directories of sidecars. Each is the prefix of a glob, so they add at most half to the bytes.
+// listInputSelectors omits the directories that formats 1 to 3 pin for sidecars.
 func listInputSelectors(selectors []*metadatapb.Selector) []*metadatapb.Selector {
 	return slices.DeleteFunc(slices.Clone(selectors), (*metadatapb.Selector).GetLookupOnly)
 }
 
-// countExpansions returns an upper bound for the combinations of glob's alternatives, or a number above MaxGlobExpansionCount.
-func countExpansions(glob string) int {
+// countExpansions returns an upper bound for the combinations of pattern's alternatives, or a number above MaxGlobExpansionCount.
+func countExpansions(pattern string) int {
 	count := 1
-	for _, group := range strings.Split(glob, "{")[1:] {
+	for _, group := range strings.Split(pattern, "{")[1:] {
 		count = min(count*(1+strings.Count(group, ",")), MaxGlobExpansionCount+1)
 	}
 	return count
@@ -71,13 +72,45 @@ func ValidateSelectors(selectors []*metadatapb.Selector) error {
 	return nil
 }
 
-func matchSelector(selector *metadatapb.Selector, bucketID uint64, key string) bool {
-	return selector.Bucket.Id == bucketID && strings.HasPrefix(key, selector.Prefix) && !strings.HasSuffix(key, "/") &&
-		(selector.Glob == "" || doublestar.MatchUnvalidated(selector.Glob, key))
+// selectorMatch is the result of matching one key against a list of selectors.
+type selectorMatch struct {
+	isSelected bool
+	// isHidden is set if a glob omits the key only because a wildcard does not match a leading dot.
+	isHidden bool
+	// position is the smallest one among the selectors that select the key.
+	position uint32
 }
 
-func matchAnySelector(selectors []*metadatapb.Selector, bucketID uint64, key string) bool {
-	return slices.ContainsFunc(selectors, func(selector *metadatapb.Selector) bool { return matchSelector(selector, bucketID, key) })
+// matchKey requires selectors to be sorted by position.
+func matchKey(selectors []*metadatapb.Selector, bucketID uint64, key string) (match selectorMatch) {
+	for _, selector := range selectors {
+		rules := selector.Rules
+		switch {
+		case selector.Bucket.Id != bucketID || !strings.HasPrefix(key, selector.Prefix):
+		case rules == nil && strings.HasSuffix(key, "/"):
+		case selector.Glob != "" && !doublestar.MatchUnvalidated(selector.Glob, key):
+		case rules != nil && newSelection(selector).IsHidden(key):
+			match.isHidden = true
+		default:
+			return selectorMatch{isSelected: true, position: selector.Position}
+		}
+	}
+	return match
+}
+
+func newSelection(selector *metadatapb.Selector) glob.Selection {
+	return glob.Selection{
+		Glob: selector.Glob, DotElementCount: int(selector.Rules.DotElementCount),
+		SelectsDirectories: selector.Rules.SelectsDirectories,
+	}
+}
+
+// isSelectedSidecar reports whether a rule of pin derives key from a key that its selectors select.
+func isSelectedSidecar(pin *metadatapb.Pin, bucketID uint64, key string) bool {
+	return slices.ContainsFunc(pin.SidecarRules, func(rule *metadatapb.SuffixRule) bool {
+		stem, hasSuffix := strings.CutSuffix(key, rule.NewSuffix)
+		return hasSuffix && matchKey(pin.Selectors, bucketID, stem+rule.OldSuffix).isSelected
+	})
 }
 
 func findKeyRange(pin *metadatapb.Pin, bucketID uint64) *metadatapb.KeyRange {
@@ -89,9 +122,11 @@ func findKeyRange(pin *metadatapb.Pin, bucketID uint64) *metadatapb.KeyRange {
 	return nil
 }
 
-// isPinned reports whether pin selects or names key. Its cost depends on the globs, so Apply uses mayPinKey.
+// isPinned reports whether pin selects or names key, or key is the sidecar of a selected one.
+// Its cost depends on the globs, so Apply uses mayPinKey.
 func (r *rowReader) isPinned(pin *metadatapb.Pin, bucketID uint64, key string) bool {
-	return matchAnySelector(pin.Selectors, bucketID, key) || r.isNamed(pin, findKeyRange(pin, bucketID), key)
+	return matchKey(pin.Selectors, bucketID, key).isSelected || isSelectedSidecar(pin, bucketID, key) ||
+		r.isNamed(pin, findKeyRange(pin, bucketID), key)
 }
 
 // isNamed reports whether pin names key in the bucket of keyRange, which may be nil.
