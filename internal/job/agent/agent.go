@@ -1,6 +1,6 @@
 // Package agent runs tasks on a storage node, and returns their results to their schedulers.
 //
-// An attempt is queued, running or storing its output. It holds its share of the node only while it runs, so that
+// An attempt is queued, running, storing its output or held for a verification. It holds its share of the node only while it runs, so that
 // the round trip of its store overlaps later tasks. One goroutine carries an attempt from admission to its outcome.
 // Agent.mutex guards the allocator, every jobState and the state of every attempt, and is never held during I/O.
 package agent
@@ -63,13 +63,15 @@ type Agent struct {
 	chunks    chunkCache
 	// programChecksums is keyed by programVersion.
 	programChecksums sync.Map
-	// runTask is produceLimitedResult, except in benchmarks of everything around it.
+	// runTask is produceResult, except in benchmarks of everything around it.
 	runTask func(*attempt, io.Writer) (*jobpb.Result, error)
 
-	mutex        sync.Mutex
-	jobs         map[string]*jobState
-	shells       map[string]*shellSession
-	allocator    allocator
+	mutex     sync.Mutex
+	jobs      map[string]*jobState
+	shells    map[string]*shellSession
+	allocator allocator
+	// fault says why the node takes no tasks, or is empty.
+	fault        string
 	storingCount int
 	storingSize  int64
 	// storeBatch is closed when the stores that wait for it start. It is nil if none waits.
@@ -92,7 +94,7 @@ func New(config Config) (*Agent, error) {
 		allocator: allocator{capacity: config.Resources, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(config.Resources.Millicores, config.NodesPerMachine)},
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	a.runTask = a.produceLimitedResult
+	a.runTask = a.produceResult
 	a.storeTimer = time.AfterFunc(storeDelay, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -107,6 +109,7 @@ func New(config Config) (*Agent, error) {
 	a.registerShellMethods(member.GetTransport())
 	a.assets.registerMethods(member.GetTransport())
 	member.AddStatusSource(a.FillStatus)
+	a.checkHealth()
 	a.group.Go(a.runExpiry)
 	return a, nil
 }
@@ -205,19 +208,30 @@ func (a *Agent) releaseSlot(t *attempt) {
 	}
 }
 
+// releaseAttempt frees all that a running or storing attempt holds of the node. The caller holds the mutex.
+func (a *Agent) releaseAttempt(t *attempt) {
+	switch {
+	case t.isReleased:
+		return
+	case t.isStoring:
+		t.job.storingCount--
+		a.storingCount--
+		a.storingSize -= t.bufferedSize
+	default:
+		a.releaseSlot(t)
+	}
+	t.isReleased = true
+	t.job.releasedCount++
+}
+
 // finishAttempt returns an attempt for the caller to run, or nil.
 func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) (next *attempt) {
 	t.cancel()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	j := t.job
-	if t.isStoring {
-		j.storingCount--
-		a.storingCount--
-		a.storingSize -= t.bufferedSize
-	} else {
-		a.releaseSlot(t)
-	}
+	a.releaseAttempt(t)
+	j.releasedCount--
 	t.outcome, outcome.DurationUs = outcome, t.duration.Microseconds()
 	switch isDetached := t.detachedKey != "" && j.detached[t.detachedKey] == t; {
 	case j.attempts[t.id] == t:
@@ -237,6 +251,7 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) (next *attempt
 // runExpiry releases what is idle, and the jobs whose end message was lost.
 func (a *Agent) runExpiry() {
 	for wait.Sleep(a.ctx, expiryInterval) == nil {
+		a.checkHealth()
 		now := time.Now()
 		a.sandboxes.closeIdle(func(idle idleSandbox) bool { return now.Sub(idle.since) > sandboxIdleTimeout })
 		a.assets.evict(now)

@@ -21,8 +21,6 @@ import (
 const (
 	assetIdleTimeout   = time.Hour
 	maxAssetFetchCount = 8
-	// A job's assets are verified again after assetVerificationFactor times the duration of their last verification.
-	assetVerificationFactor = 20
 )
 
 // assetEntry is one version of an asset in the node's cache.
@@ -166,30 +164,23 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 	return entry.file.getFile(""), nil
 }
 
-// verifyAssets follows a task that ended at endedAt. It fails if the job has been dropped, as for a damaged asset or file of its init command.
-func (a *Agent) verifyAssets(j *jobState, endedAt time.Time) error {
+// verifySharedFiles fails if the job has been dropped, as for a damaged asset or file of its init command.
+func (a *Agent) verifySharedFiles(j *jobState) error {
 	j.assetMutex.Lock()
 	defer j.assetMutex.Unlock()
-	if endedAt.After(j.assetsTrustedUntil) {
-		var duration time.Duration
-		for index := 0; index < len(j.assetEntries) && j.ctx.Err() == nil; index++ {
-			entry := j.assetEntries[index]
-			entry.fetchMutex.Lock()
-			start := time.Now()
-			a.verifyAsset(entry, j.assetFiles[index].Name)
-			duration += time.Since(start)
-			entry.fetchMutex.Unlock()
+	for index := 0; index < len(j.assetEntries) && j.ctx.Err() == nil; index++ {
+		entry := j.assetEntries[index]
+		entry.fetchMutex.Lock()
+		a.verifyAsset(entry, j.assetFiles[index].Name)
+		entry.fetchMutex.Unlock()
+	}
+	if j.jobFiles != nil {
+		if err := j.jobFiles.VerifyInitFiles(j.ctx); err != nil && j.ctx.Err() == nil {
+			a.config.Logger.Warn("files of the init command fail their verification, so it runs again", "job", j.plan.Id, "error", err)
+			a.mutex.Lock()
+			a.dropJob(j)
+			a.mutex.Unlock()
 		}
-		if start := time.Now(); j.jobFiles != nil {
-			if err := j.jobFiles.VerifyInitFiles(j.ctx); err != nil && j.ctx.Err() == nil {
-				a.config.Logger.Warn("files of the init command fail their verification, so it runs again", "job", j.plan.Id, "error", err)
-				a.mutex.Lock()
-				a.dropJob(j)
-				a.mutex.Unlock()
-			}
-			duration += time.Since(start)
-		}
-		j.assetsTrustedUntil = time.Now().Add(assetVerificationFactor * duration)
 	}
 	return j.ctx.Err()
 }

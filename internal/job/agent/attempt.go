@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
@@ -52,6 +51,7 @@ func (a *Agent) runAttempt(t *attempt) *jobpb.Outcome {
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_DEFERRED
 		return outcome
 	}
+	a.checkHealth()
 	outcome.IsOutOfSpace = rpc.GetCode(err) == rpc.NoSpace || errors.Is(err, syscall.ENOSPC)
 	a.config.Logger.Warn("task attempt discarded", "job", t.job.plan.Id, "input", t.task.Input.GetKey(), "error", err)
 	return outcome
@@ -75,6 +75,11 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 		t.output.close()
 	} else if err := a.storeOutput(t, &output); err != nil {
 		return nil, err
+	}
+	if !result.IsReused {
+		if err := a.holdResult(t); err != nil {
+			return nil, err
+		}
 	}
 	return jobresult.NewOutcome(t.job.plan, &t.task, result, &output)
 }
@@ -103,19 +108,20 @@ func (a *Agent) checkInputLocation(t *attempt) error {
 
 // produceResult writes the task's output, and returns the body of its row.
 func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
+	limiter := t.limitOutput(output)
 	if t.task.Reused != nil {
-		return a.reuseResult(t, output)
+		result, err := a.reuseResult(t, limiter)
+		observed := jobresult.Observation{Fault: err}
+		limiter.finish(&observed)
+		if failure, err := jobresult.Decide(&observed); failure != nil || err != nil {
+			return &jobpb.Result{NodeName: a.self.Name, Failure: failure}, err
+		}
+		return result, nil
 	}
-	result, err := (&execution{agent: a, attempt: t, plan: t.job.plan, ctx: t.ctx}).produceOutput(output)
-	if errors.Is(err, shuffle.ErrUnavailable) || errors.Is(err, shuffle.ErrAmbiguousJoin) {
-		return &jobpb.Result{NodeName: a.self.Name, Failure: jobplan.NewFailure(api.InputUnavailable, "%v", err)}, nil
-	}
+	result, err := (&execution{agent: a, attempt: t, plan: t.job.plan, ctx: t.ctx, limiter: limiter}).produceOutput(limiter)
 	source := t.task.Input.GetObject().GetBlob()
 	isMap := len(t.job.plan.Stages[0].Commands) > 0
 	result.RemoteInput = isMap && source.GetSize() > 0 && !source.IsInline() && a.findLocalCopy(source) == nil
-	if err == nil && (len(t.job.plan.Assets) > 0 || t.job.plan.Init != "") {
-		err = a.verifyAssets(t.job, time.Now())
-	}
 	if err == nil && result.Failure == nil {
 		err = a.recordPrograms(t.job, t.task.Stage, result)
 	}

@@ -46,6 +46,10 @@ type execution struct {
 	// stdout counts what the task prints.
 	stdout        countingWriter
 	leftWorkFiles bool
+	// limiter is nil for a piece or a shell, whose stdout is not stored.
+	limiter *quotaWriter
+	// observed is all that decides the result.
+	observed jobresult.Observation
 
 	// The fields below exist once startInput has been called.
 	abort        context.CancelCauseFunc
@@ -88,36 +92,55 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		stageOutput = io.MultiWriter(stageOutput, finder)
 	}
 	e.stdout.output = stageOutput
-	if result.Failure, err = e.runStage(&e.stdout); finder != nil && result.Failure == nil {
-		result.Failure = e.checkAwkOutput(finder)
+	observed := &e.observed
+	if observed.Command, observed.Fault = e.runStage(&e.stdout); finder != nil && observed.Command == nil {
+		observed.Command = e.checkAwkOutput(finder)
 	}
+	observed.StallDuration, observed.Timeout = e.stdout.stalls.getDuration(), getTimeout(e.plan.Limits)
+	e.finishInputs()
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
-		result.Failure, err = jobplan.NewFailure(api.LineTooLong, "%v", partitions.err), nil
+		observed.RefusedOutput = jobplan.NewFailure(api.LineTooLong, "%v", partitions.err)
 	}
-	if e.abort != nil {
-		if err != nil {
-			e.abort(err) // This has no effect if a failed input caused err.
-		}
-		close(e.commandEnded)
-		e.inputs.Wait()
-		err = context.Cause(e.ctx)
-		e.abort(nil)
-	}
-	if partitions != nil && err == nil && result.Failure == nil {
-		result.PartitionSizes, err = partitions.writePartitions(output)
+	if partitions != nil && observed.IsSuccess() {
+		result.PartitionSizes, observed.Fault = partitions.writePartitions(output)
 		result.PartitionChecksums = partitions.computeChecksums()
 	}
-	for index := 0; index < len(e.spools) && err == nil; index++ {
-		err = e.spools[index].verifyContent()
+	for index := 0; index < len(e.spools) && observed.Fault == nil && observed.InputFault == nil; index++ {
+		observed.InputFault = e.spools[index].verifyContent()
 	}
-	if err == nil && result.Failure == nil && len(e.files)+len(e.attempt.stagedFiles) > 0 {
-		err = e.stageFiles(result)
+	if e.limiter != nil {
+		e.limiter.finish(observed)
 	}
+	if observed.IsSuccess() && len(e.files)+len(e.attempt.stagedFiles) > 0 {
+		observed.Fault = e.stageFiles(result)
+	}
+	result.Failure, err = jobresult.Decide(observed)
 	e.describeRun(result)
 	for _, cleanup := range e.cleanups {
 		cleanup()
 	}
 	return result, err
+}
+
+// finishInputs waits for the deliveries of startInput, and observes how they ended.
+func (e *execution) finishInputs() {
+	observed := &e.observed
+	if e.abort != nil {
+		if observed.Fault != nil {
+			e.abort(observed.Fault) // This has no effect if a failed input caused the fault.
+		}
+		close(e.commandEnded)
+		e.inputs.Wait()
+		if cause := context.Cause(e.ctx); !errors.Is(cause, observed.Fault) {
+			observed.InputFault = cause
+		}
+		e.abort(nil)
+	}
+	// A piece or a shell returns these errors to its caller.
+	cause := cmp.Or(observed.InputFault, observed.Fault)
+	if e.limiter != nil && (errors.Is(cause, shuffle.ErrUnavailable) || errors.Is(cause, shuffle.ErrAmbiguousJoin)) {
+		observed.UnavailableInput = jobplan.NewFailure(api.InputUnavailable, "%v", cause)
+	}
 }
 
 // describeRun sets the stderr and the peak memory of result.
@@ -300,7 +323,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 		}
 		taskError, err := j.commands.runTask(e, box, next)
 		e.addReport(&report)
-		if err = cmp.Or(err, e.stdout.stalls.checkFailure(taskError, e.plan.Limits)); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		if taskError != nil {

@@ -66,7 +66,7 @@ func (e *execution) recordFileChecksums() error {
 	return nil
 }
 
-// stageFiles stores the files of a successful task, and lists them in result, or fails it.
+// stageFiles stores the files of a successful task, and lists them in result, or observes that they are refused.
 func (e *execution) stageFiles(result *jobpb.Result) error {
 	t := e.attempt
 	var names []string
@@ -76,11 +76,11 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	for _, file := range e.files {
 		names = append(names, file.Name)
 	}
-	if result.Failure = publish.CheckFileNames(e.plan, &t.task, names); result.Failure != nil {
+	if e.observed.RefusedFiles = publish.CheckFileNames(e.plan, &t.task, names); e.observed.RefusedFiles != nil {
 		return nil
 	}
 	if publish.KeepsFilesHidden(e.plan, t.task.Stage) {
-		if result.Failure = t.job.intermediateQuota.check(e.fileSize, true); result.Failure != nil {
+		if e.observed.RefusedFiles = t.job.intermediateQuota.check(e.fileSize, true); e.observed.RefusedFiles != nil {
 			return nil
 		}
 	}

@@ -207,7 +207,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	}
 	defer output.remove()
 	if err == nil {
-		err = a.verifyAssets(j, time.Now())
+		err = a.awaitVerification(ctx, j)
 	}
 	if err == nil && response.Result != nil && response.Result.Failure == nil {
 		err = a.recordPrograms(j, 0, response.Result)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"io"
 	"sync"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
@@ -72,15 +74,10 @@ func (w *quotaWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-// produceLimitedResult is produceResult within the storage quota of the output's owner.
-func (a *Agent) produceLimitedResult(t *attempt, output io.Writer) (*jobpb.Result, error) {
-	limited := t.limitOutput(output)
-	result, err := a.produceResult(t, limited)
-	if limited.failure == nil && err == nil && result.Failure == nil {
-		limited.failure = limited.quota.check(limited.size, true)
+// finish charges the output of a successful task to the quota, and observes a refusal.
+func (w *quotaWriter) finish(observed *jobresult.Observation) {
+	if w.failure == nil && observed.IsSuccess() {
+		w.failure = w.quota.check(w.size, true)
 	}
-	if limited.failure != nil {
-		return &jobpb.Result{NodeName: a.self.Name, Failure: limited.failure}, nil
-	}
-	return result, err
+	observed.RefusedOutput = cmp.Or(w.failure, observed.RefusedOutput)
 }

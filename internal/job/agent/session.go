@@ -64,6 +64,7 @@ type attempt struct {
 	// duration is set when the commands have produced a result, and outcome when the attempt has ended.
 	duration     time.Duration
 	isStoring    bool
+	isReleased   bool
 	bufferedSize int64
 	outcome      *jobpb.Outcome
 }
@@ -89,7 +90,9 @@ type jobState struct {
 	// detached has the attempts that were running or retained when their session ended. An assignment of the same task adopts them.
 	detached map[string]*attempt
 
-	runningCount, storingCount    int
+	runningCount, storingCount int
+	// releasedCount counts the attempts that hold nothing of the node, and have no outcome yet.
+	releasedCount                 int
 	lastStart                     uint64
 	meanDuration                  time.Duration
 	launchSlotCount               int
@@ -105,6 +108,8 @@ type jobState struct {
 	minReportDelay   time.Duration
 	waiting          string
 	waitingSince     time.Time
+
+	verifier verifier
 
 	// batchPause is the number of attempts that start alone before the next batch.
 	batchPause int
@@ -125,10 +130,9 @@ type jobState struct {
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
 	assetFiles []sandbox.File
-	// assetEntries has the entry of each of assetFiles. A task that ends after assetsTrustedUntil verifies them again.
-	assetEntries       []*assetEntry
-	assetsTrustedUntil time.Time
-	jobFiles           *sandbox.JobFiles
+	// assetEntries has the entry of each of assetFiles.
+	assetEntries []*assetEntry
+	jobFiles     *sandbox.JobFiles
 	// hasAwkAsset is only set on a node without gawk.
 	hasAwkAsset atomic.Bool
 }
@@ -305,7 +309,7 @@ func (a *Agent) computeWindow(j *jobState) int {
 	if j.meanDuration > 0 && j.meanDuration < shortTaskDuration {
 		slotCount = min(slotCount, max(a.allocator.launchLimit, j.runningCount))
 	}
-	return slotCount*(1+queuedPerSlot) + j.storingCount
+	return slotCount*(1+queuedPerSlot) + j.storingCount + j.releasedCount
 }
 
 // scheduleResponse answers the held request now if the scheduler is waiting for this node, and soon if there is news.
@@ -333,7 +337,7 @@ func (a *Agent) sendResponse(j *jobState) {
 	j.started = slices.DeleteFunc(j.started, func(id uint64) bool { return j.attempts[id] == nil })
 	response := &jobpb.ExchangeResponse{
 		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
-		CpuUs: j.unreportedCPUMicroseconds.Swap(0),
+		CpuUs: j.unreportedCPUMicroseconds.Swap(0), Fault: a.fault,
 	}
 	response.TaskIntervalUs = uint32(min(j.meanDuration/time.Duration(max(1, j.runningCount)), time.Hour).Microseconds())
 	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {

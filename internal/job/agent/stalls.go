@@ -2,22 +2,16 @@ package agent
 
 import (
 	"cmp"
-	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
 
-	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 )
 
-const (
-	// minStallDuration tells a stall from the ordinary time of one read or write.
-	minStallDuration = time.Second
-	// A timeout is not the command's fault if stalls took 1/stallDivisor of it.
-	stallDivisor = 10
-)
+// minStallDuration tells a stall from the ordinary time of one read or write.
+const minStallDuration = time.Second
 
 // stallMeter sums the stalls of a task's stdin and stdout, as while a site is cut off.
 type stallMeter struct{ nanoseconds atomic.Int64 }
@@ -32,14 +26,7 @@ func getTimeout(limits *jobpb.Limits) time.Duration {
 	return cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, jobplan.DefaultTimeout)
 }
 
-// checkFailure returns an error, which discards the attempt, if failure is a timeout that stalls may have caused.
-func (m *stallMeter) checkFailure(failure *api.TaskError, limits *jobpb.Limits) error {
-	stalled, timeout := time.Duration(m.nanoseconds.Load()), getTimeout(limits)
-	if failure == nil || failure.Code != api.Timeout || stalled < timeout/stallDivisor {
-		return nil
-	}
-	return fmt.Errorf("the task reached its time limit of %v, but its input or output had stalled for %v", timeout, stalled.Round(time.Millisecond))
-}
+func (m *stallMeter) getDuration() time.Duration { return time.Duration(m.nanoseconds.Load()) }
 
 type meteredReader struct {
 	input  io.Reader

@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job/jobpb"
 )
 
 // slowStream takes its own duration for each call.
@@ -22,18 +19,16 @@ func (s slowStream) Read(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func TestTimeoutAfterAStallDiscardsTheAttempt(t *testing.T) {
+func TestOnlyLongCallsCountAsStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limits, timeout := &jobpb.Limits{TimeoutMs: 60_000}, &api.TaskError{Code: api.Timeout}
 		stdout := countingWriter{output: slowStream(100 * time.Millisecond)}
 		for range 100 {
 			_, _ = io.WriteString(&stdout, "a")
 		}
 		stdout.output = slowStream(4 * time.Second)
 		_, _ = io.WriteString(&stdout, "a")
-		require.NoError(t, stdout.stalls.checkFailure(timeout, limits))
+		require.Equal(t, 4*time.Second, stdout.stalls.getDuration())
 		_, _ = meteredReader{slowStream(4 * time.Second), &stdout.stalls}.Read(nil)
-		require.ErrorContains(t, stdout.stalls.checkFailure(timeout, limits), "stalled for 8s")
-		require.NoError(t, stdout.stalls.checkFailure(&api.TaskError{Code: api.NonZeroExit}, limits))
+		require.Equal(t, 8*time.Second, stdout.stalls.getDuration())
 	})
 }

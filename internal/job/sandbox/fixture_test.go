@@ -54,7 +54,7 @@ type fixture struct {
 
 func newFixture(t testing.TB, config Config) *fixture {
 	f := &fixture{TB: t, directory: t.TempDir()}
-	config.Directory, config.Logger = filepath.Join(f.directory, "sandboxes"), slog.New(slog.DiscardHandler)
+	config.Directory, config.Logger = cmp.Or(config.Directory, filepath.Join(f.directory, "sandboxes")), slog.New(slog.DiscardHandler)
 	if config.ReserveBytes == 0 {
 		config.ReserveBytes = 1
 	}

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"os"
 	"testing"
 	"time"
@@ -75,7 +74,7 @@ func TestDiskLimit(t *testing.T) {
 
 func TestScratchLeavesTheReserve(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{ReserveBytes: math.MaxInt64}).newSandbox(Spec{})
+	s := newFixture(t, Config{ReserveBytes: getFreeBytes(t) * 3 / 2}).newSandbox(Spec{})
 	s.requireFailure("head -c 2M /dev/zero >file; sleep 100", api.DiskLimitExceeded, "must keep")
 	s.requireOutput("echo small >file; sleep 0.05", "")
 }
@@ -83,7 +82,7 @@ func TestScratchLeavesTheReserve(t *testing.T) {
 // A check can meet the descriptors that the runner has sent to a persistent process.
 func TestPersistentProcessesRunBelowTheReserve(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{ReserveBytes: math.MaxInt64}).newSandbox(Spec{})
+	s := newFixture(t, Config{ReserveBytes: getFreeBytes(t) * 3 / 2}).newSandbox(Spec{})
 	for start := time.Now(); time.Since(start) < 3*time.Second; {
 		s.requireTaskOutput(newTask("sed s/chr// | awk '{print $1}'", []byte("chr1\n")), "1\n")
 	}
@@ -110,7 +109,7 @@ func TestDeletedMappedFilesCountAsDisk(t *testing.T) {
 // A mapping of one page keeps all of its file's blocks.
 func TestDeletedMappedFilesLeaveTheReserve(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{ReserveBytes: math.MaxInt64}).newSandbox(Spec{})
+	s := newFixture(t, Config{ReserveBytes: getFreeBytes(t) * 3 / 2}).newSandbox(Spec{})
 	s.requirePrograms("perl")
 	s.requireFailure(formatMappingCommand(1, 8<<20, 4096), api.DiskLimitExceeded, "must keep")
 }

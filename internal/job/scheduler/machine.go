@@ -124,7 +124,7 @@ func (m *machine) updateNodes(infos []nodeInfo) {
 	}
 }
 
-// revokeQueuedAttempts leaves a node that is cordoned or draining only the attempts that it has started.
+// revokeQueuedAttempts leaves a node that is cordoned, draining or faulty only the attempts that it has started.
 func (m *machine) revokeQueuedAttempts(n *node) {
 	for _, entry := range slices.Clone(n.attempts) {
 		if a := entry.attempt; !a.isStarted {
@@ -182,7 +182,11 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 		return
 	}
 	n.outstandingCount--
-	n.lastContact, n.isSuspended = m.now, false
+	if response.Window > 0 {
+		n.fault = response.Fault
+	}
+	wasUsable := n.isUsable()
+	n.lastContact, n.isSuspended = m.now, n.fault != ""
 	m.markDirty(n)
 	if response.Window == 0 {
 		return
@@ -202,6 +206,10 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 		if a := n.attempts.find(outcome.Attempt); a != nil {
 			m.handleOutcome(a, outcome)
 		}
+	}
+	if wasUsable && n.isSuspended {
+		m.revokeQueuedAttempts(n)
+		m.placeQueueElsewhere(n)
 	}
 }
 
@@ -251,7 +259,7 @@ func (m *machine) handleFault(a *attempt, outcome *jobpb.Outcome) {
 		m.recordWaiting(outcome.Message)
 	} else {
 		m.retryCount++
-		t.discardCount = min(t.discardCount+1, maxDiscardCount)
+		t.discardCount, t.faultyNode = min(t.discardCount+1, maxDiscardCount), a.node.id
 	}
 	if slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool { return id != a.node.id && m.getNode(id).isUsable() }) {
 		t.removeHolder(a.node)
@@ -355,7 +363,7 @@ func (m *machine) tick() {
 		if entry.readyAt > m.now {
 			return false
 		}
-		m.placeTask(entry.task)
+		m.placeDelayedTask(entry.task)
 		return true
 	})
 	m.shareShortTasks()
@@ -379,6 +387,9 @@ func (m *machine) describeWaiting() string {
 	case m.waiting != "" && m.now-m.waitingSince < waitingLifetime:
 		return m.waiting
 	case m.cancellation == nil && !slices.ContainsFunc(m.nodes, (*node).isUsable):
+		if index := slices.IndexFunc(m.nodes, func(n *node) bool { return n.isLive && n.fault != "" }); index >= 0 {
+			return m.nodes[index].fault
+		}
 		return fmt.Sprintf("none of the %d storage nodes is both live and able to run a task with these limits", len(m.nodes))
 	case m.countRunning() == 0 && slices.ContainsFunc(m.nodes, func(n *node) bool {
 		return len(n.attempts) > 0 && !n.attempts[0].isStarted && m.now-n.attempts[0].since > waitingLifetime

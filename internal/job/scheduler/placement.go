@@ -153,6 +153,21 @@ func (m *machine) placeTask(t *task) {
 	}
 }
 
+// placeDelayedTask keeps a task away from the node that has discarded its last attempt, if another can take it.
+func (m *machine) placeDelayedTask(t *task) {
+	faultyNode := t.faultyNode
+	t.faultyNode = 0
+	isOther := func(n *node) bool { return n.id != faultyNode && n.isUsable() }
+	hasOtherHolder := slices.ContainsFunc(t.holders, func(id rpc.NodeID) bool { return isOther(m.getNode(id)) })
+	if faultyNode != 0 && !hasOtherHolder && m.budget.admitsAttempt() {
+		if n := m.chooseNode(isOther); n != nil {
+			m.assignTask(t, n)
+			return
+		}
+	}
+	m.placeTask(t)
+}
+
 // placeQueueElsewhere offers to all nodes the queued tasks of n that no holder can run.
 func (m *machine) placeQueueElsewhere(n *node) {
 	n.queue.forEach(func(t *task) {

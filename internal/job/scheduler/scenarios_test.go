@@ -15,7 +15,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestEveryTaskGetsOneRowUnderRandomFaults(t *testing.T) {
@@ -217,17 +216,31 @@ func TestRepeatedSystemFaultsFailTheTask(t *testing.T) {
 	require.Len(t, s.trace, maxDiscardCount)
 }
 
-func TestKnownBugReducerReturnsToAFullNode(t *testing.T) {
+func TestReducerLeavesANodeThatDiscardsItsAttempts(t *testing.T) {
 	s := newSimulation(t, 1, 2, 4)
 	s.agents[0].isDiskFull, s.agents[1].slowdown = true, 1000
 	s.addTask()
 	s.addTask()
 	s.runToEnd()
-	var violation error
-	if s.schedulerCommittedRowCount > 0 {
-		violation = fmt.Errorf("a task failed on node 1 while node 2 had space and free slots: %v", s.trace)
+	require.Zero(t, s.schedulerCommittedRowCount, s.trace)
+}
+
+func TestFaultyNodeGetsNoTasksUntilItRecovers(t *testing.T) {
+	s := newSimulation(t, 1, 2, 4)
+	for _, agent := range s.agents {
+		agent.isDiskFull, agent.fault = true, "the disk is full"
 	}
-	testenv.ExpectBug(t, "N345", violation)
+	s.addRandomTasks(100)
+	var assignmentCount int
+	s.schedule(10*time.Second, func() { assignmentCount = len(s.trace) })
+	s.schedule(time.Minute, func() {
+		require.Len(t, s.trace, assignmentCount)
+		require.Equal(t, "the disk is full", s.machine.describeWaiting())
+		s.agents[1].isDiskFull, s.agents[1].fault = false, ""
+	})
+	s.runToEnd()
+	require.Equal(t, 100, s.agents[1].committedCount)
+	require.Zero(t, s.schedulerCommittedRowCount)
 }
 
 func TestLargestInputsStartFirst(t *testing.T) {

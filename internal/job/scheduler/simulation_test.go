@@ -29,6 +29,7 @@ type simulatedAgent struct {
 	nodeInfo
 	isPaused         bool
 	isDiskFull       bool
+	fault            string
 	session          uint64
 	queued, running  []*simulatedAttempt
 	response         *jobpb.ExchangeResponse
@@ -260,6 +261,7 @@ func (s *simulation) stepAgent(agent *simulatedAgent) {
 	if agent.isHolding && (hasUpdates || len(agent.running) == 0 || now-agent.heldSince >= 500*time.Millisecond) {
 		response.Window, response.RunningCount = uint32(s.windowPerSlot*agent.slotCount), uint32(len(agent.running))
 		response.TaskIntervalUs = uint32(min(time.Hour, s.taskDuration*agent.slowdown/time.Duration(agent.slotCount)).Microseconds())
+		response.Fault = agent.fault
 		s.respond(agent, agent.session, response)
 		agent.isHolding, agent.response = false, &jobpb.ExchangeResponse{}
 	}

@@ -38,6 +38,8 @@ type task struct {
 	state        taskState
 	discardCount uint8
 	backoffCount uint8
+	// faultyNode has discarded the last attempt.
+	faultyNode rpc.NodeID
 }
 
 type attempt struct {
@@ -83,9 +85,11 @@ type node struct {
 	lastContact      time.Duration
 	window           int
 	runningCount     int
-	// isSuspended is set from the failure of a session until the node answers a probe.
+	// isSuspended is set from the failure of a session, or the report of a fault, until the node answers a probe without one.
 	isSuspended bool
 	isContacted bool
+	// fault is the agent's last report of why it takes no tasks.
+	fault string
 	// pendingCount counts the tasks in queue that are still pending.
 	pendingCount int
 	// finishedCount counts the tasks that the node has finished since busySince, when it last had no attempt.

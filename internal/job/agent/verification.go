@@ -1,0 +1,115 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+// A result leaves the node only after a verification of its job's shared files that began after the task had ended.
+// One verification covers all the results that wait, and they hold no slot. See journal/node-health.md.
+
+const (
+	// While a job has running tasks, its verifications pause for verificationPauseFactor times the duration of the last.
+	verificationPauseFactor = 20
+	// maxHeldCount waiting results end that pause.
+	maxHeldCount = 8192
+)
+
+// verification is one check of a job's shared files. err is set before done is closed.
+type verification struct {
+	done chan struct{}
+	err  error
+}
+
+// verifier is the state of one job's verifications. The agent's mutex guards it.
+type verifier struct {
+	// next has not begun yet. It is nil if nothing waits for one.
+	next      *verification
+	heldCount int
+	isRunning bool
+	pauseEnd  time.Time
+	// endPause has a capacity of 1.
+	endPause chan struct{}
+}
+
+// hasSharedFiles reports whether the job's tasks read files of the node that verifySharedFiles covers.
+func (j *jobState) hasSharedFiles() bool { return len(j.plan.Assets) > 0 || j.plan.Init != "" }
+
+// holdResult frees the attempt's share of the node, and fails unless the shared files are intact afterwards.
+func (a *Agent) holdResult(t *attempt) error {
+	j := t.job
+	if !j.hasSharedFiles() {
+		return nil
+	}
+	a.mutex.Lock()
+	a.releaseAttempt(t)
+	a.startAttempts()
+	next := a.joinVerification(j, j.runningCount == 0)
+	a.mutex.Unlock()
+	return next.wait(t.ctx)
+}
+
+// awaitVerification is holdResult for a caller that keeps its slot, and so skips the pause.
+func (a *Agent) awaitVerification(ctx context.Context, j *jobState) error {
+	if !j.hasSharedFiles() {
+		return nil
+	}
+	a.mutex.Lock()
+	next := a.joinVerification(j, true)
+	a.mutex.Unlock()
+	return next.wait(ctx)
+}
+
+// joinVerification returns the job's next verification. The caller holds the mutex.
+func (a *Agent) joinVerification(j *jobState, isUrgent bool) *verification {
+	v := &j.verifier
+	if v.next == nil {
+		v.next = &verification{done: make(chan struct{})}
+	}
+	if !v.isRunning {
+		v.isRunning, v.endPause = true, make(chan struct{}, 1)
+		go a.runVerifications(j)
+	}
+	if v.heldCount++; isUrgent || v.heldCount >= maxHeldCount {
+		wait.Notify(v.endPause)
+	}
+	return v.next
+}
+
+func (v *verification) wait(ctx context.Context) error {
+	select {
+	case <-v.done:
+		return v.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// runVerifications returns when no result waits.
+func (a *Agent) runVerifications(j *jobState) {
+	v := &j.verifier
+	for isRunning := true; isRunning; {
+		select {
+		case <-time.After(time.Until(v.pauseEnd)):
+		case <-v.endPause:
+		case <-j.ctx.Done():
+		}
+		a.mutex.Lock()
+		current := v.next
+		v.next, v.heldCount = nil, 0
+		wait.ClearNotification(v.endPause)
+		a.mutex.Unlock()
+
+		start := time.Now()
+		current.err = a.verifySharedFiles(j)
+		close(current.done)
+
+		a.mutex.Lock()
+		v.pauseEnd = time.Now().Add(verificationPauseFactor * time.Since(start))
+		isRunning = v.next != nil
+		v.isRunning = isRunning
+		a.mutex.Unlock()
+	}
+}

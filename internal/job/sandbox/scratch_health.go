@@ -1,0 +1,81 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+// A program may ignore a failed write, and the kernel counts none. So an attempt counts only if its scratch file system
+// had room to spare at each check, and still took a write at the end. See journal/node-health.md.
+
+const (
+	// minFreeBytes is the least margin. A file system may refuse a write while it reports a few free blocks.
+	minFreeBytes = 1 << 20
+	// scratchFaultCode marks a Failure that discards the attempt. Its exit code is an errno.
+	scratchFaultCode = "OutOfSpace"
+)
+
+// probeScratch returns 0 if the file system of directory has half of reserveBytes free, and accepts a new file with data.
+func probeScratch(directory int, reserveBytes int64) unix.Errno {
+	var stat unix.Statfs_t
+	err := unix.Fstatfs(directory, &stat)
+	// A total of zero means that the file system has no such limit.
+	if err == nil && stat.Blocks > 0 && int64(stat.Bavail)*stat.Bsize < max(minFreeBytes, reserveBytes/2) {
+		return unix.ENOSPC
+	}
+	if err == nil {
+		var file int
+		if file, err = unix.Openat(directory, ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0); err == nil {
+			_, err = unix.Write(file, []byte{0})
+			closeAll(file)
+		}
+	}
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		err = unix.Futimes(directory, nil) // The file system has no unnamed files.
+	}
+	errno, _ := errors.AsType[unix.Errno](err)
+	return errno
+}
+
+func newScratchError(errno unix.Errno) error {
+	if errno == unix.ENOSPC {
+		return fmt.Errorf("the disk of tasks has no free inode, or less than half of its reserve: %w", errno)
+	}
+	return fmt.Errorf("the disk of tasks refuses writes: %w", errno)
+}
+
+// CheckScratch fails while the node would discard the attempts that start a process.
+func (m *Manager) CheckScratch() error {
+	if errno := probeScratch(int(m.lock.Fd()), m.config.ReserveBytes); errno != 0 {
+		return newScratchError(errno)
+	}
+	return nil
+}
+
+// checkFreeSpace returns the failure that discards the attempt, or nil.
+func (e *execution) checkFreeSpace() *sandboxpb.Failure {
+	if e.request.Shell != nil {
+		return nil
+	}
+	probe := func() error {
+		if errno := probeScratch(e.workspace.temporary.descriptor, e.setup.ReserveBytes); errno != 0 {
+			return errno
+		}
+		return nil
+	}
+	err := probe()
+	if errors.Is(err, unix.EACCES) {
+		err = runPrivileged(probe) // The task has changed the directory's mode.
+	}
+	if err == nil {
+		return nil
+	}
+	errno, _ := errors.AsType[unix.Errno](err)
+	return &sandboxpb.Failure{Code: scratchFaultCode, ExitCode: int32(errno)}
+}
+
+var errDiskFull = newScratchError(unix.ENOSPC)
