@@ -57,6 +57,8 @@ type JobSpec struct {
 	Sidecars     []string `json:"sidecars,omitempty"`
 	Limits       Limits   `json:"limits"`
 	AllowPartial bool     `json:"allow_partial,omitempty"`
+	// AllowDamagedInputs lets a task succeed that has read a truncated or corrupt compressed file.
+	AllowDamagedInputs bool `json:"allow_damaged_inputs,omitempty"`
 	// The default Join is JoinText, but fails a task whose pieces could also be binary.
 	Join JoinMode `json:"join,omitempty"`
 	// Environment holds NAME=VALUE pairs.
@@ -91,6 +93,8 @@ type RetryRequest struct {
 	Limits Limits `json:"limits"`
 	// AllowPartial sets JobSpec.AllowPartial. False keeps its value.
 	AllowPartial bool `json:"allow_partial,omitempty"`
+	// AllowDamagedInputs sets JobSpec.AllowDamagedInputs. False keeps its value.
+	AllowDamagedInputs bool `json:"allow_damaged_inputs,omitempty"`
 }
 
 // DryRun describes the inputs that a job would have.

@@ -695,6 +695,7 @@ components:
         token: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean, description: Run the reduce phases even if inputs fail again. False keeps the job's setting.}
+        allow_damaged_inputs: {type: boolean, description: Turn the check of compressed inputs off. False keeps the job's setting.}
     JobSpec:
       type: object
       required: [phases]
@@ -709,6 +710,7 @@ components:
         sidecars: {type: array, items: {type: string}, description: SUFFIX or OLD=NEW.}
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean}
+        allow_damaged_inputs: {type: boolean, description: "Let a task succeed that has read a truncated or corrupt compressed input, sidecar or asset."}
         join: {type: string, enum: [text, bytes], description: "With bytes, unterminated text gains no newline before a single reducer, or between the outputs of a split input's pieces. The default is text, but fails a task whose pieces could also be binary."}
         env: {type: array, items: {type: string}, description: NAME=VALUE.}
         publish: {type: string, description: The s3://BUCKET/PREFIX/ that receives the files of $MOBULA_OUTPUT_DIR.}

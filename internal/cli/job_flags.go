@@ -48,6 +48,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	})
 	f.assets = addSandboxFlags(command, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
+	flags.BoolVar(&f.spec.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)
 	flags.BoolVar(&f.dryRun, "dry-run", false, "print the input count, bytes and missing objects, and run nothing")
 	flags.StringVar(&f.token, "token", "", "idempotency `TOKEN`: submissions with the same one start one job")
 	f.asJSON = flags.Bool("json", false, "print the dry run or the job ID as JSON")
@@ -55,6 +56,8 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	command.ValidArgsFunction = completeURL
 	return f
 }
+
+const allowDamagedInputsUsage = "do not fail a task that has read a truncated or corrupt compressed file"
 
 func (f *jobFlags) addPhase(phaseType api.PhaseType, command string) error {
 	if strings.TrimSpace(command) == "" {

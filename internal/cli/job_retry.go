@@ -34,6 +34,7 @@ func newJobRetryCommand() *cobra.Command {
 	command.Example = `  mobula job wait "$(mobula job retry --memory 8GiB $id)"`
 	addLimitFlags(command, &request.Limits)
 	command.Flags().BoolVar(&request.AllowPartial, "allow-partial", false, "run reduce phases even if inputs fail again")
+	command.Flags().BoolVar(&request.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)
 	asJSON = addJSONFlag(command)
 	return command
 }

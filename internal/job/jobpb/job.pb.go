@@ -474,15 +474,16 @@ func (x *OutputQuota) GetIsFreeSpace() bool {
 
 // Plan is the immutable part of a job.
 type Plan struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Id           string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	OwnerId      uint64                 `protobuf:"varint,2,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
-	Stages       []*Stage               `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
-	Limits       *Limits                `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
-	Init         string                 `protobuf:"bytes,5,opt,name=init,proto3" json:"init,omitempty"`
-	Sidecars     []*SidecarRule         `protobuf:"bytes,6,rep,name=sidecars,proto3" json:"sidecars,omitempty"`
-	Assets       []*metadatapb.NamedKey `protobuf:"bytes,7,rep,name=assets,proto3" json:"assets,omitempty"`
-	AllowPartial bool                   `protobuf:"varint,8,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	OwnerId            uint64                 `protobuf:"varint,2,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	Stages             []*Stage               `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
+	Limits             *Limits                `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
+	Init               string                 `protobuf:"bytes,5,opt,name=init,proto3" json:"init,omitempty"`
+	Sidecars           []*SidecarRule         `protobuf:"bytes,6,rep,name=sidecars,proto3" json:"sidecars,omitempty"`
+	Assets             []*metadatapb.NamedKey `protobuf:"bytes,7,rep,name=assets,proto3" json:"assets,omitempty"`
+	AllowPartial       bool                   `protobuf:"varint,8,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	AllowDamagedInputs bool                   `protobuf:"varint,90,opt,name=allow_damaged_inputs,json=allowDamagedInputs,proto3" json:"allow_damaged_inputs,omitempty"`
 	// The buckets of inputs and assets.
 	Buckets      []*clusterpb.Bucket `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	OutputBucket *clusterpb.Bucket   `protobuf:"bytes,10,opt,name=output_bucket,json=outputBucket,proto3" json:"output_bucket,omitempty"`
@@ -606,6 +607,13 @@ func (x *Plan) GetAssets() []*metadatapb.NamedKey {
 func (x *Plan) GetAllowPartial() bool {
 	if x != nil {
 		return x.AllowPartial
+	}
+	return false
+}
+
+func (x *Plan) GetAllowDamagedInputs() bool {
+	if x != nil {
+		return x.AllowDamagedInputs
 	}
 	return false
 }
@@ -3262,7 +3270,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\"\n" +
-	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\x9b\n" +
+	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xcd\n" +
 	"\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
@@ -3273,6 +3281,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\bsidecars\x18\x06 \x03(\v2\x17.mobula.job.SidecarRuleR\bsidecars\x121\n" +
 	"\x06assets\x18\a \x03(\v2\x19.mobula.metadata.NamedKeyR\x06assets\x12#\n" +
 	"\rallow_partial\x18\b \x01(\bR\fallowPartial\x120\n" +
+	"\x14allow_damaged_inputs\x18Z \x01(\bR\x12allowDamagedInputs\x120\n" +
 	"\abuckets\x18\t \x03(\v2\x16.mobula.cluster.BucketR\abuckets\x12;\n" +
 	"\routput_bucket\x18\n" +
 	" \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12#\n" +

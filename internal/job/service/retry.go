@@ -25,7 +25,7 @@ const maxRetryCount = 1000
 func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string, request *api.RetryRequest) (newID string, err error) {
 	ctx, cancel := object.WithTotalTimeout(ctx, job.RequestTimeout)
 	defer cancel()
-	digest, err := computeRequestDigest(id, request.Limits, request.AllowPartial)
+	digest, err := computeRequestDigest(id, request.Limits, request.AllowPartial, request.AllowDamagedInputs)
 	if err != nil {
 		return "", err
 	}
@@ -73,6 +73,7 @@ func (s *Service) planRetry(ctx context.Context, user *clusterpb.User, previous 
 	}
 	plan = proto.CloneOf(previous.Plan)
 	plan.AllowPartial, plan.StagingBucket = plan.AllowPartial || request.AllowPartial, jobplan.SharedBucket
+	plan.AllowDamagedInputs = plan.AllowDamagedInputs || request.AllowDamagedInputs
 	if plan.Id, err = computeJobID(user, request.Token); err != nil {
 		return nil, err
 	}

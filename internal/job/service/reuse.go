@@ -44,6 +44,11 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 	return digest[:]
 }
 
+// canReuseResults reports whether plan's leading maps would succeed wherever those of previous have, with the same result.
+func canReuseResults(previous, plan *jobpb.Plan) bool {
+	return bytes.Equal(previous.MapDigest, plan.MapDigest) && (plan.AllowDamagedInputs || !previous.AllowDamagedInputs)
+}
+
 // authorizeReuse checks that the user may see the reused job, and read its outputs.
 func (s *Service) authorizeReuse(ctx context.Context, user *clusterpb.User, id string) error {
 	record, err := s.getVisibleRecord(ctx, user, id)
@@ -83,7 +88,7 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 			continue
 		}
 		previous, err := job.GetRecord(ctx, records, id)
-		if err == nil && !previous.Removed && bytes.Equal(previous.Plan.MapDigest, record.Plan.MapDigest) {
+		if err == nil && !previous.Removed && canReuseResults(previous.Plan, record.Plan) {
 			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error {
 				return reusable.addRows(previous, rows, id == record.RetryOfId)
 			})

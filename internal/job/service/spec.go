@@ -53,6 +53,7 @@ const maxShownInputCount = 8
 
 func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 	plan := &jobpb.Plan{Init: spec.Init, AllowPartial: spec.AllowPartial, OutputSuffix: spec.OutputSuffix}
+	plan.AllowDamagedInputs = spec.AllowDamagedInputs
 	for _, inputs := range [][]string{spec.Inputs, spec.LiteralInputs} {
 		plan.ShownInputs = append(plan.ShownInputs, inputs[:min(len(inputs), maxShownInputCount-len(plan.ShownInputs))]...)
 	}
