@@ -862,6 +862,7 @@ type Mutation struct {
 	//	*Mutation_ChangeCopy
 	//	*Mutation_AcknowledgeGarbage
 	//	*Mutation_ExpireWriter
+	//	*Mutation_ExpireUnregisteredWriter
 	//	*Mutation_FencePlacement
 	//	*Mutation_SetClock
 	//	*Mutation_RefuseAttempts
@@ -1144,6 +1145,15 @@ func (x *Mutation) GetExpireWriter() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetExpireUnregisteredWriter() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ExpireUnregisteredWriter); ok {
+			return x.ExpireUnregisteredWriter
+		}
+	}
+	return 0
+}
+
 func (x *Mutation) GetFencePlacement() uint64 {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_FencePlacement); ok {
@@ -1338,6 +1348,11 @@ type Mutation_ExpireWriter struct {
 	ExpireWriter uint64 `protobuf:"fixed64,25,opt,name=expire_writer,json=expireWriter,proto3,oneof"`
 }
 
+type Mutation_ExpireUnregisteredWriter struct {
+	// As expire_writer, unless the shard knows the writer.
+	ExpireUnregisteredWriter uint64 `protobuf:"fixed64,26,opt,name=expire_unregistered_writer,json=expireUnregisteredWriter,proto3,oneof"`
+}
+
 type Mutation_FencePlacement struct {
 	// A placement epoch.
 	FencePlacement uint64 `protobuf:"varint,40,opt,name=fence_placement,json=fencePlacement,proto3,oneof"`
@@ -1422,6 +1437,8 @@ func (*Mutation_ChangeCopy) isMutation_Operation() {}
 func (*Mutation_AcknowledgeGarbage) isMutation_Operation() {}
 
 func (*Mutation_ExpireWriter) isMutation_Operation() {}
+
+func (*Mutation_ExpireUnregisteredWriter) isMutation_Operation() {}
 
 func (*Mutation_FencePlacement) isMutation_Operation() {}
 
@@ -3327,7 +3344,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\xb4\x10\n" +
+	"registered\"\xf4\x10\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -3361,7 +3378,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\vchange_copy\x18\x17 \x01(\v2\x1b.mobula.metadata.ChangeCopyH\x00R\n" +
 	"changeCopy\x12L\n" +
 	"\x13acknowledge_garbage\x18\x18 \x01(\v2\x19.mobula.metadata.CopyListH\x00R\x12acknowledgeGarbage\x12%\n" +
-	"\rexpire_writer\x18\x19 \x01(\x06H\x00R\fexpireWriter\x12)\n" +
+	"\rexpire_writer\x18\x19 \x01(\x06H\x00R\fexpireWriter\x12>\n" +
+	"\x1aexpire_unregistered_writer\x18\x1a \x01(\x06H\x00R\x18expireUnregisteredWriter\x12)\n" +
 	"\x0ffence_placement\x18( \x01(\x04H\x00R\x0efencePlacement\x12\x1d\n" +
 	"\tset_clock\x182 \x01(\x03H\x00R\bsetClock\x12J\n" +
 	"\x0frefuse_attempts\x18F \x01(\v2\x1f.mobula.metadata.RefuseAttemptsH\x00R\x0erefuseAttempts\x12D\n" +
@@ -3745,6 +3763,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_ChangeCopy)(nil),
 		(*Mutation_AcknowledgeGarbage)(nil),
 		(*Mutation_ExpireWriter)(nil),
+		(*Mutation_ExpireUnregisteredWriter)(nil),
 		(*Mutation_FencePlacement)(nil),
 		(*Mutation_SetClock)(nil),
 		(*Mutation_RefuseAttempts)(nil),

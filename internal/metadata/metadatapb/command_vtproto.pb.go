@@ -1135,6 +1135,21 @@ func (m *Mutation_ExpireWriter) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0xc9
 	return len(dAtA) - i, nil
 }
+func (m *Mutation_ExpireUnregisteredWriter) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mutation_ExpireUnregisteredWriter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpireUnregisteredWriter))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xd1
+	return len(dAtA) - i, nil
+}
 func (m *Mutation_FencePlacement) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3688,6 +3703,15 @@ func (m *Mutation_AcknowledgeGarbage) SizeVT() (n int) {
 	return n
 }
 func (m *Mutation_ExpireWriter) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
+func (m *Mutation_ExpireUnregisteredWriter) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6755,6 +6779,17 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Operation = &Mutation_ExpireWriter{ExpireWriter: v}
+		case 26:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpireUnregisteredWriter", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Operation = &Mutation_ExpireUnregisteredWriter{ExpireUnregisteredWriter: v}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencePlacement", wireType)
@@ -14067,6 +14102,17 @@ func (m *Mutation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Operation = &Mutation_ExpireWriter{ExpireWriter: v}
+		case 26:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpireUnregisteredWriter", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Operation = &Mutation_ExpireUnregisteredWriter{ExpireUnregisteredWriter: v}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencePlacement", wireType)
