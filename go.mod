@@ -9,7 +9,7 @@ require (
 	github.com/chromedp/chromedp v0.24.0
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/cyphar/filepath-securejoin v0.6.1
-	github.com/hashicorp/golang-lru/v2 v2.0.7
+	github.com/mikelolasagasti/xz v1.0.1
 	github.com/minio/crc64nvme v1.1.1
 	github.com/planetscale/vtprotobuf v0.6.1
 	github.com/spf13/cobra v1.10.2
