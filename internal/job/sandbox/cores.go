@@ -123,8 +123,10 @@ func answerAffinityCall(listener uintptr, mask []byte) {
 		return
 	}
 	response := seccompResponse{id: call.id, value: int64(len(mask))}
-	// The kernel answers a call with a bad argument, and one whose memory the node may not write.
-	if size := uint32(call.arguments[1]); size < uint32(len(mask)) || size%8 != 0 || writeCallerMemory(listener, &call, mask) != nil {
+	if size := uint32(call.arguments[1]); size < uint32(len(mask)) || size%8 != 0 {
+		response = seccompResponse{id: call.id, negatedErrno: -int32(unix.EINVAL)}
+	} else if writeCallerMemory(listener, &call, mask) != nil {
+		// The kernel answers a call with a bad address, and one whose memory the node may not write.
 		response = seccompResponse{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	}
 	for errno := unix.EINTR; errno == unix.EINTR; {

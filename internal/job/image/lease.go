@@ -1,0 +1,74 @@
+package image
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+
+	"github.com/mobula-store/mobula/internal/imagefile"
+)
+
+// Lease keeps an unpacked image from being evicted. It is safe for concurrent use.
+type Lease struct {
+	// Directory is the root of the image's files. No other unpacking ever has the same path.
+	Directory string
+	Config    imagefile.Config
+
+	cache *Cache
+	tree  *tree
+	// firstEvent is the number of the first event that may concern the lease.
+	firstEvent         uint64
+	needsStructureScan atomic.Bool
+}
+
+// begin fails if the tree is known to have changed.
+func (l *Lease) begin() error {
+	if _, err := os.Stat(l.Directory); err != nil {
+		return newDamageError(err)
+	}
+	if l.tree.watch == nil {
+		return nil
+	}
+	events := l.cache.watcher.collectEvents(l.tree.watch, ^uint64(0))
+	l.firstEvent = events.nextNumber
+	return events.change
+}
+
+// ReportFailure makes the next Verify also look up every entry. A task that cannot open a file causes no event.
+func (l *Lease) ReportFailure() { l.needsStructureScan.Store(true) }
+
+// Verify fails unless all that has been read of the image since Acquire is intact.
+func (l *Lease) Verify(ctx context.Context) error {
+	err := l.findDamage(ctx)
+	if errors.Is(err, ErrDamaged) {
+		l.cache.discardTree(l.tree, err)
+	} else if err == nil && l.cache.isDiscarded(l.tree) {
+		err = fmt.Errorf("%w, as another job has found", ErrDamaged)
+	}
+	return err
+}
+
+func (l *Lease) findDamage(ctx context.Context) error {
+	index, watch := l.tree.index, l.tree.watch
+	if watch == nil {
+		return index.verifyAll(ctx, l.Directory, true)
+	}
+	events := l.cache.watcher.collectEvents(watch, l.firstEvent)
+	if events.change != nil {
+		return events.change
+	}
+	if l.needsStructureScan.Swap(false) || events.areIncomplete {
+		// This opens every file if events were lost, so each counts as opened for all present leases.
+		if err := index.verifyAll(ctx, l.Directory, events.areIncomplete); err != nil {
+			l.needsStructureScan.Store(true)
+			return err
+		}
+		if events.areIncomplete {
+			l.cache.watcher.markVerified(watch, events.nextNumber)
+			return nil
+		}
+	}
+	return index.verifyEntries(ctx, l.Directory, events.opened, true)
+}
