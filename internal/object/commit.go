@@ -66,7 +66,9 @@ func (w *Writer) newObject(stored *blobpb.Blob, attributes *metadatapb.Attribute
 // CommitObject makes the bytes durable in both sites and makes them the key's current version.
 // For the first attempt of a small unconditional write of a new key the two steps run in parallel.
 func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *metadatapb.Condition) (object *metadatapb.Object, err error) {
-	if condition == nil && w.copies.proposed == nil && !invocation.GetAttempt(w.ctx).IsRetry() {
+	isFirstAttempt := w.copies.proposed == nil && !invocation.GetAttempt(w.ctx).IsRetry()
+	// A pending record could not be renamed.
+	if condition == nil && isFirstAttempt && w.copies.destination.Bucket.Id == w.copies.bucket.Id {
 		w.staged = &stagedWrite{writer: w, attributes: attributes}
 		defer w.staged.abort()
 	}

@@ -22,6 +22,8 @@ type CopyRequest struct {
 	// Prepare checks the source version and returns the attributes of the new object.
 	Prepare   func(source *metadatapb.Object) (*metadatapb.Attributes, error)
 	Condition *metadatapb.Condition
+	// Destination is set if the new record will be renamed.
+	Destination Destination
 	// AnnounceVersion, unless nil, receives the version ID that the new object is expected to get, before its bytes are copied.
 	AnnounceVersion func(versionID string)
 }
@@ -58,7 +60,7 @@ func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (*metadat
 }
 
 func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *metadatapb.Object, attributes *metadatapb.Attributes) (*metadatapb.Object, error) {
-	copies := s.openCopySet(request.Bucket, request.Key)
+	copies := s.openCopySet(request.Bucket, request.Key, request.Destination)
 	defer copies.close()
 	copies.announceVersion(request.AnnounceVersion)
 	stored, err := copies.duplicateBlob(ctx, source.Blob)

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ type copySet struct {
 	bucket  *clusterpb.Bucket
 	ticket  *metadata.Ticket
 	key     string
+	// destination gives the copies their number and their label. It is bucket and key, unless the record will be renamed.
+	destination Destination
 	// part is set for a part of a multipart upload.
 	part blob.Part
 	// label is set by getLabel.
@@ -36,8 +39,18 @@ type copySet struct {
 	proposed []*blobpb.Copy
 }
 
-func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string) copySet {
-	return copySet{service: s, bucket: bucket, key: key, ticket: s.Metadata.OpenTicket(s.Metadata.ComputeShard(bucket.Id, key))}
+// Destination is the key that a hidden object is to be renamed to. Both keys must belong to one shard.
+type Destination struct {
+	Bucket *clusterpb.Bucket
+	Key    string
+}
+
+// openCopySet takes the zero Destination for a record that keeps its key.
+func (s *Service) openCopySet(bucket *clusterpb.Bucket, key string, destination Destination) copySet {
+	return copySet{
+		service: s, bucket: bucket, key: key, destination: cmp.Or(destination, Destination{bucket, key}),
+		ticket: s.Metadata.OpenTicket(s.Metadata.ComputeShard(bucket.Id, key)),
+	}
 }
 
 // predictVersionID holds unless the bucket's versioning changes or another attempt is applied.
@@ -55,8 +68,8 @@ func (c *copySet) announceVersion(announce func(versionID string)) {
 func (c *copySet) getLabel() []byte {
 	if c.label == nil {
 		label := blobpb.Label{Version: c.ticket.ID, UnixMs: time.Now().UnixMilli(), UploadId: c.part.UploadID, PartNumber: c.part.Number}
-		if !cluster.IsIntermediateBucket(c.bucket.Id) {
-			label.Bucket, label.Key = c.bucket.Name, c.key
+		if !cluster.IsIntermediateBucket(c.destination.Bucket.Id) {
+			label.Bucket, label.Key = c.destination.Bucket.Name, c.destination.Key
 		}
 		c.label, _ = label.MarshalVT() // Encoding cannot fail.
 	}
@@ -66,7 +79,7 @@ func (c *copySet) getLabel() []byte {
 // selectBySite returns the first nodes that make up each data site's share, and whether every share is full.
 func (c *copySet) selectBySite(nodes []rpc.NodeID) (selected []rpc.NodeID, complete bool) {
 	clusterMap := c.service.Member.GetMap()
-	required := clusterMap.CountCopiesPerSite(c.bucket.Id)
+	required := clusterMap.CountCopiesPerSite(c.destination.Bucket.Id)
 	sites := clusterMap.GetDataSites()
 	selected = make([]rpc.NodeID, 0, required*len(sites))
 	for _, site := range sites {
@@ -97,7 +110,7 @@ func (c *copySet) selectPreferred(preferred []rpc.NodeID) []rpc.NodeID {
 func (c *copySet) chooseNodes(size int64, chosen []rpc.NodeID) ([]rpc.NodeID, error) {
 	chosen, _ = c.selectBySite(chosen)
 	return c.service.Member.ChooseNodes(cluster.PlacementRequest{
-		Size: size, CopiesPerSite: c.service.Member.GetMap().CountCopiesPerSite(c.bucket.Id), Chosen: chosen, Exclude: c.excluded,
+		Size: size, CopiesPerSite: c.service.Member.GetMap().CountCopiesPerSite(c.destination.Bucket.Id), Chosen: chosen, Exclude: c.excluded,
 	})
 }
 

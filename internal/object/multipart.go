@@ -18,7 +18,7 @@ import (
 func (s *Service) CreateUpload(ctx context.Context, bucket *clusterpb.Bucket, key string, attributes *metadatapb.Attributes) (*metadatapb.Upload, error) {
 	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
-	placement := copySet{service: s, bucket: bucket}
+	placement := copySet{service: s, bucket: bucket, destination: Destination{Bucket: bucket}}
 	nodes, err := placement.waitForNodes(ctx, -1, nil)
 	if err != nil {
 		return nil, err
@@ -110,7 +110,7 @@ func (s *Service) completeParts(ctx context.Context, request CompleteRequest, pa
 			object.PartRuns = append(object.PartRuns, &metadatapb.PartRun{Size: part.Blob.Size, Count: 1})
 		}
 	}
-	copies := s.openCopySet(request.Bucket, request.Key)
+	copies := s.openCopySet(request.Bucket, request.Key, Destination{})
 	defer copies.close()
 	copies.announceVersion(request.AnnounceVersion)
 	stored, err := copies.composeBlob(ctx, sources)

@@ -29,6 +29,9 @@ const (
 // ErrQuotaExceeded means that a write would exceed the storage quota of its bucket's owner.
 var ErrQuotaExceeded = errors.New("storage quota exceeded")
 
+// ErrQuotaReserved is transient. The write would fit into the quota without the writes in progress.
+var ErrQuotaReserved = rpc.Errorf(rpc.NotReady, "writes in progress have reserved the rest of the storage quota")
+
 // usageTracker estimates each owner's bytes as the shards' last counters plus this node's writes since.
 // It admits a write from memory, and refuses one only on counters read after the write arrived.
 type usageTracker struct {
@@ -153,6 +156,15 @@ type QuotaReservation struct {
 
 // ReserveQuota reserves size bytes of a bucket owner's quota. It fails with ErrQuotaExceeded only if the stored bytes alone leave no room.
 func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) (QuotaReservation, error) {
+	return s.reserveQuota(ctx, ownerID, size, reservationTimeout)
+}
+
+// TryReserveQuota is ReserveQuota for a caller that may hold other reservations. It returns ErrQuotaReserved without waiting for them.
+func (s *Service) TryReserveQuota(ctx context.Context, ownerID uint64, size int64) (QuotaReservation, error) {
+	return s.reserveQuota(ctx, ownerID, size, 0)
+}
+
+func (s *Service) reserveQuota(ctx context.Context, ownerID uint64, size int64, timeout time.Duration) (QuotaReservation, error) {
 	var backoff retry.Backoff
 	for isFresh, startTime := false, time.Now(); ; isFresh = true {
 		clusterMap := s.Member.GetMap()
@@ -175,8 +187,8 @@ func (s *Service) ReserveQuota(ctx context.Context, ownerID uint64, size int64) 
 			return QuotaReservation{}, fmt.Errorf("%w: the write has %s, and %s", ErrQuotaExceeded, humanize.IBytes(uint64(size)), DescribeStorageQuota(clusterMap, ownerID, storedBytes))
 		}
 		// The other writes may fail, or be in the counters already. The parts of a removed upload are about to be unlinked.
-		if isFresh && (time.Since(startTime) > reservationTimeout || backoff.Wait(ctx) != nil) {
-			return QuotaReservation{}, rpc.Errorf(rpc.NotReady, "writes in progress have reserved the rest of the storage quota of %s", clusterMap.GetUser(ownerID).GetName())
+		if isFresh && (time.Since(startTime) >= timeout || backoff.Wait(ctx) != nil) {
+			return QuotaReservation{}, fmt.Errorf("%w of %s", ErrQuotaReserved, clusterMap.GetUser(ownerID).GetName())
 		}
 		// The quota may have been raised, or objects deleted, just now.
 		if _, err := s.RefreshMap(ctx); err != nil {

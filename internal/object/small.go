@@ -114,7 +114,7 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 // joinBatch reports whether the first copies travel with those of other writes. They cannot if another node is preferred.
 func (s *smallStore) joinBatch(preferred []rpc.NodeID) bool {
 	member := s.service.Member
-	kind := batchKind{member.GetMap().CountCopiesPerSite(s.bucket.Id), len(preferred) == 1 && preferred[0] == member.GetTransport().Self().ID}
+	kind := batchKind{member.GetMap().CountCopiesPerSite(s.destination.Bucket.Id), len(preferred) == 1 && preferred[0] == member.GetTransport().Self().ID}
 	if len(preferred) > 0 && !kind.hasLocalCopy {
 		return false
 	}

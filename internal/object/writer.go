@@ -25,6 +25,8 @@ type WriteOptions struct {
 	SizeHint int64
 	// LocalCopy places one copy on this node.
 	LocalCopy bool
+	// Destination is set if the record will be renamed.
+	Destination Destination
 }
 
 // Digest summarizes a Writer's bytes.
@@ -64,7 +66,7 @@ type Writer struct {
 
 // NewWriter returns a Writer for a new version of key. The caller must close it.
 func (s *Service) NewWriter(ctx context.Context, bucket *clusterpb.Bucket, key string, options WriteOptions) *Writer {
-	w := &Writer{ctx: ctx, copies: s.openCopySet(bucket, key), sizeHint: options.SizeHint, current: allocateBuffer(options.SizeHint)}
+	w := &Writer{ctx: ctx, copies: s.openCopySet(bucket, key, options.Destination), sizeHint: options.SizeHint, current: allocateBuffer(options.SizeHint)}
 	if options.LocalCopy {
 		w.preferred = []rpc.NodeID{s.Member.GetTransport().Self().ID}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -251,13 +252,17 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 	})
 }
 
-// retryTransient repeats an idempotent request until it has a definitive result or the runner stops.
+// retryTransient repeats an idempotent request until it has a definitive result or the runner stops. The status shows its error.
 func (r *runner) retryTransient(request func() error) error {
 	var backoff retry.Backoff
 	for {
-		if err := request(); !rpc.IsTransient(err) {
+		err := request()
+		if !rpc.IsTransient(err) {
 			return err
 		}
+		r.post(func() {
+			r.machine.recordWaiting(fmt.Sprintf("the scheduler repeats a request to the metadata: %v", err))
+		})
 		if backoff.Wait(r.ctx) != nil {
 			return context.Cause(r.ctx)
 		}
