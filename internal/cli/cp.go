@@ -48,8 +48,8 @@ func getDefaultParallelism() int64 {
 var schemePattern = regexp.MustCompile(`^(?i:s3:/|[a-z][a-z0-9+]*://)`)
 
 type copyOptions struct {
-	recursive, skipIdentical bool
-	parallelism              int64
+	recursive, skipIdentical, overwrite bool
+	parallelism                         int64
 }
 
 // copier runs one cp command.
@@ -79,10 +79,13 @@ func newCopyCommand() *cobra.Command {
 		Long: `Copy between local paths, s3:// URLs, and - for stdin or stdout.
 
 With -r, the contents of the directory or prefix SRC are copied into DST. Every byte is verified
-against a checksum. To resume an interrupted copy of a large file, repeat the command.`,
+against a checksum. To resume an interrupted copy of a large file, repeat the command.
+
+A copy from stdin or a pipe replaces an object only with --overwrite, because it cannot tell
+whether its producer has failed. "mobula put" can.`,
 		Example: `  mobula cp sample.bam s3://runs/2027/
   mobula cp -r s3://runs/2027/ ./2027
-  samtools sort in.bam | mobula cp - s3://runs/sorted.bam`,
+  mobula cp s3://runs/2027/a.fq.gz - | zcat | head`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeURL,
 		PreRunE:           func(_ *cobra.Command, arguments []string) error { return options.validate(arguments[0], arguments[1]) },
@@ -92,6 +95,7 @@ against a checksum. To resume an interrupted copy of a large file, repeat the co
 	}
 	command.Flags().BoolVarP(&options.recursive, "recursive", "r", false, "copy everything under a directory or prefix")
 	command.Flags().BoolVar(&options.skipIdentical, "skip-identical", false, "skip files whose destination has the same size and checksum")
+	command.Flags().BoolVar(&options.overwrite, "overwrite", false, "let stdin or a pipe replace an object, as a file always does")
 	command.Flags().Int64Var(&options.parallelism, "parallel", getDefaultParallelism(), "number of small files in flight")
 	return command
 }
@@ -137,7 +141,7 @@ func (c *copier) run(source, destination string) error {
 	defer c.progress.close()
 	switch {
 	case source == "-":
-		return prefixError(destination, c.uploadStream(c.openStdin(), to))
+		return prefixError(destination, c.uploadPipe(c.openStdin(), to))
 	case !isURL(source):
 		return c.uploadPath(source, to)
 	case !isURL(destination) && c.recursive:

@@ -81,9 +81,10 @@ func (c *copier) uploadFile(path string, to objectName) error {
 	if !before.Mode().IsRegular() || before.Size() == 0 {
 		defer context.AfterFunc(c.ctx, func() { file.Close() })()
 		if before.Mode().IsRegular() {
-			return c.uploadStream(zeroSizeFile{file}, to)
+			_, err := c.client.UploadStream(c.ctx, to.bucket, to.key, zeroSizeFile{file}, client.UploadOptions{OnProgress: c.progress.addProgress})
+			return err
 		}
-		return c.uploadStream(file, to)
+		return c.uploadPipe(file, to)
 	}
 	options := client.UploadOptions{OnProgress: c.progress.addProgress, BeforeCommit: func() error { return checkUnchanged(file, before) }}
 	if before.Size() <= client.PartSize {

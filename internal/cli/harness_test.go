@@ -55,7 +55,7 @@ func requireFailure(t *testing.T, status int, arguments ...string) string {
 
 func putObject(t *testing.T, url, content string) {
 	t.Helper()
-	runCommand(t, exitSuccess, content, "cp", "-", url)
+	runCommand(t, exitSuccess, content, "cp", "--overwrite", "-", url)
 }
 
 func decodeLines[Value any](t *testing.T, text string) (values []Value) {

@@ -180,7 +180,7 @@ func TestObjectCommands(t *testing.T) {
 		assert.Contains(t, requireSuccess(t, "cat", "s3://data/version"), "Linux")
 		path := writeTree(t, map[string]string{"empty": ""}) + "/empty"
 		interceptRequests(t, cluster, func(*http.Request) bool { return assert.NoError(t, os.Truncate(path, 1)) })
-		assert.Contains(t, requireFailure(t, exitFailure, "cp", path, "s3://data/begun"), "was modified during the upload")
+		assert.Contains(t, requireFailure(t, exitFailure, "cp", "--skip-identical", path, "s3://data/begun"), "was modified during the upload")
 		assert.Empty(t, listURLs(t, "s3://data/begun"))
 	})
 

@@ -2,43 +2,64 @@ package cli
 
 import (
 	"bytes"
-	"compress/gzip"
-	"math/rand/v2"
+	"fmt"
+	"io"
+	"os"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
-func compressRandomBytes(t *testing.T, size int) string {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	_, err := writer.Write(data)
-	require.NoError(t, err)
-	require.NoError(t, writer.Close())
-	return compressed.String()
+// callbackReader calls itself at its end.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
 }
 
-func TestTruncatedStreamReplacesNoObject(t *testing.T) {
+func TestPipeReplacesAnObjectOnlyWithOverwrite(t *testing.T) {
 	startCluster(t, nodetest.Options{})
 	putKeys(t, "runs", "a")
-	small, large := compressRandomBytes(t, 100), compressRandomBytes(t, client.PartSize+100)
-	for _, stream := range []string{small[:2], small[:50], small + small[:len(small)-1], large[:len(large)-1]} {
-		_, stderr := runCommand(t, 1, stream, "cp", "-", "s3://runs/a")
-		require.Contains(t, stderr, "was not replaced")
+	_, stderr := runCommand(t, exitFailure, "short", "cp", "-", "s3://runs/a")
+	require.Contains(t, stderr, "--overwrite")
+	require.Contains(t, requireFailure(t, exitFailure, "cp", os.DevNull, "s3://runs/a"), "--overwrite")
+	require.Equal(t, "a\n", requireSuccess(t, "cat", "s3://runs/a"))
+
+	// Another client creates the key during the upload.
+	for _, size := range []int{1, client.PartSize + 1} {
+		url := fmt.Sprint("s3://runs/", size)
+		stdin := io.MultiReader(bytes.NewReader(make([]byte, size)), callbackReader(func() {
+			assert.Equal(t, exitSuccess, Execute(t.Context(), []string{"cp", "-", url}, strings.NewReader("first"), io.Discard, io.Discard))
+		}))
+		require.Equal(t, exitFailure, Execute(t.Context(), []string{"cp", "-", url}, stdin, io.Discard, io.Discard))
+		require.Equal(t, "first", requireSuccess(t, "cat", url))
+	}
+	runCommand(t, exitSuccess, "new", "cp", "--overwrite", "-", "s3://runs/a")
+	require.Equal(t, "new", requireSuccess(t, "cat", "s3://runs/a"))
+}
+
+func TestPutStoresOnlyTheOutputOfASuccessfulCommand(t *testing.T) {
+	startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "a")
+	large := fmt.Sprintf("head -c %d /dev/zero", client.PartSize+1)
+	for _, script := range []string{"echo short; exit 3", "echo short; kill -9 $$", "exec >&-; exit 1", large + "; false"} {
+		require.Contains(t, requireFailure(t, exitFailure, "put", "s3://runs/a", "--", "sh", "-c", script), "nothing was stored")
 		require.Equal(t, "a\n", requireSuccess(t, "cat", "s3://runs/a"))
-		putObject(t, "s3://runs/new", stream)
-		requireSuccess(t, "rm", "s3://runs/new")
 	}
-	for _, stream := range []string{small, large, small + "appended index", "\x1f\x8b is no gzip header" + large, "x", ""} {
-		putObject(t, "s3://runs/a", stream)
-		require.True(t, stream == requireSuccess(t, "cat", "s3://runs/a"))
-	}
+	requireFailure(t, exitFailure, "put", "s3://runs/a", "--", "no-such-program")
+	requireFailure(t, exitFailure, "put", "s3://absent/a", "--", "yes")
+	requireFailure(t, exitUsage, "put", "s3://runs/a", "echo")
+	requireFailure(t, exitUsage, "put", "s3://runs/", "--", "echo")
+	runCommand(t, exitSuccess, "acgt", "put", "s3://runs/a", "--", "tr", "a-z", "A-Z")
+	require.Equal(t, "ACGT", requireSuccess(t, "cat", "s3://runs/a"))
+	requireSuccess(t, "put", "s3://runs/a", "--", "sh", "-c", large)
+	require.Len(t, requireSuccess(t, "cat", "s3://runs/a"), client.PartSize+1)
 }
 
 func TestRemoveResolvesEveryGlobBeforeItDeletes(t *testing.T) {

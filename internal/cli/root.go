@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newMakeBucketCommand(),
 		newRemoveBucketCommand(),
 		newCopyCommand(),
+		newPutCommand(),
 		newListCommand(),
 		newCatCommand(),
 		newStatCommand(),

@@ -185,12 +185,13 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 	arguments := []string{
 		"node", "--config", c.getConfigDirectory(), "--name", node.Name, "--site", node.Site,
 		"--roles", strings.Join(node.Roles, ","), "--listen", node.Address, "--data-dir", c.GetDataDirectory(node.Name),
-		"--proxy", c.layout.Proxies[node.Site], "--pprof-listen", node.ProfileAddress, "--metrics-listen", node.MetricsAddress,
+		"--pprof-listen", node.ProfileAddress, "--metrics-listen", node.MetricsAddress,
 	}
 	// A node refuses a flag that is given twice, so the user's value replaces the default.
-	for _, flag := range []string{"--repair-delay", "--replica-rebuild-delay"} {
+	for _, pair := range [][2]string{{"--proxy", c.layout.Proxies[node.Site]}, {"--repair-delay", "30s"}, {"--replica-rebuild-delay", "30s"}} {
+		flag := pair[0]
 		if !slices.ContainsFunc(c.layout.NodeArguments, func(argument string) bool { return argument == flag || strings.HasPrefix(argument, flag+"=") }) {
-			arguments = append(arguments, flag, "30s")
+			arguments = append(arguments, pair[:]...)
 		}
 	}
 	storageNodeCount := 0

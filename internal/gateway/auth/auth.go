@@ -23,6 +23,14 @@ type Error struct {
 	Status  int
 	Code    string
 	Message string
+	// Details are the further elements of S3's error document, as pairs of a name and a value.
+	Details [][2]string
+}
+
+// WithDetail adds an element to the error's document.
+func (e *Error) WithDetail(name string, value any) *Error {
+	e.Details = append(e.Details, [2]string{name, fmt.Sprint(value)})
+	return e
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -88,7 +96,8 @@ func NewInitialAuthenticator(credentials *cluster.Credentials, remaining *Authen
 func (a *Authenticator) requireAccount(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
 	user, secret, err := a.findAccount(ctx, accessKeyID)
 	if err == nil && user == nil {
-		err = Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %.256q does not exist", accessKeyID)
+		err = Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %.256q does not exist", accessKeyID).
+			WithDetail("AWSAccessKeyId", fmt.Sprintf("%.256s", accessKeyID))
 	}
 	return user, secret, err
 }

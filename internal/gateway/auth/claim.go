@@ -134,7 +134,9 @@ func (c *claim) checkTime(now time.Time) error {
 	switch {
 	case age < -maxClockSkew, !c.presigned && age > maxClockSkew:
 		return Errorf(http.StatusForbidden, "RequestTimeTooSkewed", "request time %s differs from server time %s by more than %s",
-			c.timestamp, now.UTC().Format(timestampLayout), maxClockSkew)
+			c.timestamp, now.UTC().Format(timestampLayout), maxClockSkew).
+			WithDetail("RequestTime", c.timestamp).WithDetail("ServerTime", now.UTC().Format(time.RFC3339)).
+			WithDetail("MaxAllowedSkewMilliseconds", maxClockSkew.Milliseconds())
 	case c.presigned && (age > c.lifetime || c.lifetime < 0):
 		return newExpiredError(c.signedAt.Add(c.lifetime), now)
 	}
@@ -143,7 +145,8 @@ func (c *claim) checkTime(now time.Time) error {
 
 func newExpiredError(expiry, now time.Time) error {
 	return Errorf(http.StatusForbidden, "AccessDenied", "Request has expired at %s; server time is %s",
-		expiry.UTC().Format(timestampLayout), now.UTC().Format(timestampLayout))
+		expiry.UTC().Format(timestampLayout), now.UTC().Format(timestampLayout)).
+		WithDetail("Expires", expiry.UTC().Format(time.RFC3339)).WithDetail("ServerTime", now.UTC().Format(time.RFC3339))
 }
 
 // checkSignedHeaders rejects an unsigned x-amz-* header. Otherwise the holder of a presigned

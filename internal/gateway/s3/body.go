@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"hash"
 	"io"
+	"net/http"
 	"slices"
 	"time"
 
@@ -71,7 +72,8 @@ func (b *requestBody) setLimit(limit int64) error {
 }
 
 func newBodyTooLarge(limit int64) error {
-	return newBadRequest("EntityTooLarge", "the body exceeds this operation's limit of %d bytes", limit)
+	return auth.Errorf(http.StatusBadRequest, "EntityTooLarge", "the body exceeds this operation's limit of %d bytes", limit).
+		WithDetail("MaxSizeAllowed", limit)
 }
 
 // reserveUpload reserves the buffers of a large upload only once its first bytes have arrived, so that a client that stalls before that holds little.

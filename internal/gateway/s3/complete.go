@@ -127,7 +127,7 @@ func (c *completion) selectParts(upload *metadatapb.Upload, stored []*metadatapb
 			stored = stored[1:]
 		}
 		if len(stored) == 0 || stored[0].Number != listed.PartNumber {
-			return nil, nil, newBadRequest("InvalidPart", "part %d has not been uploaded", listed.PartNumber)
+			return nil, nil, listed.newError("part %d has not been uploaded", listed.PartNumber)
 		}
 		if err := listed.checkPart(stored[0]); err != nil {
 			return nil, nil, err
@@ -144,9 +144,14 @@ func (c *completion) selectParts(upload *metadatapb.Upload, stored []*metadatapb
 	return selected, &metadatapb.Attributes{Headers: upload.Attributes.GetHeaders(), Tags: upload.Attributes.GetTags(), Checksum: objectChecksum}, nil
 }
 
+func (p *completedPart) newError(format string, arguments ...any) error {
+	return auth.Errorf(http.StatusBadRequest, "InvalidPart", format, arguments...).
+		WithDetail("PartNumber", p.PartNumber).WithDetail("ETag", fmt.Sprintf("%.80s", unquoteETag(p.ETag)))
+}
+
 func (p *completedPart) checkPart(stored *metadatapb.Part) error {
 	if actual := hex.EncodeToString(stored.Md5); !strings.EqualFold(unquoteETag(p.ETag), actual) {
-		return newBadRequest("InvalidPart", "the ETag of part %d is %q, not %.80q", p.PartNumber, actual, unquoteETag(p.ETag))
+		return p.newError("the ETag of part %d is %q, not %.80q", p.PartNumber, actual, unquoteETag(p.ETag))
 	}
 	for _, element := range p.Checksums {
 		name, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")
@@ -155,7 +160,7 @@ func (p *completedPart) checkPart(stored *metadatapb.Part) error {
 			continue
 		}
 		if actual := findPartChecksum(stored, name); actual == nil || formatChecksum(actual, 0) != value {
-			return newBadRequest("InvalidPart", "part %d was not uploaded with the %.16s checksum %.100q", p.PartNumber, name, value)
+			return p.newError("part %d was not uploaded with the %.16s checksum %.100q", p.PartNumber, name, value)
 		}
 	}
 	return nil
@@ -178,12 +183,15 @@ func (c *completion) checkSizes(parts []*metadatapb.Part) error {
 	for index, part := range parts {
 		size := part.Blob.GetSize()
 		if size < minPartBytes && index < len(parts)-1 {
-			return newBadRequest("EntityTooSmall", "part %d has %d bytes; every part but the last needs at least %d", part.Number, size, minPartBytes)
+			return newSizeError("EntityTooSmall", size, "MinSizeAllowed", minPartBytes,
+				fmt.Sprintf("part %d has %d bytes; every part but the last needs at least %d", part.Number, size, minPartBytes)).
+				WithDetail("PartNumber", part.Number)
 		}
 		total += size
 	}
 	if total > maxObjectBytes {
-		return newBadRequest("EntityTooLarge", "the parts have %d bytes; the limit is %d", total, int64(maxObjectBytes))
+		return newSizeError("EntityTooLarge", total, "MaxSizeAllowed", maxObjectBytes,
+			fmt.Sprintf("the parts have %d bytes; the limit is %d", total, int64(maxObjectBytes)))
 	}
 	if c.sizeText != "" && c.sizeText != strconv.FormatInt(total, 10) {
 		return newBadRequest("InvalidRequest", "x-amz-mp-object-size is %q, but the parts have %d bytes", c.sizeText, total)

@@ -49,14 +49,14 @@ var (
 func (names *conditionHeaders) evaluateConditions(header http.Header, version *metadatapb.Object) error {
 	modifiedSecond := version.ModifiedUnixMs / 1000
 	if lists := header[names.match]; lists != nil {
-		if !containsETag(lists, version.FormatETag()) {
+		if !containsETag(lists, version.FormatETag(), unquoteETag) {
 			return conditionError{names.match, metadata.ErrPreconditionFailed}
 		}
 	} else if second, valid := parseHTTPSecond(auth.GetHeader(header, names.unmodifiedSince)); valid && modifiedSecond > second {
 		return conditionError{names.unmodifiedSince, metadata.ErrPreconditionFailed}
 	}
 	if lists := header[names.noneMatch]; lists != nil {
-		if containsETag(lists, version.FormatETag()) {
+		if containsETag(lists, version.FormatETag(), unquoteWeakETag) {
 			return conditionError{names.noneMatch, errNotModified}
 		}
 	} else if second, valid := parseHTTPSecond(auth.GetHeader(header, names.modifiedSince)); valid && modifiedSecond <= second {
@@ -73,17 +73,21 @@ func parseHTTPSecond(text string) (unixSecond int64, valid bool) {
 	return moment.Unix(), err == nil
 }
 
-func containsETag(lists []string, etag string) bool {
+func containsETag(lists []string, etag string, unquote func(string) string) bool {
 	for candidate := range strings.SplitSeq(strings.Join(lists, ","), ",") {
-		if candidate = unquoteETag(candidate); candidate == "*" || candidate == etag {
+		if candidate = unquote(candidate); candidate == "*" || candidate == etag {
 			return true
 		}
 	}
 	return false
 }
 
-func unquoteETag(etag string) string {
-	return strings.Trim(strings.TrimPrefix(strings.TrimSpace(etag), "W/"), `"`)
+// unquoteETag serves the strong comparison of RFC 9110, section 8.8.3.2: a weak ETag keeps its prefix, and so equals no other.
+func unquoteETag(etag string) string { return strings.Trim(strings.TrimSpace(etag), `"`) }
+
+// unquoteWeakETag serves the weak comparison, which only If-None-Match uses.
+func unquoteWeakETag(etag string) string {
+	return unquoteETag(strings.TrimPrefix(strings.TrimSpace(etag), "W/"))
 }
 
 // parseWriteCondition returns nil for an unconditional write.
@@ -96,10 +100,10 @@ func parseWriteCondition(header http.Header) (*metadatapb.Condition, error) {
 		return nil, newNotImplemented("a write with both If-Match and If-None-Match")
 	case match != nil:
 		return parseETagCondition(strings.Join(match, ","))
-	case len(noneMatch) == 1 && unquoteETag(noneMatch[0]) == "*":
+	case len(noneMatch) == 1 && unquoteWeakETag(noneMatch[0]) == "*":
 		return &metadatapb.Condition{MustNotExist: true}, nil
 	}
-	condition, err := parseETagCondition(strings.Join(noneMatch, ","))
+	condition, err := parseETagCondition(unquoteWeakETag(strings.Join(noneMatch, ",")))
 	return &metadatapb.Condition{ExcludedEtag: condition.GetEtag()}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -133,6 +134,16 @@ func (o *copyOptions) deriveAttributes(source *metadatapb.Object) *metadatapb.At
 	return attributes
 }
 
+// changesObject reports whether a copy of source onto its own key is a change. As in S3, replacing the headers is one, even with the same values.
+func (o *copyOptions) changesObject(source *metadatapb.Object) bool {
+	stored := getObjectChecksum(source)
+	changesChecksum := o.algorithm != nil && (o.algorithm.name != stored.Algorithm || stored.Composite)
+	changesTags := o.replaceTags && !slices.EqualFunc(o.replacement.Tags, source.Attributes.GetTags(), func(first, second *metadatapb.Pair) bool {
+		return first.Name == second.Name && first.Value == second.Value
+	})
+	return o.replaceHeaders || changesChecksum || changesTags
+}
+
 const maxSelfCopyAttempts = 5
 
 func (e *exchange) copyObject() error {
@@ -143,10 +154,6 @@ func (e *exchange) copyObject() error {
 	source, err := e.authorizeCopySource()
 	if err != nil {
 		return err
-	}
-	changesAttributes := options.replaceHeaders || options.replaceTags || options.algorithm != nil || e.getHeader("X-Amz-Storage-Class") != ""
-	if source.bucket.Id == e.bucket.Id && source.key == e.key && source.versionID == "" && !changesAttributes {
-		return newBadRequest("InvalidRequest", "copying an object to itself requires x-amz-metadata-directive: REPLACE")
 	}
 	// A slow retry would announce its own version ID before its commit meets the fence.
 	if e.attempt.IsRetry() && e.bucket.Versioning == clusterpb.Versioning_VERSIONING_ENABLED {
@@ -196,6 +203,10 @@ func (e *exchange) copyOnStorageNodes(source *copySource, options copyOptions) (
 		Prepare: func(version *metadatapb.Object) (*metadatapb.Attributes, error) {
 			if err := e.checkSourceConditions(source, version); err != nil {
 				return nil, err
+			}
+			// A client's move deletes its source after the copy has succeeded.
+			if isSameKey := source.bucket.Id == e.bucket.Id && source.key == e.key; isSameKey && source.versionID == "" && !options.changesObject(version) {
+				return nil, newBadRequest("InvalidRequest", "copying an object to itself requires x-amz-metadata-directive: REPLACE, other tags or another checksum algorithm")
 			}
 			attributes := options.deriveAttributes(version)
 			if chosen := options.chooseAlgorithm(version); chosen != nil && (attributes.Checksum.GetAlgorithm() != chosen.name || attributes.Checksum.Composite) {

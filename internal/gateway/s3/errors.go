@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"net/http"
 
@@ -13,8 +14,17 @@ import (
 
 const retryAfterSeconds = "1"
 
+// errClientClosed reaches only a client that has closed just its own direction.
+var errClientClosed = auth.Errorf(http.StatusServiceUnavailable, "ServiceUnavailable",
+	"request cancelled: the client closed its side of the connection before the reply")
+
 func newBadRequest(code, format string, arguments ...any) error {
 	return auth.Errorf(http.StatusBadRequest, code, format, arguments...)
+}
+
+// newSizeError returns a 400 with the size of the request and the limit that it violates.
+func newSizeError(code string, size int64, limitName string, limit int64, message string) *auth.Error {
+	return auth.Errorf(http.StatusBadRequest, code, "%s", message).WithDetail("ProposedSize", size).WithDetail(limitName, limit)
 }
 
 func newNotImplemented(format string, arguments ...any) error {
@@ -84,6 +94,10 @@ func isUnknownOutcome(failure *auth.Error) bool {
 
 func (e *exchange) writeError(err error) {
 	failure := classifyError(e.describeDeleteMarker(err))
+	if isUnknownOutcome(failure) && errors.Is(e.request.Context().Err(), context.Canceled) {
+		// The cancelled step has blamed whichever node it was waiting for.
+		err, failure = errClientClosed, errClientClosed
+	}
 	if failure.Status == http.StatusServiceUnavailable {
 		e.setHeader("Retry-After", retryAfterSeconds)
 	}
@@ -94,6 +108,11 @@ func (e *exchange) writeError(err error) {
 	if failure.Status == http.StatusPreconditionFailed {
 		document.addText("Condition", findFailedCondition(err, e.request.Header))
 	}
+	for _, detail := range failure.Details {
+		document.addText(detail[0], replaceInvalidXML(detail[1]))
+	}
+	document.addOptionalText("UploadId", replaceInvalidXML(e.query.Get("uploadId")))
+	document.addOptionalText("VersionId", replaceInvalidXML(e.query.Get("versionId")))
 	document.addOptionalText("BucketName", replaceInvalidXML(e.bucketName))
 	document.addOptionalText("Key", replaceInvalidXML(e.key))
 	document.addText("RequestId", e.monitored.ID)

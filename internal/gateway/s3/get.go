@@ -22,6 +22,8 @@ type download struct {
 	selected     byteRange
 	headerSent   bool
 	writtenCount int64
+	// wholeMD5 is empty unless the client needs it. See findWholeMD5.
+	wholeMD5 string
 }
 
 func (e *exchange) headObject() error {
@@ -39,12 +41,12 @@ func (e *exchange) headObject() error {
 
 func (e *exchange) getObject() error {
 	d := &download{exchange: e}
-	_, reader, err := e.objects.OpenVersion(e.ctx, e.bucket, e.key, e.query.Get("versionId"), func(version *metadatapb.Object) (int64, int64, error) {
-		if err := d.selectRange(version); err != nil {
-			return 0, 0, err
+	reader, err := d.openRange()
+	if errors.Is(err, errWholeMD5Unknown) {
+		if err = e.waitForWholeMD5(d.version); err == nil {
+			reader, err = d.openRange()
 		}
-		return d.selected.offset, d.selected.length, e.ticket.ReserveMemory(e.ctx, admission.Downloads, min(d.selected.length, streamBufferBytes))
-	})
+	}
 	if err != nil {
 		return d.answerSelectionError(err)
 	}
@@ -60,6 +62,20 @@ func (e *exchange) getObject() error {
 		panic(http.ErrAbortHandler) // Breaks the connection, so that the client cannot take the body as complete.
 	}
 	return err
+}
+
+func (d *download) openRange() (io.ReadCloser, error) {
+	_, reader, err := d.objects.OpenVersion(d.ctx, d.bucket, d.key, d.query.Get("versionId"), func(version *metadatapb.Object) (int64, int64, error) {
+		err := d.selectRange(version)
+		if err == nil && d.mayMixVersions() {
+			d.wholeMD5, err = d.findWholeMD5(version)
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+		return d.selected.offset, d.selected.length, d.ticket.ReserveMemory(d.ctx, admission.Downloads, min(d.selected.length, streamBufferBytes))
+	})
+	return reader, err
 }
 
 func (d *download) Write(data []byte) (int, error) {
@@ -98,7 +114,8 @@ func (d *download) selectRange(version *metadatapb.Object) (err error) {
 	}
 	var exists bool
 	if d.selected, exists = findPartRange(version, number); !exists {
-		return newBadRequest("InvalidPart", "partNumber is %d; the object has %d parts", number, max(version.PartCount, 1))
+		return auth.Errorf(http.StatusBadRequest, "InvalidPart", "partNumber is %d; the object has %d parts", number, max(version.PartCount, 1)).
+			WithDetail("PartNumberRequested", number).WithDetail("ActualPartCount", max(version.PartCount, 1))
 	}
 	return nil
 }
@@ -119,7 +136,8 @@ func (d *download) answerSelectionError(err error) error {
 	case errors.Is(err, errUnsatisfiableRange):
 		size := d.version.Blob.GetSize()
 		d.setHeader("Content-Range", "bytes */"+strconv.FormatInt(size, 10))
-		return auth.Errorf(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "Range is %q; the object has %d bytes", d.getHeader("Range"), size)
+		return auth.Errorf(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "Range is %q; the object has %d bytes", d.getHeader("Range"), size).
+			WithDetail("RangeRequested", d.getHeader("Range")).WithDetail("ActualObjectSize", size)
 	default:
 		return err
 	}
@@ -146,6 +164,9 @@ func (d *download) sendHeader() {
 	d.setHeader("Accept-Ranges", "bytes")
 	d.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	d.setStoredHeaders(version.Attributes)
+	if d.wholeMD5 != "" {
+		d.setHeader(wholeMD5Header, d.wholeMD5)
+	}
 	if tagCount := len(version.Attributes.GetTags()); tagCount > 0 {
 		d.setHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}

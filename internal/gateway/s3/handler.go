@@ -42,6 +42,7 @@ type Handler struct {
 	objects        *object.Service
 	admission      *admission.Controller
 	keepAliveDelay time.Duration
+	wholeMD5s      *wholeMD5Cache
 }
 
 // NewHandler returns the S3 endpoint. It must receive request paths unmodified, so it cannot be mounted on an http.ServeMux.
@@ -51,6 +52,7 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, limi
 		objects:        objects,
 		admission:      limits,
 		keepAliveDelay: defaultKeepAliveDelay,
+		wholeMD5s:      newWholeMD5Cache(),
 	}
 }
 
@@ -233,7 +235,8 @@ func checkExpectedOwner(bucket *clusterpb.Bucket, expected string) error {
 
 func validateKey(key string) error {
 	if len(key) > metadata.MaxKeyBytes {
-		return newBadRequest("KeyTooLongError", "the key has %d bytes; the limit is %d", len(key), metadata.MaxKeyBytes)
+		return auth.Errorf(http.StatusBadRequest, "KeyTooLongError", "the key has %d bytes; the limit is %d", len(key), metadata.MaxKeyBytes).
+			WithDetail("Size", len(key)).WithDetail("MaxSizeAllowed", metadata.MaxKeyBytes)
 	}
 	if !utf8.ValidString(key) {
 		return newBadRequest("InvalidURI", "key %q is not valid UTF-8", key)

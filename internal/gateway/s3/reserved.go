@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"mime"
 	"net/http"
 	"regexp"
 	"strings"
@@ -23,6 +24,8 @@ func (h *Handler) IsAPICall(request *http.Request) bool {
 		return false
 	case declaresPathStyle(request):
 		return true
+	case request.Method == http.MethodDelete, request.Method == http.MethodPut && !hasJSONBody(request):
+		return false // An S3 request for the bucket "_mobula" must change nothing.
 	}
 	// An S3 client reaches this path only through the bucket name "_mobula".
 	isSDK := request.Header.Get("Amz-Sdk-Invocation-Id") != "" || s3ClientPattern.MatchString(request.UserAgent())
@@ -36,6 +39,11 @@ func (h *Handler) IsAnonymousRead(request *http.Request) bool {
 	}
 	bucket, _ := matchDomain(normalizeHostName(request.Host), h.domains)
 	return bucket == ""
+}
+
+func hasJSONBody(request *http.Request) bool {
+	mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
+	return mediaType == "application/json"
 }
 
 func hasQuerySignature(request *http.Request) bool {

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // newHostRequest returns a request for host. It is signed with credentials, unless they are empty.
@@ -80,9 +83,12 @@ func testS3RequestsNeverCallTheAPI(t *testing.T, f *fixture) {
 	require.Equal(t, http.StatusBadRequest, f.sendRequest(request).status)
 
 	for _, userAgent := range []string{"rclone/v1.60.1", "htslib/1.21 libcurl/8.14.1"} {
-		request = f.newHostRequest(administrator, "DELETE", "127.0.0.1", path, nil)
+		request = f.newHostRequest(administrator, "GET", "127.0.0.1", api.PathPrefix+"admin/users", nil)
 		request.Header.Set("User-Agent", userAgent)
 		require.Contains(t, f.sendRequest(request).body, "InvalidBucketName", userAgent)
+	}
+	for _, method := range []string{"DELETE", "PUT"} {
+		require.Contains(t, f.sendRequest(f.newHostRequest(administrator, method, "127.0.0.1", path, nil)).body, "InvalidBucketName", method)
 	}
 
 	request = f.newHostRequest(administrator, "GET", "127.0.0.1", api.PathPrefix+"admin/users", nil)
@@ -94,7 +100,7 @@ func testS3RequestsNeverCallTheAPI(t *testing.T, f *fixture) {
 	request.Header.Set(api.AddressingHeader, api.PathStyle)
 	require.Equal(t, http.StatusForbidden, f.sendRequest(request).status)
 	for _, alias := range []string{"jobs/../admin/users/", "admin//users/", "admin%2Fusers/"} {
-		require.Equal(t, http.StatusNotFound, f.sendRequest(f.newHostRequest(administrator, "DELETE", "127.0.0.1", api.PathPrefix+alias+victim, nil)).status, alias)
+		require.Equal(t, http.StatusNotFound, f.sendRequest(f.newHostRequest(administrator, "DELETE", "127.0.0.1", api.PathPrefix+alias+victim, http.Header{api.AddressingHeader: {api.PathStyle}})).status, alias)
 	}
 
 	declaration := http.Header{api.AddressingHeader: {api.PathStyle}}
@@ -147,4 +153,15 @@ func testDottedBucketInUnknownDomain(t *testing.T, f *fixture) {
 		require.Contains(t, reply.body, "--http-domain", request)
 	}
 	f.requireObject("key", []byte("kept"))
+}
+
+func TestKnownBugReservedBucketCanReadTheAPI(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nodetest.New(t, nodetest.Options{}))
+	administrator := aws.Credentials{AccessKeyID: f.AccessKey, SecretAccessKey: f.SecretKey}
+	var violation error
+	if f.sendRequest(f.newHostRequest(administrator, "GET", "127.0.0.1", "/_mobula/v1/admin/users", nil)).status == http.StatusOK {
+		violation = errors.New("GetObject of s3://_mobula/v1/admin/users listed the users")
+	}
+	testenv.ExpectBug(t, "K36", violation)
 }

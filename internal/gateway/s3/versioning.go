@@ -137,7 +137,8 @@ func (e *exchange) describeDeleteMarker(err error) error {
 	}
 	e.setLastModified(found.Marker)
 	e.setHeader("Allow", http.MethodDelete)
-	return auth.Errorf(http.StatusMethodNotAllowed, "MethodNotAllowed", "version %s is a delete marker, which can only be deleted", found.Marker.FormatVersionID())
+	return auth.Errorf(http.StatusMethodNotAllowed, "MethodNotAllowed", "version %s is a delete marker, which can only be deleted", found.Marker.FormatVersionID()).
+		WithDetail("Method", e.request.Method).WithDetail("ResourceType", "DeleteMarker")
 }
 
 // convertError keeps a delete marker in the source from being reported as one in the destination.

@@ -2,8 +2,6 @@ package clients
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -20,7 +18,6 @@ import (
 
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
-	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -58,7 +55,7 @@ func (s *session) interceptFirstRange(modify func(*http.Response)) string {
 	return server.URL
 }
 
-func TestKnownBugS5cmdCatTruncatesAfterABrokenConnection(t *testing.T) {
+func TestS5cmdCatTruncatesAfterABrokenConnection(t *testing.T) {
 	s := startS5cmdSession(t)
 	endpoint := s.interceptFirstRange(func(response *http.Response) {
 		defer response.Body.Close()
@@ -67,14 +64,10 @@ func TestKnownBugS5cmdCatTruncatesAfterABrokenConnection(t *testing.T) {
 		response.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), iotest.ErrReader(io.ErrClosedPipe)))
 	})
 	output := s.runScript(east, `s5cmd --endpoint-url `+endpoint+` cat --concurrency 1 --part-size 5 s3://$BUCKET/key`)
-	var violation error
-	if len(output) < twoRangeSize {
-		violation = fmt.Errorf("s5cmd exited 0 after %d of %d bytes", len(output), twoRangeSize)
-	}
-	testenv.ExpectBug(t, "N307", violation)
+	require.True(t, len(output) < twoRangeSize, "s5cmd no longer has this fault; remove its warning from docs/clients.md")
 }
 
-func TestKnownBugS5cmdMixesTwoVersions(t *testing.T) {
+func TestS5cmdMixesTwoVersions(t *testing.T) {
 	s := startS5cmdSession(t)
 	endpoint := s.interceptFirstRange(func(response *http.Response) {
 		defer response.Body.Close()
@@ -84,22 +77,36 @@ func TestKnownBugS5cmdMixesTwoVersions(t *testing.T) {
 		s.putRepeatedByte('b')
 	})
 	output := s.runScript(east, `s5cmd --endpoint-url `+endpoint+` cp --concurrency 1 --part-size 5 s3://$BUCKET/key file >&2; tr -s ab <file`)
-	var violation error
-	if output == "ab" {
-		violation = errors.New("s5cmd exited 0 with one range of each version")
-	}
-	testenv.ExpectBug(t, "N312", violation)
+	require.True(t, output == "ab", "s5cmd no longer has this fault; remove its warning from docs/clients.md")
 }
 
-func TestKnownBugS5cmdSyncIgnoresAFailedListing(t *testing.T) {
+func TestS5cmdSyncIgnoresAFailedListing(t *testing.T) {
 	s := startS5cmdSession(t)
 	require.NoError(t, s.cluster.Kill(t.Context(), west, devcluster.Witness))
 	require.Eventually(t, func() bool { return s.newCommand(east, `s5cmd --retry-count 0 ls s3://$BUCKET/`).Run() != nil }, recoveryTimeout, time.Millisecond)
 	output, err := s.newCommand(east, `mkdir copy; s5cmd --retry-count 0 sync "s3://$BUCKET/*" copy/`).CombinedOutput()
 	require.Contains(t, string(output), "ServiceUnavailable")
-	var violation error
-	if err == nil {
-		violation = fmt.Errorf("s5cmd exited 0 after %s", output)
+	require.True(t, err == nil, "s5cmd no longer has this fault; remove its warning from docs/clients.md")
+}
+
+func TestRcloneNoticesAnOverwriteDuringItsDownload(t *testing.T) {
+	harness.RequireTool(t, "rclone")
+	s := startS5cmdSession(t)
+	putMultipartObject := func(value byte) {
+		data := bytes.Repeat([]byte{value}, client.PartSize+1)
+		_, err := s.cluster.East.UploadStream(s.Context(), s.bucket, "key", bytes.NewReader(data), client.UploadOptions{})
+		assert.NoError(t, err)
 	}
-	testenv.ExpectBug(t, "N321", violation)
+	for _, operation := range []string{"copyto store:$BUCKET/key first/key; cd first", "copy store:$BUCKET second; cd second"} {
+		putMultipartObject('a')
+		endpoint := s.interceptFirstRange(func(response *http.Response) {
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			assert.NoError(t, err)
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			putMultipartObject('b')
+		})
+		flags := " --multi-thread-cutoff 1M --multi-thread-chunk-size 1M --multi-thread-streams 2 "
+		require.Equal(t, "b", s.runScript(east, "RCLONE_CONFIG_STORE_ENDPOINT="+endpoint+" rclone"+flags+operation+"; tr -s ab <key"))
+	}
 }
