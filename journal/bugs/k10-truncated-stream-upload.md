@@ -16,3 +16,5 @@ A new key accepts any bytes.
 and misses earlier stages of the pipeline. For s5cmd, a gateway that cannot list has no other truthful reply than an error.
 
 **Tests.** `TestTruncatedStreamReplacesNoObject`, and `TestKnownBugK10DeadProducerReplacesObject` for the rest.
+
+This describes version 3. [Version 4](../client-data-loss.md) replaces it.

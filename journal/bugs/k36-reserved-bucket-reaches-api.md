@@ -12,3 +12,5 @@
 Requiring the header would close it, and was rejected: version 2's page on the API allows a program to omit it, and those programs must keep working.
 
 **Test.** `TestKnownBugK36ReservedBucketReachesTheAPI`.
+
+This describes version 3. [Version 4](../client-data-loss.md) replaces it.

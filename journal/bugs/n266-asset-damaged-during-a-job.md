@@ -15,3 +15,5 @@
 **Failed attempt.** A verification after every task. With an asset of 128 MiB, 400 short tasks took 2.4 to 2.6 s instead of 0.4 to 0.7 s, in four runs each. That cost grows with the asset, and a genome has gigabytes.
 
 **Tests.** `TestAssetThatIsDamagedDuringATaskGivesNoWrongAnswer`; `TestKnownBugAssetDamageBetweenVerificationsIsMissed`.
+
+This describes version 3. [Version 4](../node-health.md) replaces it.

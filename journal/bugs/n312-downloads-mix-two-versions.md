@@ -10,3 +10,5 @@
 **Why it is open.** Nothing ties such a request to an earlier one. To answer it from the old version would be a stale read for every other client with that access key. No fix was built.
 
 **Test.** `TestKnownBugS5cmdMixesTwoVersions`.
+
+This describes version 3. [Version 4](../client-data-loss.md) replaces it.

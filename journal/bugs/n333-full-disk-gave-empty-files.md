@@ -12,3 +12,5 @@ Cost: a `statfs` for each. A task that writes nothing is discarded too, since a 
 Still open: a disk that fills and is freed again between two checks, or that refuses writes for another reason, such as a quota. The kernel keeps no count of a process's failed writes.
 
 **Test.** `TestFullDiskDiscardsTheAttempt`, `TestKnownBugDiskThatIsFullBetweenChecksIsMissed`.
+
+This describes version 3. [Version 4](../node-health.md) replaces it.

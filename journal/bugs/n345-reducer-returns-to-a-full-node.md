@@ -9,3 +9,5 @@
 **Fix.** None was tried. A task could remember its last faulty node, and `assignUnplaced` avoid it. The fix of N333 stays, since that bug gave wrong outputs.
 
 **Test.** `TestKnownBugReducerReturnsToAFullNode`.
+
+This describes version 3. [Version 4](../node-health.md) replaces it.

@@ -10,3 +10,5 @@ A script that ignored the failed write printed 0 instead of 100, and its job suc
 **Not tried.** A write to the scratch directory at the end of each task would show the fault. It adds a journaled operation to each task.
 
 **Test.** `TestKnownBugAttemptOnAFailedFileSystemCounts`, which injects EIO into one kind of `open` with seccomp, because a failed file system needs root.
+
+This describes version 3. [Version 4](../node-health.md) replaces it.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -213,8 +214,8 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if err == nil && s.wasKilledByMachine(result, killBaseline) {
 		err = errMachineOutOfMemory
 	}
-	if err == nil && result.GetCode() == string(api.OutOfSpace) {
-		err = errDiskFull
+	if err == nil && result.GetCode() == scratchFaultCode {
+		err = newScratchError(syscall.Errno(result.ExitCode))
 	}
 	if !stopKill() {
 		err = ctx.Err()

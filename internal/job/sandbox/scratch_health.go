@@ -16,7 +16,7 @@ const (
 	// minFreeBytes is the least margin. A file system may refuse a write while it reports a few free blocks.
 	minFreeBytes = 1 << 20
 	// scratchFaultCode marks a Failure that discards the attempt. Its exit code is an errno.
-	scratchFaultCode = "OutOfSpace"
+	scratchFaultCode = "ScratchFault"
 )
 
 // probeScratch returns 0 if the file system of directory has half of reserveBytes free, and accepts a new file with data.
@@ -77,5 +77,3 @@ func (e *execution) checkFreeSpace() *sandboxpb.Failure {
 	errno, _ := errors.AsType[unix.Errno](err)
 	return &sandboxpb.Failure{Code: scratchFaultCode, ExitCode: int32(errno)}
 }
-
-var errDiskFull = newScratchError(unix.ENOSPC)
