@@ -331,7 +331,9 @@ type Request struct {
 	// The node has put a tree of files on disk.
 	HasInputTree bool `protobuf:"varint,30,opt,name=has_input_tree,json=hasInputTree,proto3" json:"has_input_tree,omitempty"`
 	// batch, if it is not empty, holds the requests to run with this one's command. Their files are in memory.
-	Batch         []*Request `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
+	Batch []*Request `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
+	// observed_paths are the compressed files on disk that are not known to be intact.
+	ObservedPaths [][]byte `protobuf:"bytes,40,rep,name=observed_paths,json=observedPaths,proto3" json:"observed_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *Request) GetHasInputTree() bool {
 func (x *Request) GetBatch() []*Request {
 	if x != nil {
 		return x.Batch
+	}
+	return nil
+}
+
+func (x *Request) GetObservedPaths() [][]byte {
+	if x != nil {
+		return x.ObservedPaths
 	}
 	return nil
 }
@@ -549,8 +558,10 @@ type Reply struct {
 	Batch            []*Reply `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
 	IsDeclined       bool     `protobuf:"varint,8,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	HasTestedFailure bool     `protobuf:"varint,40,opt,name=has_tested_failure,json=hasTestedFailure,proto3" json:"has_tested_failure,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// reads has an entry for each file that the task has read, and that is not known to be intact.
+	Reads         []*FileReads `protobuf:"bytes,50,rep,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -674,6 +685,84 @@ func (x *Reply) GetHasTestedFailure() bool {
 	return false
 }
 
+func (x *Reply) GetReads() []*FileReads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+// FileReads has the ranges that a task has read of one file, each as its start and its end.
+type FileReads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// tested are those of the processes whose failure the command tests or ignores.
+	Tested []int64 `protobuf:"varint,2,rep,packed,name=tested,proto3" json:"tested,omitempty"`
+	// checked are those of the other processes that only check the file, and untested all the rest.
+	Checked       []int64 `protobuf:"varint,3,rep,packed,name=checked,proto3" json:"checked,omitempty"`
+	Untested      []int64 `protobuf:"varint,4,rep,packed,name=untested,proto3" json:"untested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileReads) Reset() {
+	*x = FileReads{}
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileReads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileReads) ProtoMessage() {}
+
+func (x *FileReads) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileReads.ProtoReflect.Descriptor instead.
+func (*FileReads) Descriptor() ([]byte, []int) {
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FileReads) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FileReads) GetTested() []int64 {
+	if x != nil {
+		return x.Tested
+	}
+	return nil
+}
+
+func (x *FileReads) GetChecked() []int64 {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
+func (x *FileReads) GetUntested() []int64 {
+	if x != nil {
+		return x.Untested
+	}
+	return nil
+}
+
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -686,7 +775,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +787,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +800,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{6}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Failure) GetCode() string {
@@ -775,7 +864,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xa6\x02\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xcd\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -785,13 +874,14 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\v2\x14.mobula.sandbox.FileR\x05files\x12+\n" +
 	"\x05shell\x18\x06 \x01(\v2\x15.mobula.sandbox.ShellR\x05shell\x12$\n" +
 	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\x12-\n" +
-	"\x05batch\x18\a \x03(\v2\x17.mobula.sandbox.RequestR\x05batch\"F\n" +
+	"\x05batch\x18\a \x03(\v2\x17.mobula.sandbox.RequestR\x05batch\x12%\n" +
+	"\x0eobserved_paths\x18( \x03(\fR\robservedPaths\"F\n" +
 	"\x05Shell\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x89\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xba\x04\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -807,7 +897,13 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x05batch\x18\a \x03(\v2\x15.mobula.sandbox.ReplyR\x05batch\x12\x1f\n" +
 	"\vis_declined\x18\b \x01(\bR\n" +
 	"isDeclined\x12,\n" +
-	"\x12has_tested_failure\x18( \x01(\bR\x10hasTestedFailure\"l\n" +
+	"\x12has_tested_failure\x18( \x01(\bR\x10hasTestedFailure\x12/\n" +
+	"\x05reads\x182 \x03(\v2\x19.mobula.sandbox.FileReadsR\x05reads\"m\n" +
+	"\tFileReads\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06tested\x18\x02 \x03(\x03R\x06tested\x12\x18\n" +
+	"\achecked\x18\x03 \x03(\x03R\achecked\x12\x1a\n" +
+	"\buntested\x18\x04 \x03(\x03R\buntested\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
@@ -826,27 +922,29 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP() []byte {
 	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescData
 }
 
-var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_goTypes = []any{
-	(*Root)(nil),    // 0: mobula.sandbox.Root
-	(*Setup)(nil),   // 1: mobula.sandbox.Setup
-	(*Request)(nil), // 2: mobula.sandbox.Request
-	(*Shell)(nil),   // 3: mobula.sandbox.Shell
-	(*File)(nil),    // 4: mobula.sandbox.File
-	(*Reply)(nil),   // 5: mobula.sandbox.Reply
-	(*Failure)(nil), // 6: mobula.sandbox.Failure
+	(*Root)(nil),      // 0: mobula.sandbox.Root
+	(*Setup)(nil),     // 1: mobula.sandbox.Setup
+	(*Request)(nil),   // 2: mobula.sandbox.Request
+	(*Shell)(nil),     // 3: mobula.sandbox.Shell
+	(*File)(nil),      // 4: mobula.sandbox.File
+	(*Reply)(nil),     // 5: mobula.sandbox.Reply
+	(*FileReads)(nil), // 6: mobula.sandbox.FileReads
+	(*Failure)(nil),   // 7: mobula.sandbox.Failure
 }
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
 	4, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
 	3, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
 	2, // 2: mobula.sandbox.Request.batch:type_name -> mobula.sandbox.Request
-	6, // 3: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
+	7, // 3: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
 	5, // 4: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: mobula.sandbox.Reply.reads:type_name -> mobula.sandbox.FileReads
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_sandbox_sandboxpb_sandbox_proto_init() }
@@ -860,7 +958,7 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc), len(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
