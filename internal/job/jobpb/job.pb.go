@@ -512,8 +512,12 @@ type Plan struct {
 	MapDigest []byte `protobuf:"bytes,47,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
 	// Zero unless inputs are split.
 	PieceSize int64 `protobuf:"varint,48,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
-	// Zero selects 4 for a FASTQ input, and 1 for any other.
-	RecordLineCount int64 `protobuf:"varint,49,opt,name=record_line_count,json=recordLineCount,proto3" json:"record_line_count,omitempty"`
+	// A split has one of the next two. Only a plan of formats 2 and 3 may lack both.
+	RecordLineCount  int64  `protobuf:"varint,49,opt,name=record_line_count,json=recordLineCount,proto3" json:"record_line_count,omitempty"`
+	SplitFormat      string `protobuf:"bytes,250,opt,name=split_format,json=splitFormat,proto3" json:"split_format,omitempty"`
+	SplitLacksHeader bool   `protobuf:"varint,251,opt,name=split_lacks_header,json=splitLacksHeader,proto3" json:"split_lacks_header,omitempty"`
+	// Covers the distinct INPUT arguments, with the output prefix and with the publish prefix. Empty before format version 4.
+	DestinationDigests []uint64 `protobuf:"fixed64,252,rep,packed,name=destination_digests,json=destinationDigests,proto3" json:"destination_digests,omitempty"`
 	// The first inputs as they were submitted, for display, and the number of the others.
 	ShownInputs       []string `protobuf:"bytes,60,rep,name=shown_inputs,json=shownInputs,proto3" json:"shown_inputs,omitempty"`
 	OmittedInputCount int64    `protobuf:"varint,61,opt,name=omitted_input_count,json=omittedInputCount,proto3" json:"omitted_input_count,omitempty"`
@@ -751,6 +755,27 @@ func (x *Plan) GetRecordLineCount() int64 {
 	return 0
 }
 
+func (x *Plan) GetSplitFormat() string {
+	if x != nil {
+		return x.SplitFormat
+	}
+	return ""
+}
+
+func (x *Plan) GetSplitLacksHeader() bool {
+	if x != nil {
+		return x.SplitLacksHeader
+	}
+	return false
+}
+
+func (x *Plan) GetDestinationDigests() []uint64 {
+	if x != nil {
+		return x.DestinationDigests
+	}
+	return nil
+}
+
 func (x *Plan) GetShownInputs() []string {
 	if x != nil {
 		return x.ShownInputs
@@ -864,6 +889,8 @@ type Progress struct {
 	// Unset if no successful task wrote to stderr, and in a checkpoint.
 	Stderr      *StderrSummary `protobuf:"bytes,9,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	ReusedCount int64          `protobuf:"varint,30,opt,name=reused_count,json=reusedCount,proto3" json:"reused_count,omitempty"`
+	// The objects that the globs leave out because of a leading dot.
+	HiddenCount int64 `protobuf:"varint,250,opt,name=hidden_count,json=hiddenCount,proto3" json:"hidden_count,omitempty"`
 	// The tasks with a result in the current stage, unless that is stage 0. In a final state, those of all later stages.
 	EndedReducerCount  int64 `protobuf:"varint,60,opt,name=ended_reducer_count,json=endedReducerCount,proto3" json:"ended_reducer_count,omitempty"`
 	FailedReducerCount int64 `protobuf:"varint,61,opt,name=failed_reducer_count,json=failedReducerCount,proto3" json:"failed_reducer_count,omitempty"`
@@ -968,6 +995,13 @@ func (x *Progress) GetStderr() *StderrSummary {
 func (x *Progress) GetReusedCount() int64 {
 	if x != nil {
 		return x.ReusedCount
+	}
+	return 0
+}
+
+func (x *Progress) GetHiddenCount() int64 {
+	if x != nil {
+		return x.HiddenCount
 	}
 	return 0
 }
@@ -1149,7 +1183,8 @@ type Record struct {
 	// A client that does not detect shifts has listed the results while the job ran.
 	HasPartialListing bool `protobuf:"varint,71,opt,name=has_partial_listing,json=hasPartialListing,proto3" json:"has_partial_listing,omitempty"`
 	// Set in a final state: the sum of the checksums of the published files' staged IDs.
-	PublicationSum uint64 `protobuf:"fixed64,74,opt,name=publication_sum,json=publicationSum,proto3" json:"publication_sum,omitempty"`
+	PublicationSum uint64      `protobuf:"fixed64,74,opt,name=publication_sum,json=publicationSum,proto3" json:"publication_sum,omitempty"`
+	Init           *InitResult `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
 	// Set in a final state: the tasks that have failed after their commit, because their files were withdrawn. See computeTaskHash.
 	WithdrawnTaskHashes []uint64 `protobuf:"fixed64,73,rep,packed,name=withdrawn_task_hashes,json=withdrawnTaskHashes,proto3" json:"withdrawn_task_hashes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1361,11 +1396,135 @@ func (x *Record) GetPublicationSum() uint64 {
 	return 0
 }
 
+func (x *Record) GetInit() *InitResult {
+	if x != nil {
+		return x.Init
+	}
+	return nil
+}
+
 func (x *Record) GetWithdrawnTaskHashes() []uint64 {
 	if x != nil {
 		return x.WithdrawnTaskHashes
 	}
 	return nil
+}
+
+// InitResult is the one outcome of a job's init command that counts.
+type InitResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fails every task.
+	Failure *Failure `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The hidden object with the files, in the format of package imagefile, and its digest.
+	Archive *OutputFile `protobuf:"bytes,2,opt,name=archive,proto3" json:"archive,omitempty"`
+	Digest  string      `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Covers all of the files but their times.
+	ContentDigest []byte `protobuf:"bytes,4,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitResult) Reset() {
+	*x = InitResult{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitResult) ProtoMessage() {}
+
+func (x *InitResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
+func (*InitResult) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *InitResult) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *InitResult) GetArchive() *OutputFile {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *InitResult) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *InitResult) GetContentDigest() []byte {
+	if x != nil {
+		return x.ContentDigest
+	}
+	return nil
+}
+
+// HostChange is when a file that tasks on the host can see last changed on one node.
+type HostChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostChange) Reset() {
+	*x = HostChange{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostChange) ProtoMessage() {}
+
+func (x *HostChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostChange.ProtoReflect.Descriptor instead.
+func (*HostChange) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HostChange) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type Failure struct {
@@ -1380,7 +1539,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1551,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1564,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failure) GetCode() string {
@@ -1477,7 +1636,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1648,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1661,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -1652,7 +1811,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1823,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1836,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutputFile) GetName() string {
@@ -1727,7 +1886,7 @@ type ReusedOutput struct {
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1898,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1911,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -1820,13 +1979,14 @@ type Task struct {
 	// The shard of the task's result, and the task's ordinal among those of its stage in that shard.
 	Shard         uint32 `protobuf:"varint,20,opt,name=shard,proto3" json:"shard,omitempty"`
 	Ordinal       uint64 `protobuf:"varint,21,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	IsInit        bool   `protobuf:"varint,90,opt,name=is_init,json=isInit,proto3" json:"is_init,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1998,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2011,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -1917,6 +2077,13 @@ func (x *Task) GetOrdinal() uint64 {
 	return 0
 }
 
+func (x *Task) GetIsInit() bool {
+	if x != nil {
+		return x.IsInit
+	}
+	return false
+}
+
 type Assignment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1934,7 +2101,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2113,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2126,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -2013,13 +2180,14 @@ type ExchangeRequest struct {
 	OutputQuota *OutputQuota `protobuf:"bytes,30,opt,name=output_quota,json=outputQuota,proto3" json:"output_quota,omitempty"`
 	// The room for hidden outputs. Unset if the submitter has no quota.
 	IntermediateQuota *OutputQuota `protobuf:"bytes,31,opt,name=intermediate_quota,json=intermediateQuota,proto3" json:"intermediate_quota,omitempty"`
+	Init              *InitResult  `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2199,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2212,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -2110,6 +2278,13 @@ func (x *ExchangeRequest) GetIntermediateQuota() *OutputQuota {
 	return nil
 }
 
+func (x *ExchangeRequest) GetInit() *InitResult {
+	if x != nil {
+		return x.Init
+	}
+	return nil
+}
+
 type Outcome struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Attempt     uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -2129,14 +2304,15 @@ type Outcome struct {
 	// An encoded mobula.metadata.NewResult.
 	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// The agent keeps the result, and the ticket of its output, until the attempt is revoked.
-	IsRetained    bool `protobuf:"varint,21,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	IsRetained    bool        `protobuf:"varint,21,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	Init          *InitResult `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2324,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2337,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -2262,6 +2438,13 @@ func (x *Outcome) GetIsRetained() bool {
 	return false
 }
 
+func (x *Outcome) GetInit() *InitResult {
+	if x != nil {
+		return x.Init
+	}
+	return nil
+}
+
 // ExchangeResponse is a bare acknowledgement if window is zero.
 type ExchangeResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2284,7 +2467,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2479,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2492,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -2377,7 +2560,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2572,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2585,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -2422,7 +2605,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2617,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2630,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -2481,7 +2664,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2676,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2689,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -2569,7 +2752,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2764,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2777,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -2663,7 +2846,7 @@ type ShellResponse struct {
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2858,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2871,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -2744,7 +2927,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2939,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2952,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -2797,7 +2980,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2992,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3005,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -2842,7 +3025,7 @@ func (x *AssetResponse) GetData() []byte {
 type LogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	// Selects one input, unless empty.
+	// Unless empty, it selects the task of stage 0 with this match key.
 	RowKey        []byte `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
 	MaxSize       int64  `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2851,7 +3034,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3046,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3059,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogsRequest) GetJobId() string {
@@ -2909,7 +3092,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3104,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3117,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogsResponse) GetLogs() []*TaskLog {
@@ -2959,7 +3142,7 @@ type TaskLog struct {
 
 func (x *TaskLog) Reset() {
 	*x = TaskLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3154,7 @@ func (x *TaskLog) String() string {
 func (*TaskLog) ProtoMessage() {}
 
 func (x *TaskLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3167,7 @@ func (x *TaskLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskLog.ProtoReflect.Descriptor instead.
 func (*TaskLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TaskLog) GetStage() uint32 {
@@ -3047,7 +3230,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3242,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3255,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PieceRequest) GetJobId() string {
@@ -3180,7 +3363,7 @@ type PieceResponse struct {
 
 func (x *PieceResponse) Reset() {
 	*x = PieceResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3375,7 @@ func (x *PieceResponse) String() string {
 func (*PieceResponse) ProtoMessage() {}
 
 func (x *PieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3388,7 @@ func (x *PieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceResponse.ProtoReflect.Descriptor instead.
 func (*PieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PieceResponse) GetLineCount() int64 {
@@ -3270,8 +3453,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\"\n" +
-	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xcd\n" +
-	"\n" +
+	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xd2\v\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3310,7 +3492,10 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"map_digest\x18/ \x01(\fR\tmapDigest\x12\x1d\n" +
 	"\n" +
 	"piece_size\x180 \x01(\x03R\tpieceSize\x12*\n" +
-	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\x12!\n" +
+	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\x12\"\n" +
+	"\fsplit_format\x18\xfa\x01 \x01(\tR\vsplitFormat\x12-\n" +
+	"\x12split_lacks_header\x18\xfb\x01 \x01(\bR\x10splitLacksHeader\x120\n" +
+	"\x13destination_digests\x18\xfc\x01 \x03(\x06R\x12destinationDigests\x12!\n" +
 	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
 	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
 	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\x12=\n" +
@@ -3319,7 +3504,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"\xea\x03\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"\x8e\x04\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -3332,7 +3517,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x05stage\x18\a \x01(\rR\x05stage\x12\x18\n" +
 	"\awaiting\x18\b \x01(\tR\awaiting\x121\n" +
 	"\x06stderr\x18\t \x01(\v2\x19.mobula.job.StderrSummaryR\x06stderr\x12!\n" +
-	"\freused_count\x18\x1e \x01(\x03R\vreusedCount\x12.\n" +
+	"\freused_count\x18\x1e \x01(\x03R\vreusedCount\x12\"\n" +
+	"\fhidden_count\x18\xfa\x01 \x01(\x03R\vhiddenCount\x12.\n" +
 	"\x13ended_reducer_count\x18< \x01(\x03R\x11endedReducerCount\x120\n" +
 	"\x14failed_reducer_count\x18= \x01(\x03R\x12failedReducerCount\x12\x15\n" +
 	"\x06cpu_us\x18> \x01(\x03R\x05cpuUs\"\x8f\x01\n" +
@@ -3346,7 +3532,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xda\b\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x86\t\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -3377,11 +3563,21 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x13provenance_commands\x18( \x03(\tR\x12provenanceCommands\x12U\n" +
 	"\x11rejected_attempts\x18F \x03(\v2(.mobula.job.Record.RejectedAttemptsEntryR\x10rejectedAttempts\x12.\n" +
 	"\x13has_partial_listing\x18G \x01(\bR\x11hasPartialListing\x12'\n" +
-	"\x0fpublication_sum\x18J \x01(\x06R\x0epublicationSum\x122\n" +
+	"\x0fpublication_sum\x18J \x01(\x06R\x0epublicationSum\x12*\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\x122\n" +
 	"\x15withdrawn_task_hashes\x18I \x03(\x06R\x13withdrawnTaskHashes\x1aC\n" +
 	"\x15RejectedAttemptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10J\x04\bH\x10I\"l\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10J\x04\bH\x10I\"\xac\x01\n" +
+	"\n" +
+	"InitResult\x12-\n" +
+	"\afailure\x18\x01 \x01(\v2\x13.mobula.job.FailureR\afailure\x120\n" +
+	"\aarchive\x18\x02 \x01(\v2\x16.mobula.job.OutputFileR\aarchive\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\tR\x06digest\x12%\n" +
+	"\x0econtent_digest\x18\x04 \x01(\fR\rcontentDigest\"%\n" +
+	"\n" +
+	"HostChange\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
@@ -3425,7 +3621,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\routput_bucket\x18\x05 \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12\x1d\n" +
 	"\n" +
 	"output_key\x18\x06 \x01(\tR\toutputKey\x12*\n" +
-	"\x11submitted_unix_ms\x18\a \x01(\x03R\x0fsubmittedUnixMs\"\xde\x02\n" +
+	"\x11submitted_unix_ms\x18\a \x01(\x03R\x0fsubmittedUnixMs\"\xf7\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -3435,14 +3631,15 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0eupstream_count\x18\x06 \x01(\x03R\rupstreamCount\x12-\n" +
 	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\x12\x14\n" +
 	"\x05shard\x18\x14 \x01(\rR\x05shard\x12\x18\n" +
-	"\aordinal\x18\x15 \x01(\x04R\aordinal\"\x96\x01\n" +
+	"\aordinal\x18\x15 \x01(\x04R\aordinal\x12\x17\n" +
+	"\ais_init\x18Z \x01(\bR\x06isInit\"\x96\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
 	"\boverflow\x18\x04 \x01(\bR\boverflow\x12&\n" +
-	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\x8f\x03\n" +
+	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\xbb\x03\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3452,7 +3649,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12&\n" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
-	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\"\xea\x03\n" +
+	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\x12*\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\x96\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -3470,7 +3668,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\rtool_checksum\x18  \x01(\aR\ftoolChecksum\x12\x16\n" +
 	"\x06result\x18\t \x01(\fR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
-	"isRetained\"\x9c\x02\n" +
+	"isRetained\x12*\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\x9c\x02\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -3577,7 +3776,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -3592,81 +3791,88 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*StderrSummary)(nil),           // 10: mobula.job.StderrSummary
 	(*StderrLine)(nil),              // 11: mobula.job.StderrLine
 	(*Record)(nil),                  // 12: mobula.job.Record
-	(*Failure)(nil),                 // 13: mobula.job.Failure
-	(*Result)(nil),                  // 14: mobula.job.Result
-	(*OutputFile)(nil),              // 15: mobula.job.OutputFile
-	(*ReusedOutput)(nil),            // 16: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 17: mobula.job.Task
-	(*Assignment)(nil),              // 18: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 19: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 20: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 21: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 22: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 23: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 24: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 25: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 26: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 27: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 28: mobula.job.AssetResponse
-	(*LogsRequest)(nil),             // 29: mobula.job.LogsRequest
-	(*LogsResponse)(nil),            // 30: mobula.job.LogsResponse
-	(*TaskLog)(nil),                 // 31: mobula.job.TaskLog
-	(*PieceRequest)(nil),            // 32: mobula.job.PieceRequest
-	(*PieceResponse)(nil),           // 33: mobula.job.PieceResponse
-	nil,                             // 34: mobula.job.Record.RejectedAttemptsEntry
-	(*metadatapb.NamedKey)(nil),     // 35: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 36: mobula.cluster.Bucket
-	(*blobpb.Blob)(nil),             // 37: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 38: mobula.metadata.PinnedObject
+	(*InitResult)(nil),              // 13: mobula.job.InitResult
+	(*HostChange)(nil),              // 14: mobula.job.HostChange
+	(*Failure)(nil),                 // 15: mobula.job.Failure
+	(*Result)(nil),                  // 16: mobula.job.Result
+	(*OutputFile)(nil),              // 17: mobula.job.OutputFile
+	(*ReusedOutput)(nil),            // 18: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 19: mobula.job.Task
+	(*Assignment)(nil),              // 20: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 21: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 22: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 23: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 24: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 25: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 26: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 27: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 28: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 29: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 30: mobula.job.AssetResponse
+	(*LogsRequest)(nil),             // 31: mobula.job.LogsRequest
+	(*LogsResponse)(nil),            // 32: mobula.job.LogsResponse
+	(*TaskLog)(nil),                 // 33: mobula.job.TaskLog
+	(*PieceRequest)(nil),            // 34: mobula.job.PieceRequest
+	(*PieceResponse)(nil),           // 35: mobula.job.PieceResponse
+	nil,                             // 36: mobula.job.Record.RejectedAttemptsEntry
+	(*metadatapb.NamedKey)(nil),     // 37: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 38: mobula.cluster.Bucket
+	(*blobpb.Blob)(nil),             // 39: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 40: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	35, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	36, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	36, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	37, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	38, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	38, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
 	8,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
-	36, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	36, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
-	36, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
+	38, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	38, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	38, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
 	10, // 11: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
 	11, // 12: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
 	7,  // 13: mobula.job.Record.plan:type_name -> mobula.job.Plan
 	0,  // 14: mobula.job.Record.state:type_name -> mobula.job.State
 	9,  // 15: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	34, // 16: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	13, // 17: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	15, // 18: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	37, // 19: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	14, // 20: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	36, // 21: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	36, // 22: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	38, // 23: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	38, // 24: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	16, // 25: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	13, // 26: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 27: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	18, // 28: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 29: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	6,  // 30: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	1,  // 31: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	17, // 32: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	20, // 33: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 34: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	17, // 35: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	13, // 36: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 37: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	31, // 38: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	38, // 39: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	14, // 40: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	15, // 41: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	36, // 16: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	13, // 17: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	15, // 18: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	17, // 19: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	15, // 20: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	17, // 21: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	39, // 22: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	16, // 23: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	38, // 24: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	38, // 25: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	40, // 26: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	40, // 27: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	18, // 28: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	15, // 29: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 30: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	20, // 31: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 32: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	6,  // 33: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	13, // 34: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 35: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	19, // 36: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	13, // 37: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	22, // 38: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 39: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	19, // 40: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	15, // 41: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 42: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	33, // 43: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	40, // 44: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	16, // 45: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	17, // 46: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -3680,7 +3886,7 @@ func file_internal_job_jobpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
