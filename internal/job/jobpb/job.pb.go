@@ -525,6 +525,8 @@ type Plan struct {
 	IntermediateBucket *clusterpb.Bucket `protobuf:"bytes,62,opt,name=intermediate_bucket,json=intermediateBucket,proto3" json:"intermediate_bucket,omitempty"`
 	// Holds the files that wait for their publication. Unset before format version 3, where the intermediate bucket does.
 	StagingBucket *clusterpb.Bucket `protobuf:"bytes,63,opt,name=staging_bucket,json=stagingBucket,proto3" json:"staging_bucket,omitempty"`
+	// The first is the job's. Each is pinned in the snapshot, and its bucket is among buckets. None means the host.
+	Images        []*clusterpb.Image `protobuf:"bytes,110,rep,name=images,proto3" json:"images,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *Plan) GetIntermediateBucket() *clusterpb.Bucket {
 func (x *Plan) GetStagingBucket() *clusterpb.Bucket {
 	if x != nil {
 		return x.StagingBucket
+	}
+	return nil
+}
+
+func (x *Plan) GetImages() []*clusterpb.Image {
+	if x != nil {
+		return x.Images
 	}
 	return nil
 }
@@ -3424,7 +3433,7 @@ var File_internal_job_jobpb_job_proto protoreflect.FileDescriptor
 const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/job/jobpb/job.proto\x12\n" +
-	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a*internal/metadata/metadatapb/records.proto\"\x8a\x01\n" +
+	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\x1a*internal/metadata/metadatapb/records.proto\"\x8a\x01\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vfirst_phase\x18\x01 \x01(\rR\n" +
 	"firstPhase\x12#\n" +
@@ -3453,7 +3462,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\"\n" +
-	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xd2\v\n" +
+	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\x81\f\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3499,7 +3508,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
 	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
 	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\x12=\n" +
-	"\x0estaging_bucket\x18? \x01(\v2\x16.mobula.cluster.BucketR\rstagingBucket\"f\n" +
+	"\x0estaging_bucket\x18? \x01(\v2\x16.mobula.cluster.BucketR\rstagingBucket\x12-\n" +
+	"\x06images\x18n \x03(\v2\x15.mobula.cluster.ImageR\x06images\"f\n" +
 	"\fAssetSummary\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3817,8 +3827,9 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	nil,                             // 36: mobula.job.Record.RejectedAttemptsEntry
 	(*metadatapb.NamedKey)(nil),     // 37: mobula.metadata.NamedKey
 	(*clusterpb.Bucket)(nil),        // 38: mobula.cluster.Bucket
-	(*blobpb.Blob)(nil),             // 39: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 40: mobula.metadata.PinnedObject
+	(*clusterpb.Image)(nil),         // 39: mobula.cluster.Image
+	(*blobpb.Blob)(nil),             // 40: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 41: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
@@ -3832,47 +3843,48 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	38, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
 	38, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
 	38, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
-	10, // 11: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	11, // 12: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	7,  // 13: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 14: mobula.job.Record.state:type_name -> mobula.job.State
-	9,  // 15: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	36, // 16: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	13, // 17: mobula.job.Record.init:type_name -> mobula.job.InitResult
-	15, // 18: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
-	17, // 19: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	15, // 20: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	17, // 21: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	39, // 22: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	16, // 23: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	38, // 24: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	38, // 25: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	40, // 26: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	40, // 27: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	18, // 28: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	15, // 29: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 30: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	20, // 31: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 32: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	6,  // 33: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	13, // 34: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 35: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	19, // 36: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	13, // 37: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	22, // 38: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 39: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	19, // 40: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	15, // 41: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 42: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	33, // 43: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	40, // 44: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	16, // 45: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	17, // 46: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	39, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
+	10, // 12: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	11, // 13: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	7,  // 14: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 15: mobula.job.Record.state:type_name -> mobula.job.State
+	9,  // 16: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	36, // 17: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	13, // 18: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	15, // 19: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	17, // 20: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	15, // 21: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	17, // 22: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	40, // 23: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	16, // 24: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	38, // 25: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	38, // 26: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	41, // 27: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	41, // 28: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	18, // 29: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	15, // 30: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 31: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	20, // 32: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 33: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	6,  // 34: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	13, // 35: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 36: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	19, // 37: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	13, // 38: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	22, // 39: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 40: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	19, // 41: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	15, // 42: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 43: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	33, // 44: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	41, // 45: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	16, // 46: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	17, // 47: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
