@@ -195,6 +195,7 @@ func (e *execution) runFileReducer(output io.Writer) (*jobpb.Failure, error) {
 			return err
 		}
 		task.InputTree[index] = file.getFile(sources[index].Name)
+		task.InputTree[index].ModifiedUnixMs = sources[index].ModifiedUnixMs
 		return errors.Join(sources[index].CopyTo(ctx, file), file.finish(0o444))
 	})
 	if err != nil {

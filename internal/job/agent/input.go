@@ -54,8 +54,15 @@ func (a *Agent) readSmallCopy(source *blobpb.Blob, buffer []byte) ([]byte, error
 	return data, err
 }
 
-// openPinned presents a pinned object as a task's file. It opens this node's copy in place, if there is one.
+// openPinned presents a pinned object as a task's file.
 func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, error) {
+	file, err := e.openPinnedContent(pinned)
+	file.ModifiedUnixMs = pinned.Object.ModifiedUnixMs
+	return file, err
+}
+
+// openPinnedContent opens this node's copy in place, if there is one.
+func (e *execution) openPinnedContent(pinned *metadatapb.PinnedObject) (sandbox.File, error) {
 	source, name, store := pinned.Object.Blob, jobplan.GetFileName(pinned.Key), e.agent.config.Store
 	id := e.agent.findLocalCopy(source)
 	switch {

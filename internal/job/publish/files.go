@@ -216,6 +216,8 @@ func (s fileSource) probeCopies(ctx context.Context, objects *object.Service, so
 // ReduceFile is one file below $MOBULA_INPUT_DIR.
 type ReduceFile struct {
 	Name string
+	// ModifiedUnixMs is set for an input or a sidecar.
+	ModifiedUnixMs int64
 	// CopyTo writes the verified bytes.
 	CopyTo func(ctx context.Context, output io.Writer) error
 }
@@ -263,9 +265,10 @@ func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.P
 		if input.Object == nil {
 			return nil, fmt.Errorf("snapshot %s lacks %s", plan.SnapshotId, jobplan.FormatURL(plan, input.BucketId, input.Key))
 		}
-		files = append(files, ReduceFile{Name: jobplan.GetFileName(input.Key), CopyTo: func(ctx context.Context, output io.Writer) error {
+		copyInput := func(ctx context.Context, output io.Writer) error {
 			return shuffle.CopyExtent(ctx, objects, shuffle.NewPinnedExtent(plan, input), output)
-		}})
+		}
+		files = append(files, ReduceFile{Name: jobplan.GetFileName(input.Key), ModifiedUnixMs: input.Object.ModifiedUnixMs, CopyTo: copyInput})
 	}
 	return files, err
 }

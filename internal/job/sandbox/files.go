@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,9 +31,9 @@ const (
 	dataLayer    = "data"
 )
 
-// sidecarTime is the modification time of files on disk that have sidecars. It is the same for
-// all of them, so no index looks older than its data, whichever tasks link them at once.
-var sidecarTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+// defaultFileTime is the modification time of assets, and of other files that have none of their own.
+// It is the same for all of them, so no index looks older than its data.
+var defaultFileTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func replaceNUL(text string) string { return strings.ReplaceAll(text, "\x00", replacementCharacter) }
 
@@ -76,13 +77,16 @@ func inlineFiles(files []File) []*sandboxpb.File {
 			return nil
 		}
 		inline[index] = &sandboxpb.File{Name: []byte(file.Name), Data: file.Data}
+		if len(files) > 1 {
+			inline[index].ModifiedUnixMs = file.ModifiedUnixMs
+		}
 	}
 	return inline
 }
 
 func (m *Manager) placeInputs(directory string, files []File) error {
 	if len(files) > 1 {
-		return m.placeTree(directory, files, 0o444, sidecarTime)
+		return m.placeTree(directory, files, 0o444, defaultFileTime)
 	}
 	return m.placeTree(directory, files, 0o444, time.Time{})
 }
@@ -126,8 +130,9 @@ func createDirectories(root, relativePath string) error {
 	return nil
 }
 
-// placeTree fills an empty directory for mountPrivateView. files have passed checkTreeNames. All get modificationTime, unless that is zero.
-func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, modificationTime time.Time) error {
+// placeTree fills an empty directory for mountPrivateView. files have passed checkTreeNames.
+// Unless defaultTime is zero, each file gets its own modification time, or else that one.
+func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, defaultTime time.Time) error {
 	err := createDirectories(directory, visibleLayer)
 	if m.usesMetacopy && err == nil {
 		err = createDirectories(directory, dataLayer)
@@ -148,8 +153,8 @@ func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, mo
 		} else if err = placeFile(dataDirectory, data, mode); err == nil {
 			err = createMetacopy(filepath.Join(dataDirectory, data.Name), visiblePath)
 		}
-		if err == nil && !modificationTime.IsZero() {
-			err = os.Chtimes(visiblePath, time.Time{}, modificationTime)
+		if err == nil && !defaultTime.IsZero() {
+			err = os.Chtimes(visiblePath, time.Time{}, time.UnixMilli(cmp.Or(file.ModifiedUnixMs, defaultTime.UnixMilli())))
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -27,7 +28,6 @@ func (s *inputStore) open() (err error) {
 	return err
 }
 
-// present writes the input before its sidecars, so no index is older than its data.
 func (s *inputStore) present(request *sandboxpb.Request) error {
 	if s.isPresented {
 		return nil
@@ -39,7 +39,7 @@ func (s *inputStore) present(request *sandboxpb.Request) error {
 	for _, sidecar := range getSidecars(request) {
 		descriptor, err := s.createFile(string(sidecar.Name))
 		if err == nil {
-			err = writeContent(descriptor, sidecar.Data)
+			err = writeContent(descriptor, sidecar)
 		}
 		if closeAll(descriptor); err != nil {
 			return err
@@ -73,14 +73,15 @@ func (s *inputStore) replaceInput(files []*sandboxpb.File) (err error) {
 	if err != nil {
 		return err
 	}
-	return writeContent(s.reusedFile, files[0].Data)
+	return writeContent(s.reusedFile, files[0])
 }
 
 func (s *inputStore) createFile(name string) (int, error) {
 	return unix.Openat(s.memory, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o444)
 }
 
-func writeContent(descriptor int, data []byte) error {
+func writeContent(descriptor int, file *sandboxpb.File) error {
+	data := file.Data
 	for offset := 0; offset < len(data); {
 		count, err := unix.Pwrite(descriptor, data[offset:], int64(offset))
 		if err != nil {
@@ -88,7 +89,11 @@ func writeContent(descriptor int, data []byte) error {
 		}
 		offset += count
 	}
-	return unix.Ftruncate(descriptor, int64(len(data)))
+	if err := unix.Ftruncate(descriptor, int64(len(data))); err != nil || file.ModifiedUnixMs == 0 {
+		return err
+	}
+	modified := unix.NsecToTimeval(time.UnixMilli(file.ModifiedUnixMs).UnixNano())
+	return unix.Futimes(descriptor, []unix.Timeval{modified, modified})
 }
 
 func (s *inputStore) withdraw(request *sandboxpb.Request) error {

@@ -28,6 +28,8 @@ type File struct {
 	Name string
 	Data []byte
 	Path string
+	// ModifiedUnixMs is the modification time that a task sees, unless it is zero or the file is an input without sidecars.
+	ModifiedUnixMs int64
 }
 
 // Limits apply to each task. All are positive.
@@ -150,7 +152,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		}
 		directory := filepath.Join(s.directory, inputDirectory)
 		defer func() { err = errors.Join(err, removeContents(directory)) }()
-		if err := s.manager.placeTree(directory, task.InputTree, 0o444, sidecarTime); err != nil {
+		if err := s.manager.placeTree(directory, task.InputTree, 0o444, defaultFileTime); err != nil {
 			return nil, err
 		}
 	}

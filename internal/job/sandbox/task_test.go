@@ -75,16 +75,18 @@ func TestKeysAreData(t *testing.T) {
 	require.Contains(t, failure.Message, `base name "a"`)
 }
 
-func TestSidecarIsNeverOlderThanInput(t *testing.T) {
+func TestInputAndSidecarHaveTheirOwnTimes(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
 	s := f.newSandbox(Spec{})
-	oldIndex := f.writeBlob([]byte("index"))
-	require.NoError(t, os.Chtimes(oldIndex, sidecarTime, sidecarTime.AddDate(-1, 0, 0)))
+	const command = `cd /input; stat -c %.3Y a.bam a.bam.bai; cat a.bam a.bam.bai`
 	for _, input := range []File{{Data: []byte("data")}, {Path: f.writeBlob([]byte("data"))}} {
-		for _, index := range []File{{Data: []byte("index")}, {Path: oldIndex}} {
-			input.Name, index.Name = "a.bam", "a.bam.bai"
-			s.requireTaskOutput(Task{Command: `f=$MOBULA_INPUT_FILE; [ ! $f.bai -ot $f ]; cat $f $f.bai`, Input: &input, Sidecars: []File{index}}, "dataindex")
+		for _, index := range []File{{Data: []byte("index")}, {Path: f.writeBlob([]byte("index"))}} {
+			input.Name, input.ModifiedUnixMs = "a.bam", 1_700_000_002_250
+			index.Name, index.ModifiedUnixMs = "a.bam.bai", 1_700_000_001_500
+			const expected = "1700000002.250\n1700000001.500\ndataindex"
+			s.requireTaskOutput(Task{Command: command, Input: &input, Sidecars: []File{index}}, expected)
+			s.requireTaskOutput(Task{Command: command, InputTree: []File{input, index}}, expected)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (o *Object) DescribeInput() (url, version string) {
 // StripForTask clears the fields that tasks do not use, since a scheduler receives and holds a million of them.
 func (p *PinnedObject) StripForTask() *PinnedObject {
 	if object := p.Object; object != nil {
-		*object = Object{Blob: object.Blob, Md5: object.Md5, PartCount: object.PartCount}
+		*object = Object{Blob: object.Blob, Md5: object.Md5, PartCount: object.PartCount, ModifiedUnixMs: object.ModifiedUnixMs}
 	}
 	return p
 }

@@ -485,11 +485,13 @@ func (x *Shell) GetTerminalType() []byte {
 }
 
 type File struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Zero for the time at which the runner writes the file.
+	ModifiedUnixMs int64 `protobuf:"varint,110,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *File) Reset() {
@@ -534,6 +536,13 @@ func (x *File) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *File) GetModifiedUnixMs() int64 {
+	if x != nil {
+		return x.ModifiedUnixMs
+	}
+	return 0
 }
 
 // Reply ends a request, unless it carries a descriptor: that is
@@ -878,10 +887,11 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0eobserved_paths\x18( \x03(\fR\robservedPaths\"F\n" +
 	"\x05Shell\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
-	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\".\n" +
+	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\"X\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xba\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
+	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xba\x04\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
