@@ -33,6 +33,8 @@ type ClusterStatus struct {
 	DivergedNodes []string `json:"diverged_nodes,omitempty"`
 	// TwoSiteDurability is false from the removal of a site until its restoration has ended. After a restore, it can also be false while copies may be missing.
 	TwoSiteDurability bool `json:"two_site_durability"`
+	// Recovery is absent while a shard does not answer.
+	Recovery *RecoveryStatus `json:"recovery,omitempty"`
 	// Warning is set if the gateway reaches no majority and reports its cached map.
 	Warning    string        `json:"warning,omitempty"`
 	MapVersion uint64        `json:"map_version"`

@@ -9,6 +9,8 @@ type Backup struct {
 	ClusterID string        `json:"cluster_id"`
 	Time      time.Time     `json:"time"`
 	Groups    []BackupGroup `json:"groups"`
+	// MaxRetainedBytes bounds the deleted bytes that the cluster retains for the backup. Backups before version 4 retain none.
+	MaxRetainedBytes int64 `json:"max_retained_bytes"`
 }
 
 // BackupGroup is one group's snapshot. Group 0 holds the cluster map, and group N+1 holds shard N.
@@ -18,6 +20,42 @@ type BackupGroup struct {
 	Index uint64 `json:"index"`
 	// Node has the snapshot during a backup, and receives it during a restore.
 	Node string `json:"node"`
+	// StagedWrites is opaque. A restore needs it to decide the writes that were in progress.
+	StagedWrites []byte `json:"staged_writes,omitempty"`
+}
+
+// The values of BackupStatus.State.
+const (
+	// BackupComplete means that the cluster retains every byte that the backup lists.
+	BackupComplete = "complete"
+	// BackupUnfinished is BackupComplete for a backup whose files have not been reported as written.
+	BackupUnfinished = "unfinished"
+	// BackupPartial means that only some shards retain the backup, as after an interrupted release.
+	BackupPartial = "partial"
+	// BackupOverLimit means that the retention has ended at MaxRetainedBytes.
+	BackupOverLimit = "over-limit"
+)
+
+// BackupStatus describes a backup that has been neither released nor replaced.
+type BackupStatus struct {
+	ID    string    `json:"id"`
+	Time  time.Time `json:"time"`
+	State string    `json:"state"`
+	// RetainedCount and RetainedBytes count the deleted versions and parts that stay for the backup, each once.
+	RetainedCount    int64 `json:"retained_count"`
+	RetainedBytes    int64 `json:"retained_bytes"`
+	MaxRetainedBytes int64 `json:"max_retained_bytes"`
+}
+
+// RecoveryStatus describes the backups, and the check that follows a restore.
+type RecoveryStatus struct {
+	Backups []BackupStatus `json:"backups"`
+	// Checking is set from a restore until every record has been compared with the storage nodes.
+	Checking bool `json:"checking"`
+	// UnreadableCount counts the restored versions and parts of which no live node has a copy.
+	UnreadableCount int64 `json:"unreadable_count"`
+	// UnderreplicatedCount counts those whose record names no copy in some data site.
+	UnderreplicatedCount int64 `json:"underreplicated_count"`
 }
 
 // BackupChunk is a part of a group's snapshot.

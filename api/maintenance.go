@@ -16,7 +16,8 @@ const (
 type FsckProblem struct {
 	Kind string `json:"kind"`
 	URL  string `json:"url"`
-	// Owner is "object", "noncurrent_version", "retained_version" (a superseded version that a job has pinned) or "part".
+	// Owner is "object", "noncurrent_version", "retained_version" (a superseded version that a job has pinned), "part",
+	// or "backup" (a deleted version or part that a backup lists).
 	Owner      string `json:"owner"`
 	UploadID   string `json:"upload_id,omitempty"`
 	PartNumber uint32 `json:"part_number,omitempty"`

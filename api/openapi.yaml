@@ -447,9 +447,25 @@ paths:
   /admin/backups:
     post:
       summary: Take a snapshot of every Raft group as of one instant (administrators only)
-      description: A node releases its snapshot a minute after the last read.
+      description: A node releases its snapshot a minute after the last read. The cluster retains the bytes that the snapshots list.
+      parameters:
+        - {name: max_retained_bytes, in: query, schema: {type: integer}, description: The default is a quarter of the free space.}
       responses:
         "200": {description: The snapshots., content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/backups/{id}:
+    delete:
+      summary: Delete the bytes that only this backup lists (administrators only)
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/backups/{id}/finish:
+    post:
+      summary: Declare that a backup's files are written, which releases the earlier backups (administrators only)
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
   /admin/backups/{id}/groups/{group}/chunks:
     parameters:
@@ -750,7 +766,7 @@ components:
       properties:
         kind: {type: string, enum: [missing, corrupt, unreachable, underreplicated]}
         url: {type: string}
-        owner: {type: string, enum: [object, noncurrent_version, retained_version, part]}
+        owner: {type: string, enum: [object, noncurrent_version, retained_version, part, backup]}
         upload_id: {type: string}
         part_number: {type: integer}
         site: {type: string}
@@ -933,6 +949,7 @@ components:
         diverged_nodes: {type: array, items: {type: string}, description: Metadata nodes of the other half after each site has removed the other.}
         two_site_durability: {type: boolean, description: False from the removal of a site until its restoration has ended. After a restore it can also be false while copies may be missing.}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
+        recovery: {$ref: "#/components/schemas/RecoveryStatus"}
         map_version: {type: integer}
         shard_count: {type: integer}
         sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
@@ -1038,6 +1055,24 @@ components:
         cluster_id: {type: string}
         time: {type: string, format: date-time}
         groups: {type: array, items: {$ref: "#/components/schemas/BackupGroup"}}
+        max_retained_bytes: {type: integer}
+    BackupStatus:
+      type: object
+      properties:
+        id: {type: string}
+        time: {type: string, format: date-time}
+        state: {type: string, enum: [complete, unfinished, partial, over-limit]}
+        retained_count: {type: integer, description: The deleted versions and parts that stay for the backup.}
+        retained_bytes: {type: integer}
+        max_retained_bytes: {type: integer}
+    RecoveryStatus:
+      type: object
+      description: Absent while a shard does not answer.
+      properties:
+        backups: {type: array, items: {$ref: "#/components/schemas/BackupStatus"}}
+        checking: {type: boolean, description: Set from a restore until every record has been compared with the storage nodes.}
+        unreadable_count: {type: integer, description: The restored versions and parts of which no live node has a copy.}
+        underreplicated_count: {type: integer, description: Those whose record names no copy in some data site.}
     BackupGroup:
       type: object
       properties:
@@ -1045,6 +1080,7 @@ components:
         term: {type: integer}
         index: {type: integer}
         node: {type: string}
+        staged_writes: {type: string, format: byte, description: Opaque. A restore needs it.}
     BackupChunk:
       type: object
       properties:

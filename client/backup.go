@@ -32,6 +32,7 @@ const (
 	claimFileName    = "incomplete"
 	// maxConcurrentUploads bounds the groups that a restore sends at once.
 	maxConcurrentUploads = 8
+	releaseTimeout       = 5 * time.Second
 	// salvageHoldTime covers a copy of the largest object.
 	salvageHoldTime = 24 * time.Hour
 )
@@ -51,8 +52,25 @@ func getChunksPath(backupID string, group uint32) string {
 	return fmt.Sprintf("admin/backups/%s/groups/%d/chunks", escapeSegment(backupID), group)
 }
 
-// BackUpMetadata saves the cluster's metadata, as of one instant, in a directory that is empty or absent. It requires an administrator.
+// BackupOptions are those of CreateBackup.
+type BackupOptions struct {
+	// MaxRetainedBytes bounds the deleted bytes that the cluster retains. The default is a quarter of the free space.
+	MaxRetainedBytes *int64
+}
+
+// BackUpMetadata is CreateBackup with the default options.
 func (c *Client) BackUpMetadata(ctx context.Context, directory string) (*api.Backup, error) {
+	return c.CreateBackup(ctx, directory, BackupOptions{})
+}
+
+// ReleaseBackup lets the cluster delete the bytes that only this backup lists. It succeeds for an unknown ID, and requires an administrator.
+func (c *Client) ReleaseBackup(ctx context.Context, id string) error {
+	return c.callWithoutReply(ctx, http.MethodDelete, "admin/backups/"+escapeSegment(id), nil)
+}
+
+// CreateBackup saves the cluster's metadata, as of one instant, in a directory that is empty or absent. The cluster
+// then retains the bytes that it lists, instead of those of the earlier backups. It requires an administrator.
+func (c *Client) CreateBackup(ctx context.Context, directory string, options BackupOptions) (*api.Backup, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -68,7 +86,11 @@ func (c *Client) BackUpMetadata(ctx context.Context, directory string) (*api.Bac
 	} else if len(entries) > 1 {
 		return nil, fmt.Errorf("directory %s is not empty, and a backup replaces no file", directory)
 	}
-	backup, err := callAPI[api.Backup](ctx, c, request{method: http.MethodPost, path: "admin/backups", holdTime: changeHoldTime}, nil)
+	begin := request{method: http.MethodPost, path: "admin/backups", holdTime: changeHoldTime}
+	if options.MaxRetainedBytes != nil {
+		begin.query = url.Values{"max_retained_bytes": {fmt.Sprint(*options.MaxRetainedBytes)}}
+	}
+	backup, err := callAPI[api.Backup](ctx, c, begin, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -88,14 +110,24 @@ func (c *Client) BackUpMetadata(ctx context.Context, directory string) (*api.Bac
 	if err = downloads.Wait(); err == nil {
 		err = createFile(filepath.Join(directory, manifestFileName), func(file io.Writer) error { return json.NewEncoder(file).Encode(saved) })
 	}
+	if err == nil {
+		err = errors.Join(syncPath(directory), syncPath(filepath.Join(directory, "..")))
+	}
 	if err != nil {
+		releaseCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+		_ = c.ReleaseBackup(releaseCtx, backup.ID)                // Otherwise a later backup replaces it.
 		_ = os.Remove(filepath.Join(directory, manifestFileName)) // The command can then be repeated.
 		for _, group := range backup.Groups {
 			_ = os.Remove(getGroupPath(directory, group.Group))
 		}
 		return nil, err
 	}
-	return backup, errors.Join(syncPath(directory), syncPath(filepath.Join(directory, "..")))
+	// After an unknown outcome the earlier backup may be released, so the files stay.
+	if err := c.callWithoutReply(ctx, http.MethodPost, "admin/backups/"+escapeSegment(backup.ID)+"/finish", nil); err != nil {
+		return nil, fmt.Errorf("the files in %s are written, but the cluster has not confirmed that it retains their bytes: %w", directory, err)
+	}
+	return backup, nil
 }
 
 func syncPath(path string) error {

@@ -10,7 +10,8 @@ func newAdminCommand() *cobra.Command {
 	return newGroupCommand("admin", "Inspect the cluster and manage users",
 		newCertificateCommand(),
 		newAdminStatusCommand(), newAdminNodeCommand(), newAdminSiteCommand(), newAdminBucketCommand(),
-		newAdminFsckCommand(), newAdminGCCommand(), newAdminAuditCommand(), newAdminCPUCommand(), newAdminBackupCommand(), newAdminRestoreCommand(), newAdminSalvageCommand(),
+		newAdminFsckCommand(), newAdminGCCommand(), newAdminAuditCommand(), newAdminCPUCommand(),
+		newAdminBackupCommand(), newAdminReleaseBackupCommand(), newAdminRestoreCommand(), newAdminSalvageCommand(),
 		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand(), newUserRemoveCommand()),
 		newKeyCommand(), newUserGroupCommand(), newGrantCommand(), newQuotaCommand(),
 	)

@@ -1,6 +1,14 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/wait"
+
 	"context"
 	"fmt"
 	"time"
@@ -11,28 +19,122 @@ import (
 	"github.com/mobula-store/mobula/client"
 )
 
+const unreadableTimeout = 10 * time.Second
+
 func newAdminBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "backup DIRECTORY", Short: "Save the metadata of the running cluster, as of one instant",
 		Example: "  mobula admin backup /srv/backups/$(date +%FT%H)", Args: cobra.ExactArgs(1),
 	}
+	command.Long = command.Short + ".\n\nThe cluster retains the bytes that the backup lists, until a later backup replaces it,\n" +
+		"'mobula admin release-backup' releases it, or the deleted bytes exceed --max-retained."
+	var options client.BackupOptions
+	command.Flags().Func("max-retained", "retain at most this `size` of deleted bytes (default: a quarter of the free space)",
+		func(text string) error {
+			options.MaxRetainedBytes = new(int64)
+			return newSizeParser(options.MaxRetainedBytes)(text)
+		})
 	asJSON := addJSONFlag(command)
 	command.RunE = runWithClient(func(in *invocation) error {
-		backup, err := in.client.BackUpMetadata(in.ctx, in.arguments[0])
+		backup, err := in.client.CreateBackup(in.ctx, in.arguments[0], options)
 		if err != nil {
 			return err
 		}
 		if *asJSON {
 			return printJSON(in.stdout, backup)
 		}
-		_, err = fmt.Fprintf(in.stdout, "Saved %d Raft groups as of %s in %s.\n", len(backup.Groups), backup.Time.Format(time.RFC3339), in.arguments[0])
+		_, err = fmt.Fprintf(in.stdout, "Saved %d Raft groups as of %s in %s.\nThe cluster retains up to %s of deleted bytes for backup %s.\n",
+			len(backup.Groups), backup.Time.Format(time.RFC3339), in.arguments[0], formatBytes(backup.MaxRetainedBytes), backup.ID)
 		return err
 	})
 	return command
 }
 
+func newAdminReleaseBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "release-backup [ID]", Short: "Delete the bytes that only a backup lists; without ID, those of all backups",
+		Args: cobra.MaximumNArgs(1),
+	}
+	command.RunE = runWithClient(func(in *invocation) error {
+		status, err := in.client.GetClusterStatus(in.ctx)
+		if err != nil {
+			return err
+		}
+		if status.Recovery == nil {
+			return fmt.Errorf("the shards do not answer: %s", strings.Join(status.Problems, "; "))
+		}
+		backups := slices.DeleteFunc(status.Recovery.Backups, func(backup api.BackupStatus) bool {
+			return len(in.arguments) > 0 && backup.ID != in.arguments[0]
+		})
+		if len(backups) == 0 && len(in.arguments) > 0 {
+			return fmt.Errorf("the cluster retains no backup with ID %q; 'mobula admin status' lists them", in.arguments[0])
+		}
+		for _, backup := range backups {
+			if err := in.client.ReleaseBackup(in.ctx, backup.ID); err != nil {
+				return err
+			}
+			fmt.Fprintf(in.stdout, "Released backup %s, which retained %s.\n", backup.ID, formatBytes(backup.RetainedBytes))
+		}
+		return nil
+	})
+	return command
+}
+
+func printRecoveryStatus(output io.Writer, status *api.ClusterStatus) {
+	if status.Recovery == nil {
+		return
+	}
+	for _, backup := range status.Recovery.Backups {
+		fmt.Fprintf(output, "backup %s of %s: %s; retains %d deleted objects, %s of at most %s\n\n", backup.ID, formatTime(backup.Time),
+			backup.State, backup.RetainedCount, formatBytes(backup.RetainedBytes), formatBytes(backup.MaxRetainedBytes))
+	}
+}
+
+// waitForRestoreCheck returns the number of restored objects that have no copy. The check takes as long as a scan of the records.
+// Storage nodes may still be starting, so a positive number counts only after unreadableTimeout.
+func waitForRestoreCheck(in *invocation) (unreadableCount int64, err error) {
+	for answerTime, readableTime := time.Now(), time.Now(); ; {
+		status, err := in.client.GetClusterStatus(in.ctx)
+		if isRefusal(err) {
+			return 0, err
+		}
+		if err != nil || status.Recovery == nil {
+			if time.Since(answerTime) > salvageReadinessTimeout {
+				return 0, cmp.Or(err, errors.New("the shards do not answer"))
+			}
+			readableTime = time.Now()
+		} else if answerTime, unreadableCount = time.Now(), status.Recovery.UnreadableCount; unreadableCount == 0 {
+			if readableTime = time.Now(); !status.Recovery.Checking {
+				return 0, nil
+			}
+		} else if time.Since(readableTime) > unreadableTimeout {
+			return unreadableCount, nil
+		}
+		if err := wait.Sleep(in.ctx, salvagePollInterval); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// finishRestore fails unless every restored object is readable.
+func finishRestore(in *invocation, skipsSalvage bool) error {
+	fmt.Fprintln(in.stderr, "Checking that every restored object has its bytes. The check continues if this is interrupted.")
+	unreadableCount, err := waitForRestoreCheck(in)
+	if err != nil {
+		return fmt.Errorf("the metadata is restored, but its check has no result yet; see 'mobula admin status': %w", err)
+	}
+	if !skipsSalvage {
+		salvageAfterRestore(in)
+	}
+	if unreadableCount > 0 {
+		return fmt.Errorf("the metadata is restored, but %d of its objects are unreadable: their nodes are down, or the backup was no "+
+			"longer complete; 'mobula admin fsck' lists them with 'intact copies: 0'", unreadableCount)
+	}
+	return nil
+}
+
 func newAdminRestoreCommand() *cobra.Command {
-	var isDryRun, acceptDataLoss, skipsSalvage, needsSalvage bool
+	var isDryRun, acceptDataLoss, skipsSalvage, isRestored bool
 	command := newChangeCommand("restore [DIRECTORY]", "Continue after metadata was lost or rolled back, and delete nothing",
 		"continue although replicas that may be intact do not answer",
 		func(c *client.Client, ctx context.Context, directory string, request api.ChangeRequest) (*api.ChangePlan, error) {
@@ -42,7 +144,7 @@ func newAdminRestoreCommand() *cobra.Command {
 			// Only stopped groups change, so naming the backup is consent. Replacing a group that serves needs --yes.
 			request.Apply, request.AcceptDataLoss = request.Apply || !isDryRun && !acceptDataLoss, acceptDataLoss
 			plan, err := c.RestoreBackup(ctx, directory, request)
-			needsSalvage = err == nil && plan.Applied && !skipsSalvage
+			isRestored = err == nil && plan.Applied
 			return plan, err
 		})
 	command.Long = command.Short + ".\n\nWith DIRECTORY, each group that has lost metadata continues at once from that backup, or from a replica\n" +
@@ -50,8 +152,8 @@ func newAdminRestoreCommand() *cobra.Command {
 		"Without it, each continues from what its replicas have, which needs --yes."
 	command.Flags().BoolVar(&skipsSalvage, "no-salvage", false, "leave the objects that are newer than the backup to 'mobula admin salvage'")
 	command.PostRunE = runWithClient(func(in *invocation) error {
-		if needsSalvage {
-			salvageAfterRestore(in)
+		if isRestored {
+			return finishRestore(in, skipsSalvage)
 		}
 		return nil
 	})

@@ -50,7 +50,9 @@ func newAdminFsckCommand() *cobra.Command {
 
 func printFsckProblem(output io.Writer, problem *api.FsckProblem) error {
 	name, location := problem.URL, "site "+problem.Site
-	if problem.UploadID != "" {
+	if problem.Owner == "backup" {
+		name += " (deleted, and retained for a backup)"
+	} else if problem.UploadID != "" {
 		name += fmt.Sprintf(" (part %d of upload %s)", problem.PartNumber, problem.UploadID)
 	} else if problem.Owner == "noncurrent_version" {
 		name += " (noncurrent version " + problem.VersionID + ")"

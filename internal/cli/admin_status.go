@@ -41,6 +41,7 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 	for _, warning := range status.ToolWarnings {
 		fmt.Fprintf(output, "warning: %s\n\n", escapeText(warning))
 	}
+	printRecoveryStatus(output, status)
 	table := newTable(output)
 	printRow(table, "SITE", "STATE", "REACHABLE", "LIVE NODES", "FREE", "REPAIR", "GARBAGE")
 	for _, site := range status.Sites {

@@ -47,8 +47,9 @@ func startRepairBehindLostBlob(t *testing.T, size int) *fixture {
 	directory := t.TempDir()
 	f.putObject("large", generateBytes(1, size))
 	f.putObject("small", []byte("data"))
-	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	backup, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
+	require.NoError(t, f.client.ReleaseBackup(f.ctx, backup.ID))
 	require.NoError(t, f.client.DeleteObject(f.ctx, bucketName, "large"))
 	f.waitUntil(func(c *assert.CollectT) { assert.EqualValues(c, 2, f.countStoredCopies()) })
 	deleted := f.getBlob("small").Copies[0]

@@ -1,7 +1,6 @@
 package maintenance_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,7 +19,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // The shard is promoted as by a restore whose gateway dies at once.
@@ -78,7 +76,7 @@ func TestRestoreChangesNoGroupIfAnUploadTargetHasLostItsReplica(t *testing.T) {
 }
 
 // The stopped node keeps the write undecided until the backup has ended.
-func TestKnownBugRestoreListsAStagedWriteThatWasNeverStored(t *testing.T) {
+func TestRestoreListsNoStagedWriteThatWasNeverStored(t *testing.T) {
 	const stopped, earlierIncarnation = "west-storage-1", 1
 	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
 	f.StopNode(stopped)
@@ -100,13 +98,10 @@ func TestKnownBugRestoreListsAStagedWriteThatWasNeverStored(t *testing.T) {
 	})
 	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
 	require.NoError(t, err)
-	var violation error
 	f.waitUntil(func(c *assert.CollectT) {
-		if _, err := f.objects.GetObject(f.ctx, f.bucket, "key"); !errors.Is(err, metadata.ErrNoSuchKey) && assert.NoError(c, err) {
-			violation = errors.New("the key of an aborted write has a record")
-		}
+		_, err := f.objects.GetObject(f.ctx, f.bucket, "key")
+		assert.ErrorIs(c, err, metadata.ErrNoSuchKey)
 	})
-	testenv.ExpectBug(t, "N14", violation)
 }
 
 // After a return under version 2, the map records no joining site, and the site lacks the copies that the backup names.
@@ -136,7 +131,7 @@ func (f *fixture) restoreAllGroups(directory string) {
 }
 
 // SetDataSites records no joining site, like version 2. The backup then has the state that a restore of the shards alone leaves.
-func TestKnownBugRestoreLeavesASiteActiveThatVersion2Added(t *testing.T) {
+func TestRestoreReportsNoDurabilityWhileASiteThatVersion2AddedLacksCopies(t *testing.T) {
 	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
 	require.NoError(t, f.objects.Member.SetDataSites(f.ctx, []string{"east"}))
 	f.putObject("key", []byte("data"))
@@ -144,14 +139,9 @@ func TestKnownBugRestoreLeavesASiteActiveThatVersion2Added(t *testing.T) {
 	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
 	f.restoreAllGroups(directory)
-	var violation error
 	f.waitUntil(func(c *assert.CollectT) {
 		status := f.readStatus()
-		require.Equal(c, api.HealthHealthy, status.Health, "%q", status.Problems)
-		hasCopies, err := maintenance.HasCopiesInSite(f.ctx, f.objects, 0, "west")
-		if assert.NoError(c, err) && status.TwoSiteDurability && !hasCopies {
-			violation = errors.New("two_site_durability is true, and west has no copy")
-		}
+		require.False(t, status.TwoSiteDurability && status.Recovery != nil)
+		assert.Contains(c, status.Problems, "1 restored objects are not in every data site yet")
 	})
-	testenv.ExpectBug(t, "N280", violation)
 }

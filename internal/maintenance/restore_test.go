@@ -19,6 +19,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/link"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -353,7 +354,7 @@ func TestSalvageRefillsAnEarlierSalvagedObjectWhoseCopiesHaveMoved(t *testing.T)
 	ticket, moved := f.storeUncommitted(f.objects.Metadata, key, data)
 	defer ticket.Close()
 	for _, isExpectedNew := range []bool{true, false} {
-		isNew, err := maintenance.SalvageBlob(f.ctx, f.objects, f.bucket, moved.Blob, &blobpb.Label{Bucket: bucketName, Key: key, Version: ticket.ID})
+		isNew, err := recovery.SalvageBlob(f.ctx, f.objects, f.bucket, moved.Blob, &blobpb.Label{Bucket: bucketName, Key: key, Version: ticket.ID})
 		require.NoError(t, err)
 		require.Equal(t, isExpectedNew, isNew)
 	}
@@ -471,25 +472,6 @@ func TestRestoreRevivesNoRemovedStorageNode(t *testing.T) {
 	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
 	require.NoError(t, err)
 	require.Equal(t, clusterpb.NodeState_NODE_STATE_REMOVED, f.objects.Member.GetMap().GetNode(rpc.ComputeNodeID(removed)).State)
-}
-
-func TestKnownBugRestoreListsAnObjectWithoutBytes(t *testing.T) {
-	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{}), t.TempDir()
-	f.putObject("key", []byte("data"))
-	_, err := f.client.BackUpMetadata(f.ctx, directory)
-	require.NoError(t, err)
-	require.NoError(t, f.client.DeleteObject(f.ctx, bucketName, "key"))
-	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.countStoredCopies()) })
-	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
-	require.NoError(t, err)
-	f.waitForVerdict(api.HealthUnavailable, "no intact copy")
-	var violation error
-	if f.getBlob("key") != nil && f.countStoredCopies() == 0 {
-		violation = errors.New("the key has a record and no copy")
-	}
-	testenv.ExpectBug(t, "K7", violation)
-	f.waitUntil(func(c *assert.CollectT) { assert.NoError(c, f.client.DeleteObject(f.ctx, bucketName, "key")) })
-	f.waitForVerdict(api.HealthHealthy, "")
 }
 
 func TestEmptiedControlGroupKeepsAStorageNodeThatIsDown(t *testing.T) {

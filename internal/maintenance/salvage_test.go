@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
@@ -18,7 +19,7 @@ func TestSalvageNamesACopyWithoutALabelByItsChecksum(t *testing.T) {
 	ticket, record := f.storeUncommitted(f.objects.Metadata, "lost", data)
 	defer ticket.Close()
 	for _, expectedIsNew := range []bool{true, false} {
-		isNew, err := maintenance.SalvageBlob(f.ctx, f.objects, f.bucket, record.Blob, &blobpb.Label{})
+		isNew, err := recovery.SalvageBlob(f.ctx, f.objects, f.bucket, record.Blob, &blobpb.Label{})
 		require.NoError(t, err)
 		require.Equal(t, expectedIsNew, isNew)
 	}

@@ -16,13 +16,14 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
 func (f *fixture) readStatus() *api.ClusterStatus {
-	return topology.NewAdministrator(f.objects).GetStatus(f.ctx)
+	return recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).GetClusterStatus(f.ctx)
 }
 
 func (f *fixture) waitForVerdict(expectedHealth, expectedProblem string) {

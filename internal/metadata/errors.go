@@ -23,6 +23,7 @@ var (
 	ErrJobRevision        = errors.New("job revision does not match")
 	ErrJobClosed          = errors.New("job is not open")
 	ErrResultExists       = errors.New("task already has a result")
+	ErrNoSuchBackup       = errors.New("backup is not retained")
 	ErrBlobChanged        = errors.New("blob was unlinked or its copies have changed")
 )
 
@@ -65,6 +66,7 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_JOB_REVISION:        ErrJobRevision,
 	metadatapb.Code_CODE_JOB_CLOSED:          ErrJobClosed,
 	metadatapb.Code_CODE_RESULT_EXISTS:       ErrResultExists,
+	metadatapb.Code_CODE_NO_SUCH_BACKUP:      ErrNoSuchBackup,
 	metadatapb.Code_CODE_BLOB_CHANGED:        ErrBlobChanged,
 }
 

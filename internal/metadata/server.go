@@ -51,8 +51,7 @@ type Server struct {
 	// replicas is indexed by shard; an element is nil without a local replica.
 	replicas  []atomic.Pointer[replica]
 	fillMutex wait.Mutex
-	// amendJob is shard.Machine.AmendJob.
-	amendJob func(*metadatapb.Job) error
+	cancelJob shard.JobCanceller
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -74,13 +73,13 @@ type replica struct {
 }
 
 // NewServer starts the assigned replicas and follows the map. It does not wait for peers. records is the node's one client.
-// A restore passes each active job to amendJob, before any scheduler can read it.
-func NewServer(host *consensus.Host, records *Client, amendJob func(*metadatapb.Job) error, logger *slog.Logger) (*Server, error) {
+// A restore passes each active job to cancelJob, before any scheduler can read it.
+func NewServer(host *consensus.Host, records *Client, cancelJob shard.JobCanceller, logger *slog.Logger) (*Server, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	member, transport := records.member, records.transport
 	s := &Server{
 		host: host, member: member, logger: logger, self: transport.Self().ID, cancel: cancel,
-		records: records, blobs: blob.NewClient(transport), amendJob: amendJob,
+		records: records, blobs: blob.NewClient(transport), cancelJob: cancelJob,
 		replicas: make([]atomic.Pointer[replica], member.GetMap().GetShardCount()),
 	}
 	if err := s.reconcileReplicas(ctx); err != nil {
@@ -133,16 +132,18 @@ func (s *Server) reconcileReplicas(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *Server) prepareBackup(shardID uint32, batch *pebble.Batch) error {
-	if err := shard.AmendActiveJobs(shardID, batch, s.amendJob); err != nil {
+// prepareBackup takes an encoded metadatapb.Backup.
+func (s *Server) prepareBackup(shardID uint32, batch *pebble.Batch, amendment []byte) error {
+	backup := &metadatapb.Backup{}
+	if err := backup.UnmarshalVT(amendment); err != nil {
 		return err
 	}
-	return shard.ResolveRestoredWrites(shardID, batch)
+	return shard.PrepareBackup(shardID, batch, backup, s.cancelJob)
 }
 
 func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	groupID, machine := cluster.GetShardGroup(shardID), newReplicaMachine(shardID)
-	machine.AmendJob = s.amendJob
+	machine.CancelJob = s.cancelJob
 	group, err := s.host.StartGroup(consensus.GroupConfig{
 		ID:                 groupID,
 		InitialVoters:      s.member.GetMap().GetInitialVoters(groupID),
@@ -150,7 +151,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 		GetPreferredLeader: func() rpc.NodeID { return s.member.GetTopology().GetPreferredLeader(groupID) },
 		StateMachine:       machine,
 		EncodeClockCommand: machine.encodeClockCommand,
-		PrepareBackup:      func(batch *pebble.Batch, _ []byte) error { return s.prepareBackup(shardID, batch) },
+		PrepareBackup:      func(batch *pebble.Batch, amendment []byte) error { return s.prepareBackup(shardID, batch, amendment) },
 	})
 	if err != nil {
 		return fmt.Errorf("start shard %d: %w", shardID, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/job/service"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -47,6 +48,7 @@ type metadataRole struct {
 	control    *cluster.ControlServer
 	shards     *metadata.Server
 	controller *topology.Controller
+	recovery   *recovery.Worker
 }
 
 // startMetadata runs the role on a goroutine of its own, so that a full or failing disk neither ends the process nor delays its other roles.
@@ -108,6 +110,7 @@ func (n *Node) runMetadataRole(ctx context.Context, report func(error)) error {
 				n.waitForMetadataDisk(ctx, disk, probationPeriod)
 				probationPeriod = min(2*probationPeriod, maxDiskProbationPeriod)
 			}
+			role.recovery.Close()
 			role.controller.Close()
 			role.shards.Close()
 			role.control.Close()
@@ -191,11 +194,12 @@ func (n *Node) openMetadataRole(disk vfs.FS, requiresReadableLog bool, onFatalEr
 	if role.control, err = cluster.NewControlServer(role.host, n.Member); err != nil {
 		return nil, errors.Join(err, role.host.Close())
 	}
-	if role.shards, err = metadata.NewServer(role.host, n.records, service.CancelOverwritingJob, n.logger); err != nil {
+	if role.shards, err = metadata.NewServer(role.host, n.records, service.CancelRestoredJob, n.logger); err != nil {
 		role.control.Close()
 		return nil, errors.Join(fmt.Errorf("start the metadata shards: %w", err), role.host.Close())
 	}
 	role.controller = topology.StartController(n.Objects, role.control.IsLeader, n.config.ReplicaRebuildDelay, n.logger)
+	role.recovery = recovery.StartWorker(n.Objects, role.shards.IsLeader, n.logger)
 	return role, nil
 }
 

@@ -14,11 +14,10 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/devcluster"
-	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
-func TestRestoreRevivesNoJobThatOverwrites(t *testing.T) {
+func TestRestoreEndsAllJobs(t *testing.T) {
 	directory := t.TempDir()
 	checkRestoredJobs(t, 2, func(c *harness.Cluster) {
 		_, err := c.East.BackUpMetadata(t.Context(), directory)
@@ -29,7 +28,7 @@ func TestRestoreRevivesNoJobThatOverwrites(t *testing.T) {
 	})
 }
 
-func TestRestoreFromOldReplicasRevivesNoJobThatOverwrites(t *testing.T) {
+func TestRestoreFromOldReplicasEndsAllJobs(t *testing.T) {
 	oldDisks := t.TempDir()
 	// All nodes stop, so that they save their marks.
 	restartNodes := func(c *harness.Cluster, change func(directory, oldDirectory string) error) {
@@ -133,20 +132,14 @@ func restoreRemovedJob(t *testing.T, isRunning, usesOldReplicas bool) func(requi
 	}
 }
 
-func TestRestoreEvictsTheLostIntermediateOutputsOfAnEndedJob(t *testing.T) {
+func TestRestoreDropsTheIntermediateOutputsOfAnEndedJob(t *testing.T) {
 	countMissingCopies := restoreRemovedJob(t, false, false)
 	harness.WaitUntil(t, func(t *assert.CollectT) { assert.Zero(t, countMissingCopies(t)) })
 }
 
-func TestKnownBugRestoreRevivesTheIntermediateOutputsOfARemovedJob(t *testing.T) {
+func TestRestoreDropsTheIntermediateOutputsOfARunningJob(t *testing.T) {
 	countMissingCopies := restoreRemovedJob(t, true, false)
-	var violation error
-	harness.WaitUntil(t, func(t *assert.CollectT) {
-		if lostCount := countMissingCopies(t); lostCount > 0 {
-			violation = fmt.Errorf("%d copies of the removed job's intermediate outputs are missing", lostCount)
-		}
-	})
-	testenv.ExpectBug(t, "N226", violation)
+	harness.WaitUntil(t, func(t *assert.CollectT) { assert.Zero(t, countMissingCopies(t)) })
 }
 
 // checkRestoredJobs cancels an overwriting job between saveMetadata and restoreMetadata.
@@ -166,11 +159,11 @@ func checkRestoredJobs(t *testing.T, shardCount int, saveMetadata, restoreMetada
 	saveMetadata(c)
 	require.NoError(t, c.East.CancelJob(ctx, overwritingID))
 	restoreMetadata(c)
-	for id, expectedState := range map[string]api.JobState{overwritingID: api.JobCancelled, otherID: api.JobRunning} {
+	for _, id := range []string{overwritingID, otherID} {
 		harness.WaitUntil(t, func(t *assert.CollectT) {
 			status, err := c.East.GetJobStatus(ctx, id)
 			require.NoError(t, err)
-			assert.Equal(t, expectedState, status.State)
+			assert.Contains(t, []api.JobState{api.JobCancelled, api.JobFailed}, status.State)
 		})
 	}
 }
@@ -189,18 +182,12 @@ func changeMetadataDisks(t *testing.T, c *harness.Cluster, changeDisk func(name 
 	require.NoError(t, c.Start(t.Context(), names...))
 }
 
-func TestKnownBugRestoreFromOldReplicasRevivesIntermediateOutputs(t *testing.T) {
+func TestRestoreFromOldReplicasDropsIntermediateOutputs(t *testing.T) {
 	countMissingCopies := restoreRemovedJob(t, false, true)
-	var violation error
-	harness.WaitUntil(t, func(t *assert.CollectT) {
-		if countMissingCopies(t) > 0 {
-			violation = errors.New("the removed job's intermediate output has a record and no copy")
-		}
-	})
-	testenv.ExpectBug(t, "N339", violation)
+	harness.WaitUntil(t, func(t *assert.CollectT) { assert.Zero(t, countMissingCopies(t)) })
 }
 
-func TestKnownBugRestoreRevivesThePinsOfARemovedJob(t *testing.T) {
+func TestRestoreDropsThePinsOfARemovedJob(t *testing.T) {
 	c, ctx, directory := harness.StartCluster(t, devcluster.Options{ShardCount: 1, StorageNodes: 1}), t.Context(), t.TempDir()
 	require.NoError(t, c.East.CreateBucket(ctx, bucket))
 	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("old")})
@@ -212,8 +199,9 @@ func TestKnownBugRestoreRevivesThePinsOfARemovedJob(t *testing.T) {
 		assert.Equal(t, api.JobFailed, status.State)
 	})
 	harness.PutObjects(t, c.East, map[string][]byte{"input": []byte("new")})
-	_, err = c.East.BackUpMetadata(ctx, directory)
+	backup, err := c.East.BackUpMetadata(ctx, directory)
 	require.NoError(t, err)
+	require.NoError(t, c.East.ReleaseBackup(ctx, backup.ID))
 	require.NoError(t, c.East.RemoveJob(ctx, id))
 	harness.WaitUntil(t, func(t *assert.CollectT) {
 		summary, err := c.East.CheckCopies(ctx, false, func(*api.FsckProblem) error { return nil })
@@ -225,16 +213,9 @@ func TestKnownBugRestoreRevivesThePinsOfARemovedJob(t *testing.T) {
 	})
 	_, err = c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
 	require.NoError(t, err)
-	var violation error
 	harness.WaitUntil(t, func(t *assert.CollectT) {
-		summary, err := c.East.CheckCopies(ctx, false, func(problem *api.FsckProblem) error {
-			if problem.Kind == api.ProblemMissing && problem.IntactCopyCount == 0 {
-				violation = fmt.Errorf("a version of %s has no copy", problem.URL)
-			}
-			return nil
-		})
+		summary, err := c.East.CheckCopies(ctx, false, func(*api.FsckProblem) error { return nil })
 		require.NoError(t, err)
-		require.Zero(t, summary.UnreachableCount)
+		assert.Zero(t, summary.MissingCount+summary.UnreachableCount)
 	})
-	testenv.ExpectBug(t, "N340", violation)
 }

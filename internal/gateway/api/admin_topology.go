@@ -26,7 +26,7 @@ func (h *handler) chooseAuthenticator(c *call) *auth.Authenticator {
 }
 
 func (h *handler) getClusterStatus(c *call) (*api.ClusterStatus, error) {
-	return h.administrator.GetStatus(c.Context()), nil
+	return h.recovery.GetClusterStatus(c.Context()), nil
 }
 
 func (h *handler) withChange(change func(*topology.Administrator, context.Context, string, *api.ChangeRequest) (*api.ChangePlan, error)) operation {

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"strconv"
-	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -11,21 +10,40 @@ import (
 
 const backupChunksPath = "admin/backups/{id}/groups/{group}/chunks"
 
-// evictionTimeout bounds the check of intermediate outputs that follows a restore.
-const evictionTimeout = 10 * time.Minute
-
 func (h *handler) listBackupRoutes() []route {
 	return []route{
 		{"POST", "admin/backups", accessAdministrator, withReply(h.beginBackup)},
+		{"POST", "admin/backups/{id}/finish", accessAdministrator, withoutReply(h.finishBackup)},
+		{"DELETE", "admin/backups/{id}", accessAdministrator, withoutReply(h.releaseBackup)},
 		{"GET", backupChunksPath, accessAdministrator, withReply(h.readBackupChunk)},
 		{"POST", backupChunksPath, accessAdministrator, withBody(maxSpecBytes, h.writeRestoreChunk)},
-		{"POST", "admin/restore/backup", accessAdministrator, h.withJobCheck(withBody(maxBodyBytes, h.restoreBackup))},
+		{"POST", "admin/restore/backup", accessAdministrator, h.withJobCheck(withBody(maxSpecBytes, h.restoreBackup))},
 		{"POST", "admin/salvage", accessAdministrator, withBody(maxBodyBytes, h.salvagePage)},
 	}
 }
 
 func (h *handler) beginBackup(c *call) (*api.Backup, error) {
-	return h.administrator.BeginBackup(c.Context())
+	const parameter = "max_retained_bytes"
+	if c.URL.Query().Get(parameter) == "" {
+		return h.recovery.BeginBackup(c.Context(), nil)
+	}
+	limit, err := c.parseOffset(parameter)
+	if err != nil {
+		return nil, err
+	}
+	return h.recovery.BeginBackup(c.Context(), &limit)
+}
+
+func (h *handler) finishBackup(c *call) error {
+	return h.recovery.FinishBackup(c.Context(), c.PathValue("id"))
+}
+
+func (h *handler) releaseBackup(c *call) error {
+	return h.recovery.ReleaseBackup(c.Context(), c.PathValue("id"))
+}
+
+func (h *handler) salvagePage(c *call, request *api.SalvageRequest) (*api.SalvageReport, error) {
+	return h.recovery.SalvagePage(c.Context(), c.user.Id, request)
 }
 
 func (c *call) parseGroup() (uint32, error) {
@@ -54,15 +72,8 @@ func (h *handler) writeRestoreChunk(c *call, chunk *api.RestoreChunk) (*api.Back
 }
 
 func (h *handler) restoreBackup(c *call, request *api.RestoreRequest) (*api.RestorePlan, error) {
+	c.auditBody(api.RestoreRequest{Change: request.Change, Backup: api.Backup{ID: request.Backup.ID, Time: request.Backup.Time}})
 	ctx, cancel := context.WithTimeout(c.Context(), changeTimeout)
 	defer cancel()
-	plan, err := h.administrator.RestoreBackup(ctx, request)
-	if err == nil && plan.Plan.Applied {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), evictionTimeout)
-			defer cancel()
-			h.jobs.EvictLostIntermediates(ctx)
-		}()
-	}
-	return plan, err
+	return h.administrator.RestoreBackup(ctx, request)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/job/service"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -38,6 +39,7 @@ type handler struct {
 	objects       *object.Service
 	jobs          *service.Service
 	administrator *topology.Administrator
+	recovery      *recovery.Service
 	admission     *admission.Controller
 	logger        *slog.Logger
 }
@@ -119,6 +121,7 @@ func (h *handler) listRoutes() []route {
 // NewHandler returns the handler of every path under /_mobula/.
 func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *service.Service, limits *admission.Controller, logger *slog.Logger) http.Handler {
 	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, administrator: topology.NewAdministrator(objects), admission: limits, logger: logger}
+	h.recovery = recovery.NewService(objects, h.administrator)
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {
 		name := route.method + " " + route.path

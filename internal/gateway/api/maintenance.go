@@ -17,7 +17,7 @@ func (h *handler) collectGarbage(c *call) (*api.CollectionReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return maintenance.Collect(c.Context(), h.objects, deleteKept)
+	return h.recovery.CollectGarbage(c.Context(), deleteKept)
 }
 
 func (h *handler) streamFsck(c *call) error {

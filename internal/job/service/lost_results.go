@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,10 +70,6 @@ func (s *Service) FailJobsWithLostResults(ctx context.Context) {
 				group.Go(func() error { _, err := s.verifySuccess(ctx, record); return err })
 			}
 			err = group.Wait()
-		}
-		if err == nil {
-			// The restore may have revived hidden objects whose copies are gone. They would count as lost until the next sweep.
-			err = SweepIntermediates(ctx, s.objects.Metadata, time.Now(), func(string) bool { return true })
 		}
 		if err == nil {
 			return

@@ -8,15 +8,15 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// CancelOverwritingJob cancels a running job of a restored shard if it may replace objects.
-// It may have been cancelled or have ended since, and its keys may have been written again.
-func CancelOverwritingJob(stored *metadatapb.Job) error {
+// CancelRestoredJob is a shard.JobCanceller. The job may have ended since the restored state, and its keys may have been written again.
+func CancelRestoredJob(stored *metadatapb.Job, onlyIfOverwriting bool) (isChanged bool) {
 	record, err := job.DecodeRecord(stored)
-	if err != nil || job.HasEnded(record) || !record.Plan.GetOverwrites() {
-		return nil //nolint:nilerr // No scheduler runs an unreadable record, so it must not fail the restore.
+	// No scheduler runs an unreadable record, so it must not fail the restore.
+	if err != nil || job.HasEnded(record) || onlyIfOverwriting && !record.Plan.GetOverwrites() {
+		return false
 	}
 	// An appended field overrides the earlier one. Encoding the record again would order its map differently on each replica.
-	cancellation, err := (&jobpb.Record{CancelRequested: true}).MarshalVT()
+	cancellation, _ := (&jobpb.Record{CancelRequested: true}).MarshalVT() // The message has no field that can fail.
 	stored.Body = slices.Concat(stored.Body, cancellation)
-	return err
+	return true
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -27,23 +26,22 @@ const (
 	backupAttemptCount = 5
 )
 
-// BeginBackup takes a snapshot of every group, all as of one instant; see consensus/backup.go.
-func (a *Administrator) BeginBackup(ctx context.Context) (*api.Backup, error) {
+// TakeSnapshots takes a snapshot of every group, all as of one instant; see consensus/backup.go.
+func (a *Administrator) TakeSnapshots(ctx context.Context, id uint64) (*api.Backup, error) {
 	for attempt := 0; ; attempt++ {
-		backup, err := a.takeSnapshots(ctx, min(minBackupPause<<attempt, consensus.MaxBackupPause))
+		backup, err := a.takeSnapshots(ctx, id, min(minBackupPause<<attempt, consensus.MaxBackupPause))
 		if err == nil || attempt+1 == backupAttemptCount || wait.Sleep(ctx, backupRetryDelay) != nil {
 			return backup, err
 		}
 	}
 }
 
-func (a *Administrator) takeSnapshots(ctx context.Context, pause time.Duration) (*api.Backup, error) {
+func (a *Administrator) takeSnapshots(ctx context.Context, id uint64, pause time.Duration) (*api.Backup, error) {
 	v, err := a.refreshView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	id := rand.Uint64() | 1
-	backup := &api.Backup{ID: fmt.Sprintf("%016x", id), ClusterID: v.GetClusterID()}
+	backup := &api.Backup{ID: FormatBackupID(id), ClusterID: v.GetClusterID()}
 	for _, group := range v.ListGroups() {
 		leader := v.findLeader(group)
 		if leader == nil {
@@ -80,7 +78,11 @@ func (a *Administrator) takeSnapshots(ctx context.Context, pause time.Duration) 
 	return backup, nil
 }
 
-func parseBackupID(text string) (uint64, error) {
+// FormatBackupID returns api.Backup.ID.
+func FormatBackupID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// ParseBackupID is the inverse of FormatBackupID.
+func ParseBackupID(text string) (uint64, error) {
 	id, err := strconv.ParseUint(text, 16, 64)
 	if err != nil {
 		return 0, rpc.Errorf(rpc.Invalid, "the backup's ID is %q, expected 16 hexadecimal digits", text)
@@ -90,7 +92,7 @@ func parseBackupID(text string) (uint64, error) {
 
 // ReadBackupChunk returns the chunk of a group's snapshot that begins at start.
 func (a *Administrator) ReadBackupChunk(ctx context.Context, backupID string, group uint32, node, start string) (*api.BackupChunk, error) {
-	id, err := parseBackupID(backupID)
+	id, err := ParseBackupID(backupID)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +109,7 @@ func (a *Administrator) ReadBackupChunk(ctx context.Context, backupID string, gr
 
 // WriteRestoreChunk passes a chunk to the node that a RestorePlan names. It changes no replica.
 func (a *Administrator) WriteRestoreChunk(ctx context.Context, backupID string, group uint32, chunk *api.RestoreChunk) error {
-	id, err := parseBackupID(backupID)
+	id, err := ParseBackupID(backupID)
 	if err != nil {
 		return err
 	}

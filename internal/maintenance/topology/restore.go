@@ -14,7 +14,9 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -92,13 +94,13 @@ func (v view) listSilentHosts(group consensus.GroupID) (names []string) {
 // RestoreMetadata continues each group that has lost entries from the state that it has, in a new epoch. It deletes no copy.
 func (a *Administrator) RestoreMetadata(ctx context.Context, _ string, request *api.ChangeRequest) (*api.ChangePlan, error) {
 	r := a.planRestore(ctx, request, nil)
-	return finishPlan(r.plan, request, func() error { return a.restoreGroups(ctx, r, 0) })
+	return finishPlan(r.plan, request, func() error { return a.restoreGroups(ctx, r, nil) })
 }
 
 // RestoreBackup is RestoreMetadata, except that a group continues from the backup unless it has a newer replica.
 func (a *Administrator) RestoreBackup(ctx context.Context, request *api.RestoreRequest) (*api.RestorePlan, error) {
 	backup, clusterMap := &request.Backup, a.member.GetMap()
-	backupID, err := parseBackupID(backup.ID)
+	_, err := ParseBackupID(backup.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +122,7 @@ func (a *Administrator) RestoreBackup(ctx context.Context, request *api.RestoreR
 			}
 		}
 		r.uploads = request.Uploads
-		return a.restoreGroups(ctx, r, backupID)
+		return a.restoreGroups(ctx, r, backup)
 	})
 	return &api.RestorePlan{Plan: *r.plan, Uploads: r.uploads}, err
 }
@@ -179,6 +181,7 @@ func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequ
 			appendFormatted(&plan.Problems, "%v", err)
 		case isRollback || backup != nil && isBehindBackup(source, backup.Groups[group]):
 			upload := backup.Groups[group]
+			upload.StagedWrites = nil
 			upload.Node = v.getName(v.chooseUploadTarget(group, source.node))
 			r.uploads = append(r.uploads, upload)
 			appendFormatted(&plan.Actions, "continue %s from the backup of %s (index %d)", formatGroup(group), backup.Time.Format(time.RFC3339), upload.Index)
@@ -198,6 +201,7 @@ func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequ
 		appendFormatted(&plan.Problems, "no Raft group has lost metadata")
 	} else {
 		appendFormatted(&plan.Warnings, "later writes and deletes are undone; their bytes stay on the storage nodes, for 'mobula admin salvage'. If the current metadata disks still exist, start the nodes on them instead")
+		appendFormatted(&plan.Warnings, "all running jobs end, and no earlier job can be retried")
 	}
 	if slices.Sort(silentHosts); len(silentHosts) > 0 {
 		findings := &plan.Problems
@@ -233,7 +237,40 @@ func (v view) chooseUploadTarget(group consensus.GroupID, fallback rpc.NodeID) r
 	return replicas[int(group)%len(replicas)].node
 }
 
-func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backupID uint64) error {
+// buildInstallRequest takes a backup whose ID is valid. A shard's amendment is the argument of shard.PrepareBackup.
+func buildInstallRequest(backup *api.Backup, group consensus.GroupID, mapAmendment []byte) (*consensuspb.InstallRequest, error) {
+	id, err := ParseBackupID(backup.ID)
+	request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: id, Amendment: mapAmendment}
+	if err != nil || group == cluster.ControlGroup {
+		return request, err
+	}
+	saved := &metadatapb.Backup{}
+	if err := saved.UnmarshalVT(backup.Groups[group].StagedWrites); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "staged_writes of %s is damaged: %w", formatGroup(group), err)
+	}
+	saved.Id, saved.Index = id, backup.Groups[group].Index
+	request.Amendment, err = saved.MarshalVT()
+	return request, err
+}
+
+// endJobsOfOtherShards does to the shards that stay what a restore does to the others. It precedes the restore, so that it ends no later job.
+func (a *Administrator) endJobsOfOtherShards(ctx context.Context, r *restoration) {
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for shardID := range r.GetShardCount() {
+		if group := cluster.GetShardGroup(shardID); !slices.Contains(r.groups, group) && r.findLeader(group) != nil {
+			end := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_EndJobs{EndJobs: true}}
+			calls.Go(func() error { return a.objects.Metadata.ChangeRecovery(ctx, shardID, end) })
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		appendFormatted(&r.plan.Warnings, "the jobs of an intact shard may continue; cancel them: %v", err)
+	}
+}
+
+// restoreGroups takes a nil backup if there is none.
+func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backup *api.Backup) error {
 	amendment, err := r.EncodeBackupAmendment(a.member.CollectKnownMap(ctx), len(r.uploads) < len(r.ListGroups()))
 	if err != nil {
 		return err
@@ -246,6 +283,7 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 	if err != nil {
 		return err
 	}
+	a.endJobsOfOtherShards(ctx, r)
 	v := readView(ctx, a.member, r.Map, r.groups)
 	var promotions errgroup.Group
 	for _, group := range r.groups {
@@ -254,15 +292,19 @@ func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backu
 			if err != nil {
 				return err
 			}
-			request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: backupID, HighestTerm: highestTerm}
-			commands := [][]byte{restoreCommand}
+			command := restoreCommand
 			if group == cluster.ControlGroup {
-				request.Amendment, commands = amendment, [][]byte{amendmentCommand}
+				command = amendmentCommand
 			}
 			index := slices.IndexFunc(r.uploads, func(upload api.BackupGroup) bool { return upload.Group == uint32(group) })
 			if index < 0 {
-				return a.member.PromoteReplica(ctx, source.node, group, highestTerm, commands...)
+				return a.member.PromoteReplica(ctx, source.node, group, highestTerm, command)
 			}
+			request, err := buildInstallRequest(backup, group, amendment)
+			if err != nil {
+				return err
+			}
+			request.HighestTerm = highestTerm
 			_, err = consensus.InstallBackupMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node), request)
 			return err
 		})

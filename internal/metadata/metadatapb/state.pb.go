@@ -1130,7 +1130,9 @@ type RetainedVersion struct {
 	// The SupersededVersion rows and RetainedList elements that name it.
 	PinCount uint32 `protobuf:"varint,4,opt,name=pin_count,json=pinCount,proto3" json:"pin_count,omitempty"`
 	// The key still has the version, whose row there owns the copies. object only names it.
-	Kept          bool `protobuf:"varint,20,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept bool `protobuf:"varint,20,opt,name=kept,proto3" json:"kept,omitempty"`
+	// No backup listed the version when its key lost it, so none ever will. Since format version 4.
+	IsUnlisted    bool `protobuf:"varint,100,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1191,13 @@ func (x *RetainedVersion) GetPinCount() uint32 {
 func (x *RetainedVersion) GetKept() bool {
 	if x != nil {
 		return x.Kept
+	}
+	return false
+}
+
+func (x *RetainedVersion) GetIsUnlisted() bool {
+	if x != nil {
+		return x.IsUnlisted
 	}
 	return false
 }
@@ -1540,12 +1549,14 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\n" +
 	" \x01(\x03R\rcreatedUnixMs\x12\x15\n" +
 	"\x06job_id\x18\v \x01(\tR\x05jobId\x12@\n" +
-	"\rsidecar_rules\x18\x19 \x03(\v2\x1b.mobula.metadata.SuffixRuleR\fsidecarRules\"\x90\x01\n" +
+	"\rsidecar_rules\x18\x19 \x03(\v2\x1b.mobula.metadata.SuffixRuleR\fsidecarRules\"\xb1\x01\n" +
 	"\x0fRetainedVersion\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x1b\n" +
 	"\tpin_count\x18\x04 \x01(\rR\bpinCount\x12\x12\n" +
-	"\x04kept\x18\x14 \x01(\bR\x04kept\"X\n" +
+	"\x04kept\x18\x14 \x01(\bR\x04kept\x12\x1f\n" +
+	"\vis_unlisted\x18d \x01(\bR\n" +
+	"isUnlisted\"X\n" +
 	"\x11SupersededVersion\x12-\n" +
 	"\ablob_id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x06blobId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\\\n" +

@@ -218,7 +218,7 @@ func TestAbortKeepsThePredecessorOfAnOverwriteStagedByVersion2(t *testing.T) {
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
 	f.version = FormatVersion
-	require.NoError(t, ResolveRestoredWrites(testShard, f.batch))
+	require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
 	f.restartMachine()
 	require.Len(t, f.dumpRows(tablePending, tablePending), 1)
 	f.resolveStaged(2, metadatapb.Verdict_VERDICT_ABORT)
@@ -238,7 +238,7 @@ func restoreStagedOverwrite(t *testing.T, versioning clusterpb.Versioning) uint6
 	command.Mutations[0] = encodeMessage(t, overwrite)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendCommand(command)[0].GetCode())
 	f.version = FormatVersion
-	require.NoError(t, ResolveRestoredWrites(testShard, f.batch))
+	require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
 	f.restartMachine()
 	// Both copies have moved since the backup, so the resolver finds none.
 	f.resolveStaged(2, metadatapb.Verdict_VERDICT_ABORT)
@@ -291,7 +291,7 @@ func TestRestoreFromAnOldReplicaFinalizesAStagedWrite(t *testing.T) {
 func TestRestoreFinalizesAStagedWrite(t *testing.T) {
 	f := newAttemptFixture(t)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
-	require.NoError(t, ResolveRestoredWrites(testShard, f.batch))
+	require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
 	f.restartMachine()
 	// A node that has been drained since the backup refuses the copy.
 	f.resolveStaged(1, metadatapb.Verdict_VERDICT_ABORT)

@@ -31,10 +31,54 @@ func (r *rowReader) findObsoleteRows(cursor []byte) (rowKeys [][]byte, next []by
 		rowKeys = append(rowKeys, bytes.Clone(key))
 		return false
 	})
-	cursor = selectLaterKey([]byte{tableSuperseded}, cursor)
-	if len(rowKeys) > 0 {
+	if cursor = selectLaterKey([]byte{tableBackupBlob}, cursor); len(rowKeys) > 0 {
 		return rowKeys, cursor
 	}
+	state := getRow[metadatapb.RecoveryState](r, recoveryKey)
+	firstRetainedKey, _ := getRetainedRange(state)
+	if rowKeys, next = r.selectRows(cursor, firstRetainedKey, func(_, _ []byte) bool { return true }); len(rowKeys) > 0 {
+		return rowKeys, selectLaterKey(rowKeys[len(rowKeys)-1], next)
+	}
+	rowKeys, next = r.findUnpinnedVersions(selectLaterKey([]byte{tableSuperseded}, cursor))
+	if next != nil || state.GetObsoleteIntermediateIndex() == 0 {
+		return rowKeys, next
+	} else if len(rowKeys) > 0 {
+		return rowKeys, []byte{tableObject}
+	}
+	return r.findObsoleteIntermediates(state, cursor)
+}
+
+// selectRows examines up to maxUnlinksPerStep rows of [lower, upper).
+func (r *rowReader) selectRows(lower, upper []byte, isSelected func(key, value []byte) bool) (rowKeys [][]byte, next []byte) {
+	examinedCount := 0
+	next = r.scanRange(lower, upper, func(key, value []byte) bool {
+		if examinedCount++; examinedCount > maxUnlinksPerStep {
+			return false
+		}
+		if isSelected(key, value) {
+			rowKeys = append(rowKeys, bytes.Clone(key))
+		}
+		return true
+	})
+	return rowKeys, next
+}
+
+// findObsoleteIntermediates ends with a key of tableRecovery, which records that none is left.
+func (r *rowReader) findObsoleteIntermediates(state *metadatapb.RecoveryState, cursor []byte) (rowKeys [][]byte, next []byte) {
+	isObsolete := func(key, value []byte) bool {
+		return isObsoleteIntermediate(state, decodeRow[metadatapb.Object](r, key, value))
+	}
+	for _, bounds := range listIntermediateRanges() {
+		if rowKeys, next = r.selectRows(selectLaterKey(bounds[0], cursor), bounds[1], isObsolete); next != nil {
+			return rowKeys, next
+		} else if len(rowKeys) > 0 {
+			return rowKeys, bounds[1]
+		}
+	}
+	return [][]byte{makeKey(tableRecovery, state.ObsoleteIntermediateIndex, "")}, nil
+}
+
+func (r *rowReader) findUnpinnedVersions(cursor []byte) (rowKeys [][]byte, next []byte) {
 	var pins pinIndex
 	var deadline time.Time
 	next = r.scanRange(cursor, []byte{tableSuperseded + 1}, func(rowKey, value []byte) bool {
@@ -56,13 +100,23 @@ func (r *rowReader) findObsoleteRows(cursor []byte) (rowKeys [][]byte, next []by
 // removeObsoleteRows is idempotent.
 func (m *Machine) removeObsoleteRows(rowKeys [][]byte) {
 	for _, rowKey := range rowKeys {
-		if bytes.HasPrefix(rowKey, []byte{tableRemovedUpload}) {
+		if len(rowKey) < numberKeySize {
+			continue
+		}
+		switch rowKey[0] {
+		case tableRemovedUpload:
 			m.resumeUploadRemoval(rowKey)
-		} else if bytes.HasPrefix(rowKey, []byte{tableSuperseded}) {
+		case tableSuperseded:
 			if version := getRow[metadatapb.SupersededVersion](&m.rowReader, rowKey); version != nil {
 				m.releaseVersion(version.BlobId)
 				m.deleteRow(rowKey)
 			}
+		case tableBackupBlob:
+			m.removeBackupBlob(rowKey)
+		case tableObject:
+			m.removeIntermediate(rowKey)
+		case tableRecovery:
+			m.endIntermediateRemoval(parseNumber(rowKey))
 		}
 	}
 }

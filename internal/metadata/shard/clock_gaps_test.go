@@ -12,7 +12,9 @@ import (
 func TestExpiryCountsFromTheFirstClockRecordAfterARestore(t *testing.T) {
 	const startUnixMs = startUnixS * 1000
 	for source, restoreShard := range map[string]func(*attemptFixture){
-		"backup":      func(f *attemptFixture) { require.NoError(t, ResolveRestoredWrites(testShard, f.batch)) },
+		"backup": func(f *attemptFixture) {
+			require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
+		},
 		"old replica": func(f *attemptFixture) { f.sendCommand(&metadatapb.Command{Restored: true}) },
 	} {
 		f := newAttemptFixture(t)

@@ -60,6 +60,9 @@ func (r *rowReader) decodeOwner(key, value []byte) (*metadatapb.BlobRecord, row)
 		record.Kind, record.PartNumber, record.Blob = metadatapb.OwnerKind_OWNER_KIND_PART, part.Number, part.Blob
 		record.Key, record.UploadId = parseUploadKey(key)
 		return record, part
+	case tableBackupBlob:
+		stored := decodeRow[metadatapb.BlobRecord](r, key, value)
+		return stored, stored
 	default:
 		version := decodeRow[metadatapb.RetainedVersion](r, key, value)
 		record.Kind, record.BucketId = metadatapb.OwnerKind_OWNER_KIND_RETAINED_VERSION, version.BucketId

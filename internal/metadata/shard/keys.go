@@ -39,6 +39,8 @@ const (
 	tableResult           = 'r'
 	tableFence            = 'F'
 	tableFenceExpiry      = 'G'
+	tableBackupBlob       = 'B'
+	tableRecovery         = 'H'
 )
 
 const (
@@ -70,6 +72,10 @@ func makeSequenceKey(table byte, writer, sequence uint64) []byte {
 
 func makeRetainedKey(blobID *blobpb.WriteID) []byte {
 	return makeSequenceKey(tableRetained, blobID.GetWriter(), blobID.GetSequence())
+}
+
+func makeBackupBlobKey(backupNumber uint64, blobID *blobpb.WriteID) []byte {
+	return binary.BigEndian.AppendUint64(makeSequenceKey(tableBackupBlob, backupNumber, blobID.GetWriter()), blobID.GetSequence())
 }
 
 // makePinRowKey returns the key of a pin's row for one object key. After its first numberKeySize

@@ -12,6 +12,7 @@
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
 //   - No attempt executes after another of its invocation has been decided. See attempts.go.
 //   - A superseded version stays linked while a pin that matches its key can read it.
+//   - A blob stays linked while a backup may list it. See backups.go.
 //   - The work of one command is bounded, whatever the shard stores.
 //
 // # Concurrency
@@ -33,11 +34,13 @@
 //	n bucket <key> ^ordinal        Object: a noncurrent version or a delete marker, newest first
 //	q bucket <key> <version ID>    the ordinal of a version in o or n; the empty ID names a current delete marker
 //	z writer sequence              RetainedVersion, by blob ID
+//	B backup writer sequence       BlobRecord: only backups list the blob
+//	H                              RecoveryState
 //	u bucket <key> <upload>        Upload
 //	i bucket <key> <upload>        empty: the upload is gone, and parts of it remain
 //	e bucket <key> <upload>        Object, as a completion committed it
 //	f time (key in e)              empty: the order in which completions expire
-//	c node writer sequence         the key in o, n, p or z that owns this copy
+//	c node writer sequence         the key in o, n, p, z or B that owns this copy
 //	g node writer sequence         empty: the copy awaits deletion
 //	s snapshot                     Pin
 //	k pin bucket key               a named key: 1 if it is for lookup only, else 0
@@ -76,8 +79,8 @@ type Machine struct {
 	shard uint32
 	// FilterBegun receives a value after Published.IncompleteFilter has changed.
 	FilterBegun chan struct{}
-	// AmendJob changes each active job at a restore. It must be deterministic, and be set before Apply.
-	AmendJob func(*metadatapb.Job) error
+	// CancelJob must be set before Apply.
+	CancelJob JobCanceller
 
 	// The command that is being applied.
 	rowReader
@@ -191,8 +194,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 		m.advanceClock(command.Clock)
 	}
 	if command.Restored {
-		m.amendActiveJobs()
-		m.resolveRestoredWrites()
+		m.restoreState(nil)
 	}
 	var reply metadatapb.Reply
 	reply.WriterExpired = command.Writer != 0 && !m.recordProgress(&command)

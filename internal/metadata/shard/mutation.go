@@ -144,6 +144,8 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		m.expireWriter(operation.ExpireWriter)
 	case *metadatapb.Mutation_FencePlacement:
 		m.fencePlacement(operation.FencePlacement)
+	case *metadatapb.Mutation_ChangeRecovery:
+		return m.changeRecovery(operation.ChangeRecovery)
 	case *metadatapb.Mutation_SetClock:
 		m.setClock(operation.SetClock)
 	case *metadatapb.Mutation_RefuseAttempts:

@@ -81,7 +81,7 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 // replaceObject makes object the current version. key is its key in tableObject, and current is that row or nil.
 func (m *Machine) replaceObject(reference *metadatapb.BucketRef, key []byte, current, object *metadatapb.Object) {
 	bucket := m.getBucket(reference.Id, true)
-	if isVersioned(reference, bucket) {
+	if object.FirstIndex = 0; isVersioned(reference, bucket) {
 		object.VersionId = reference.DeriveVersionID(object.Blob.Id)
 		m.pushVersion(bucket, current, object)
 		return
@@ -125,7 +125,7 @@ func (m *Machine) supersedeVersion(bucket *metadatapb.BucketState, object *metad
 	if pinCount := m.addToPins(bucket.Id, object); pinCount > 0 {
 		m.retainVersion(bucket, object, pinCount)
 	} else {
-		m.unlinkCopies(object.Blob.GetCopies())
+		m.unlinkVersion(bucket.Id, object)
 	}
 }
 

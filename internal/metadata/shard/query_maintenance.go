@@ -79,6 +79,8 @@ func (q *queryRun) scanTable(table metadatapb.Table) {
 		}
 	case metadatapb.Table_TABLE_CLOCK_GAPS:
 		q.answer.ClockGaps = getRow[metadatapb.Header](&q.rowReader, []byte{tableHeader}).GetClockGaps()
+	case metadatapb.Table_TABLE_RECOVERY:
+		q.readRecovery()
 	case metadatapb.Table_TABLE_UPLOADS:
 		q.scanPrefixPage([]byte{tableUpload}, q.addUpload)
 	default:

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,6 +37,29 @@ func (q *queryRun) scanBlobs() {
 	})
 	if q.answer.Cursor == nil {
 		q.scanPrefixPage([]byte{tableRetained}, q.addBlob)
+	}
+	if q.answer.Cursor == nil {
+		q.scanBackupBlobs()
+	}
+}
+
+// scanBackupBlobs ends scanBlobs, because a blob can move to tableBackupBlob from any other table, and never back.
+// That table sorts before them, so its cursors have backupCursorPrefix.
+func (q *queryRun) scanBackupBlobs() {
+	lower, upper := getRetainedRange(getRow[metadatapb.RecoveryState](&q.rowReader, recoveryKey))
+	if cursor, found := bytes.CutPrefix(q.query.Cursor, backupCursorPrefix); found {
+		lower = selectLaterKey(lower, cursor)
+	}
+	stopKey := q.scanRange(lower, upper, func(key, value []byte) bool {
+		if q.isPageFull() {
+			return false
+		}
+		q.countRow(len(value))
+		q.addBlob(key, value)
+		return true
+	})
+	if stopKey != nil {
+		q.answer.Cursor = slices.Concat(backupCursorPrefix, stopKey)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -103,7 +104,8 @@ func (r *rowReader) findSuperseded(bucketID uint64, key string, index uint64) (b
 // retainVersion transfers a version that its key no longer has to the rows that list it.
 func (m *Machine) retainVersion(bucket *metadatapb.BucketState, object *metadatapb.Object, referenceCount uint32) {
 	key := makeRetainedKey(object.Blob.GetId())
-	m.putRow(key, &metadatapb.RetainedVersion{BucketId: bucket.Id, Object: object, PinCount: referenceCount})
+	isUnlisted := m.HasVersion(format.Version4) && !m.isListed(getWriteIndex(object))
+	m.putRow(key, &metadatapb.RetainedVersion{BucketId: bucket.Id, Object: object, PinCount: referenceCount, IsUnlisted: isUnlisted})
 	m.linkCopies(object.Blob.GetCopies(), key)
 	bucket.RetainedCount++
 	bucket.RetainedBytes += object.Blob.GetSize()
@@ -119,7 +121,11 @@ func (m *Machine) releaseVersion(blobID *blobpb.WriteID) {
 	if m.deleteRow(key); version.Kept {
 		return
 	}
-	m.unlinkCopies(version.Object.GetBlob().GetCopies())
+	if version.IsUnlisted {
+		m.unlinkCopies(version.Object.GetBlob().GetCopies())
+	} else {
+		m.unlinkVersion(version.BucketId, version.Object)
+	}
 	bucket := m.getBucket(version.BucketId, true)
 	bucket.RetainedCount--
 	bucket.RetainedBytes -= version.Object.GetBlob().GetSize()

@@ -116,6 +116,7 @@ func (m *Machine) finalizeStaged(write *pendingWrite, state byte, needsRepair bo
 }
 
 func (m *Machine) abortStaged(write *pendingWrite) {
+	m.recordAbortedWrite(write)
 	m.setSequenceState(write.Mutation, sequenceAborted)
 	m.discardReplacements(write, m.getNewCopies(write.Mutation)...)
 	if write.Index != 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -34,7 +35,10 @@ func (m *Machine) putPart(bucketID uint64, request *metadatapb.PutPart) *metadat
 	}
 	key := makePartKey(bucketID, upload.Key, upload.Id, part.Number)
 	if replaced := getRow[metadatapb.Part](&m.rowReader, key); replaced != nil {
-		m.unlinkPart(bucketID, replaced)
+		m.unlinkPart(bucketID, request.Upload, replaced)
+	}
+	if m.HasVersion(format.Version4) {
+		part.Index = m.index
 	}
 	m.putRow(key, part)
 	m.linkCopies(part.Blob.Copies, key)
@@ -51,8 +55,9 @@ func (m *Machine) putPart(bucketID uint64, request *metadatapb.PutPart) *metadat
 	return nil
 }
 
-func (m *Machine) unlinkPart(bucketID uint64, part *metadatapb.Part) {
-	m.unlinkCopies(part.Blob.GetCopies())
+func (m *Machine) unlinkPart(bucketID uint64, upload *metadatapb.UploadName, part *metadatapb.Part) {
+	record := metadatapb.BlobRecord{BucketId: bucketID, Key: upload.Key, UploadId: upload.Id, PartNumber: part.Number, Blob: part.Blob}
+	m.unlinkBlob(&record, part.Index)
 	bucket := m.getBucket(bucketID, true)
 	bucket.PartCount--
 	bucket.PartBytes -= part.Blob.GetSize()
@@ -66,7 +71,7 @@ func (m *Machine) removeUpload(bucketID uint64, key, uploadID string) (partCount
 		if m.unlinkedPartCount >= maxUnlinkedPartsPerCommand && !m.isReplayingFormat1() {
 			return false
 		}
-		m.unlinkPart(bucketID, decodeRow[metadatapb.Part](&m.rowReader, partKey, value))
+		m.unlinkPart(bucketID, &metadatapb.UploadName{Key: key, Id: uploadID}, decodeRow[metadatapb.Part](&m.rowReader, partKey, value))
 		m.deleteRow(partKey)
 		m.unlinkedPartCount++
 		partCount++

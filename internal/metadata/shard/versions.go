@@ -7,11 +7,13 @@ package shard
 // Pins that list a version of a versioned bucket share its blob with the key until the version is deleted.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -158,6 +160,9 @@ func (m *Machine) deleteVersion(bucket *metadatapb.BucketState, request *metadat
 		// The ordinal skips the tombstones of newer versions, so deleting a key's versions in turn takes linear time.
 		for _, promoted := range m.listHistory(bucket.Id, version.Key, version.Ordinal, 1) {
 			m.detachVersion(bucket, promoted)
+			if m.HasVersion(format.Version4) {
+				promoted.FirstIndex = cmp.Or(promoted.FirstIndex, promoted.Index)
+			}
 			promoted.Index, promoted.NoncurrentUnixMs = m.index, 0
 			m.attachVersion(bucket, promoted)
 		}
@@ -244,6 +249,6 @@ func (m *Machine) destroyVersion(bucket *metadatapb.BucketState, version *metada
 	if retained := getRow[metadatapb.RetainedVersion](&m.rowReader, makeRetainedKey(version.Blob.GetId())); retained != nil {
 		m.retainVersion(bucket, version, retained.PinCount)
 	} else {
-		m.unlinkCopies(version.Blob.GetCopies())
+		m.unlinkVersion(bucket.Id, version)
 	}
 }

@@ -1,30 +1,30 @@
-package maintenance
+package recovery
 
 // Salvage turns the copies that a restore has left without a record into new objects. It deletes nothing.
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/url"
 	"strings"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
+
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
-	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
-	"github.com/mobula-store/mobula/internal/metadata"
-	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
-)
-
-// A page of kept blobs ends after this many blobs, bytes or examined copies.
-const (
-	maxKeptPageCount     = 2048
-	maxKeptPageBytes     = 4 << 30
-	maxKeptExaminedCount = 1 << 18
 )
 
 const (
@@ -34,78 +34,68 @@ const (
 	originalKeyHeader = "x-amz-meta-original-key"
 )
 
-// ListKeptMethod returns a page of a storage node's kept copies that no record references.
-var ListKeptMethod = rpc.NewMethod[blobpb.WriteID, maintenancepb.KeptPage]("maintenance.ListKept", rpc.Data).ForControlPlane()
+const (
+	maxConcurrentSalvages = 32
+	salvageCursorFormat   = "%x-%x-%x"
+)
 
-// listKeptBlobs starts after the copy with ID after, in order of shard, writer and sequence.
-func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *blobpb.WriteID) (*maintenancepb.KeptPage, error) {
-	page := &maintenancepb.KeptPage{}
-	var size int64
-	for examinedCount := 0; after.Shard < w.objects.Metadata.GetShardCount(); {
-		stored := w.store.ListCopies(after.Shard, after, localPageSize)
-		if len(stored) == 0 {
-			after = &blobpb.WriteID{Shard: after.Shard + 1}
-			continue
-		}
-		copies := make([]*blobpb.Copy, len(stored))
-		for index := range stored {
-			copies[index] = w.makeLocalCopy(stored[index].ID)
-		}
-		// The check takes note of a new epoch, which is when copies become kept.
-		if err := w.checkShards(ctx, []*blobpb.WriteID{stored[0].ID}); err != nil {
-			return nil, err
-		}
-		statuses, err := w.objects.Metadata.ClassifyCopiesByMajority(ctx, copies)
-		if err != nil {
-			return nil, err
-		}
-		for index, info := range stored {
-			if after, examinedCount = info.ID, examinedCount+1; statuses[index] != metadatapb.CopyStatus_COPY_STATUS_REFERENCED && w.marks.isKept(info.ID) {
-				switch checksum, encoded, err := w.store.ReadHeader(info.ID); {
-				case blob.IsDamage(err):
-					page.DamagedCount++
-				case err != nil:
-					return nil, err
-				default:
-					label := &blobpb.Label{}
-					if label.UnmarshalVT(encoded) != nil {
-						label = &blobpb.Label{}
-					}
-					page.Labels = append(page.Labels, label)
-					page.Blobs, size = append(page.Blobs, &blobpb.Blob{Id: info.ID, Size: info.Size, Checksum: checksum, Copies: copies[index : index+1]}), size+info.Size
-				}
-			}
-			if len(page.Blobs) == maxKeptPageCount || size >= maxKeptPageBytes || examinedCount == maxKeptExaminedCount {
-				page.Next = after
-				return page, nil
-			}
+// openSalvageBucket creates an absent bucket. It refuses a user's bucket, because that will hold all users' objects.
+func (s *Service) openSalvageBucket(ctx context.Context, name string, userID uint64) (*clusterpb.Bucket, error) {
+	bucket, err := s.objects.ResolveBucket(ctx, name)
+	if errors.Is(err, object.ErrNoSuchBucket) {
+		if bucket, err = s.objects.CreateBucket(ctx, name, userID); errors.Is(err, object.ErrBucketExists) {
+			bucket, err = s.objects.ResolveBucket(ctx, name)
 		}
 	}
-	return page, nil
+	if err == nil && !s.member.GetMap().GetUser(bucket.OwnerId).GetAdministrator() {
+		return nil, rpc.Errorf(rpc.Invalid, "bucket %s does not belong to an administrator, and its owner could read every salvaged object", name)
+	}
+	return bucket, err
 }
 
-// HasKeptCopies reports whether a storage node has a kept copy that no record references and that is not queued for deletion.
-func HasKeptCopies(ctx context.Context, objects *object.Service, node rpc.NodeID) (bool, error) {
-	if hasKept, err := hasKeptBlobs(ctx, objects, node); !hasKept {
-		return false, err
+// SalvagePage salvages one page of a node's kept copies. It creates an absent bucket for the administrator with userID.
+func (s *Service) SalvagePage(ctx context.Context, userID uint64, request *api.SalvageRequest) (*api.SalvageReport, error) {
+	after := &blobpb.WriteID{}
+	if _, err := fmt.Sscanf(request.Cursor, salvageCursorFormat, &after.Shard, &after.Writer, &after.Sequence); err != nil && request.Cursor != "" {
+		return nil, rpc.Errorf(rpc.Invalid, "cursor is %q, expected the field next of a report", request.Cursor)
 	}
-	for shardID := range objects.Metadata.GetShardCount() {
-		if _, err := drainGarbage(ctx, objects, shardID); err != nil {
-			return false, err
-		}
+	page, err := maintenance.ListKeptMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(request.Node), after)
+	if err != nil {
+		return nil, err
 	}
-	return hasKeptBlobs(ctx, objects, node)
-}
-
-func hasKeptBlobs(ctx context.Context, objects *object.Service, node rpc.NodeID) (bool, error) {
-	for after := (&blobpb.WriteID{}); after != nil; {
-		page, err := ListKeptMethod.Call(ctx, objects.Member.GetTransport(), node, after)
-		if err != nil || len(page.Blobs) > 0 {
-			return err == nil, err
-		}
-		after = page.Next
+	if len(page.Labels) != len(page.Blobs) {
+		return nil, fmt.Errorf("node %s listed %d copies with %d labels", request.Node, len(page.Blobs), len(page.Labels))
 	}
-	return false, nil
+	report := &api.SalvageReport{CopyCount: int64(len(page.Blobs)) + page.DamagedCount, DamagedCount: page.DamagedCount}
+	if next := page.Next; next != nil {
+		report.Next = fmt.Sprintf(salvageCursorFormat, next.Shard, next.Writer, next.Sequence)
+	}
+	if len(page.Blobs) == 0 {
+		return report, nil
+	}
+	bucket, err := s.openSalvageBucket(ctx, request.Bucket, userID)
+	if err != nil {
+		return nil, err
+	}
+	var createdCount, damagedCount atomic.Int64
+	salvages, ctx := errgroup.WithContext(ctx)
+	salvages.SetLimit(maxConcurrentSalvages)
+	for index, kept := range page.Blobs {
+		salvages.Go(func() error {
+			isNew, err := SalvageBlob(ctx, s.objects, bucket, kept, page.Labels[index])
+			if blob.IsDamage(err) {
+				damagedCount.Add(1)
+				return nil
+			}
+			if isNew {
+				createdCount.Add(1)
+			}
+			return err
+		})
+	}
+	err = salvages.Wait()
+	report.CreatedCount, report.DamagedCount = createdCount.Load(), report.DamagedCount+damagedCount.Load()
+	return report, err
 }
 
 // findContent returns the current version of key if it has the size and checksum of content, and otherwise nil.
@@ -187,4 +177,30 @@ func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterp
 		}
 	}
 	return err == nil, err
+}
+
+// CollectGarbage is maintenance.Collect. It deletes no kept copy while a restored record may need one.
+func (s *Service) CollectGarbage(ctx context.Context, deleteKept bool) (*api.CollectionReport, error) {
+	if deleteKept {
+		if err := s.waitForCheck(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return maintenance.Collect(ctx, s.objects, deleteKept)
+}
+
+func (s *Service) waitForCheck(ctx context.Context) error {
+	for deadline := time.Now().Add(object.RequestTimeout); ; wait.Pause(ctx, pollInterval) {
+		status, err := s.readStatus(ctx)
+		switch {
+		case err != nil || !status.Checking && status.UnreadableCount == 0:
+			return err
+		case time.Now().Before(deadline):
+		case status.Checking:
+			return rpc.Errorf(rpc.NotReady, "the restored records are being checked, and may need the kept copies")
+		default:
+			return rpc.Errorf(rpc.Conflict, "%d restored objects have no intact copy, and may need the kept copies; "+
+				"start their nodes, or delete the objects that 'mobula admin fsck' lists", status.UnreadableCount)
+		}
+	}
 }

@@ -1,0 +1,95 @@
+package maintenance
+
+// A storage node lists the copies that a recovery has left without a record, for package recovery.
+
+import (
+	"context"
+
+	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// A page of kept blobs ends after this many blobs, bytes or examined copies.
+const (
+	maxKeptPageCount     = 2048
+	maxKeptPageBytes     = 4 << 30
+	maxKeptExaminedCount = 1 << 18
+)
+
+// ListKeptMethod returns a page of a storage node's kept copies that no record references.
+var ListKeptMethod = rpc.NewMethod[blobpb.WriteID, maintenancepb.KeptPage]("maintenance.ListKept", rpc.Data).ForControlPlane()
+
+// listKeptBlobs starts after the copy with ID after, in order of shard, writer and sequence.
+func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *blobpb.WriteID) (*maintenancepb.KeptPage, error) {
+	page := &maintenancepb.KeptPage{}
+	var size int64
+	for examinedCount := 0; after.Shard < w.objects.Metadata.GetShardCount(); {
+		stored := w.store.ListCopies(after.Shard, after, localPageSize)
+		if len(stored) == 0 {
+			after = &blobpb.WriteID{Shard: after.Shard + 1}
+			continue
+		}
+		copies := make([]*blobpb.Copy, len(stored))
+		for index := range stored {
+			copies[index] = w.makeLocalCopy(stored[index].ID)
+		}
+		// The check takes note of a new epoch, which is when copies become kept.
+		if err := w.checkShards(ctx, []*blobpb.WriteID{stored[0].ID}); err != nil {
+			return nil, err
+		}
+		statuses, err := w.objects.Metadata.ClassifyCopiesByMajority(ctx, copies)
+		if err != nil {
+			return nil, err
+		}
+		for index, info := range stored {
+			if after, examinedCount = info.ID, examinedCount+1; statuses[index] != metadatapb.CopyStatus_COPY_STATUS_REFERENCED && w.marks.isKept(info.ID) {
+				switch checksum, encoded, err := w.store.ReadHeader(info.ID); {
+				case blob.IsDamage(err):
+					page.DamagedCount++
+				case err != nil:
+					return nil, err
+				default:
+					label := &blobpb.Label{}
+					if label.UnmarshalVT(encoded) != nil {
+						label = &blobpb.Label{}
+					}
+					page.Labels = append(page.Labels, label)
+					page.Blobs, size = append(page.Blobs, &blobpb.Blob{Id: info.ID, Size: info.Size, Checksum: checksum, Copies: copies[index : index+1]}), size+info.Size
+				}
+			}
+			if len(page.Blobs) == maxKeptPageCount || size >= maxKeptPageBytes || examinedCount == maxKeptExaminedCount {
+				page.Next = after
+				return page, nil
+			}
+		}
+	}
+	return page, nil
+}
+
+// HasKeptCopies reports whether a storage node has a kept copy that no record references and that is not queued for deletion.
+func HasKeptCopies(ctx context.Context, objects *object.Service, node rpc.NodeID) (bool, error) {
+	if hasKept, err := hasKeptBlobs(ctx, objects, node); !hasKept {
+		return false, err
+	}
+	for shardID := range objects.Metadata.GetShardCount() {
+		if _, err := drainGarbage(ctx, objects, shardID); err != nil {
+			return false, err
+		}
+	}
+	return hasKeptBlobs(ctx, objects, node)
+}
+
+func hasKeptBlobs(ctx context.Context, objects *object.Service, node rpc.NodeID) (bool, error) {
+	for after := (&blobpb.WriteID{}); after != nil; {
+		page, err := ListKeptMethod.Call(ctx, objects.Member.GetTransport(), node, after)
+		if err != nil || len(page.Blobs) > 0 {
+			return err == nil, err
+		}
+		after = page.Next
+	}
+	return false, nil
+}

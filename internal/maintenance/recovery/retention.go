@@ -1,0 +1,169 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	// By default a backup retains at most 1/freeSpaceDivisor of the space that is free when it is taken.
+	freeSpaceDivisor = 4
+	// unknownSpaceLimit is the default limit while no storage node has reported its free space.
+	unknownSpaceLimit = 1 << 30
+	// decisionTimeout bounds the wait for the outcomes of a snapshot's staged writes. It outlasts one resolution.
+	decisionTimeout      = 5 * time.Second
+	decisionPollInterval = 50 * time.Millisecond
+)
+
+// BeginBackup starts the retention, and then takes a snapshot of every group. A nil maxRetainedBytes selects the default.
+func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*api.Backup, error) {
+	states, err := readStates(ctx, s.objects.Metadata)
+	if err != nil {
+		return nil, err
+	}
+	retention := &metadatapb.Backup{Id: rand.Uint64() | 1, UnixMs: time.Now().UnixMilli(), LimitBytes: s.computeDefaultLimit()}
+	if maxRetainedBytes != nil {
+		retention.LimitBytes = *maxRetainedBytes
+	}
+	for _, state := range states {
+		for _, earlier := range state.Backups {
+			retention.Rank = max(retention.Rank, earlier.Rank+1)
+		}
+	}
+	backup, err := s.takeRetainedSnapshots(ctx, retention)
+	if err != nil {
+		_ = s.releaseBackup(context.WithoutCancel(ctx), retention.Id) // Otherwise a later backup replaces it.
+	}
+	return backup, explainEndedRetention(err)
+}
+
+// computeDefaultLimit counts each object once, like Backup.RetainedBytes.
+func (s *Service) computeDefaultLimit() int64 {
+	clusterMap, freeBytes := s.member.GetMap(), map[string]uint64{}
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		id := rpc.NodeID(node.Id)
+		if status := s.member.GetNodeStatus(id); status.GetCapacityBytes() > 0 && clusterMap.AcceptsCopies(id) {
+			freeBytes[node.Site] += status.FreeBytes
+		}
+	}
+	if len(freeBytes) == 0 {
+		return unknownSpaceLimit
+	}
+	smallest := uint64(math.MaxInt64)
+	for _, siteBytes := range freeBytes {
+		smallest = min(smallest, siteBytes)
+	}
+	return int64(smallest) / int64(clusterMap.CountCopiesPerSite(0)) / freeSpaceDivisor
+}
+
+func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadatapb.Backup) (*api.Backup, error) {
+	records := s.objects.Metadata
+	begin := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_BeginBackup{BeginBackup: retention}}
+	if err := changeAllShards(ctx, records, begin); err != nil {
+		return nil, err
+	}
+	backup, err := s.administrator.TakeSnapshots(ctx, retention.Id)
+	if err != nil {
+		return nil, err
+	}
+	backup.MaxRetainedBytes = retention.LimitBytes
+	return backup, forEachShard(ctx, records, func(ctx context.Context, shardID uint32) error {
+		group := &backup.Groups[cluster.GetShardGroup(shardID)]
+		index := &metadatapb.RecoveryChange_SetBackupIndex{SetBackupIndex: &metadatapb.Backup{Id: retention.Id, Index: group.Index}}
+		err := records.ChangeRecovery(ctx, shardID, &metadatapb.RecoveryChange{Operation: index})
+		if err == nil {
+			group.StagedWrites, err = s.waitForStagedWrites(ctx, shardID, retention.Id)
+		}
+		return err
+	})
+}
+
+// waitForStagedWrites returns an encoded Backup with those staged writes of a snapshot that a restore must not finalize.
+func (s *Service) waitForStagedWrites(ctx context.Context, shardID uint32, id uint64) ([]byte, error) {
+	for deadline := time.Now().Add(decisionTimeout); ; wait.Pause(ctx, decisionPollInterval) {
+		state, err := s.objects.Metadata.GetRecoveryState(ctx, shardID)
+		if err != nil {
+			return nil, err
+		}
+		backup := state.FindBackup(id)
+		if backup == nil || backup.HasExceededLimit {
+			return nil, metadata.ErrNoSuchBackup
+		}
+		if len(backup.UndecidedWrites) == 0 || time.Now().After(deadline) {
+			return (&metadatapb.Backup{AbortedWrites: backup.AbortedWrites, UndecidedWrites: backup.UndecidedWrites}).MarshalVT()
+		}
+	}
+}
+
+func explainEndedRetention(err error) error {
+	if errors.Is(err, metadata.ErrNoSuchBackup) {
+		return rpc.Errorf(rpc.Conflict, "the backup was released, or has exceeded its limit of retained bytes; repeat it")
+	}
+	return err
+}
+
+// FinishBackup declares that the files of a backup are complete, and releases the earlier backups.
+func (s *Service) FinishBackup(ctx context.Context, backupID string) error {
+	id, err := topology.ParseBackupID(backupID)
+	if err != nil {
+		return err
+	}
+	// Otherwise some shards would release the earlier backup for one that another shard has lost.
+	states, err := readStates(ctx, s.objects.Metadata)
+	if err != nil {
+		return err
+	}
+	for _, state := range states {
+		if backup := state.FindBackup(id); backup == nil || backup.HasExceededLimit {
+			return explainEndedRetention(metadata.ErrNoSuchBackup)
+		}
+	}
+	finish := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_FinishBackup{FinishBackup: id}}
+	return explainEndedRetention(changeAllShards(ctx, s.objects.Metadata, finish))
+}
+
+// ReleaseBackup lets the shards delete the bytes that only this backup lists. It succeeds for an unknown backup.
+func (s *Service) ReleaseBackup(ctx context.Context, backupID string) error {
+	id, err := topology.ParseBackupID(backupID)
+	if err != nil {
+		return err
+	}
+	return s.releaseBackup(ctx, id)
+}
+
+func (s *Service) releaseBackup(ctx context.Context, id uint64) error {
+	release := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_ReleaseBackup{ReleaseBackup: id}}
+	return changeAllShards(ctx, s.objects.Metadata, release)
+}
+
+// enforceLimits ends, in every shard, the retention of each backup that has exceeded its limit.
+func enforceLimits(ctx context.Context, records *metadata.Client) (endedIDs []string, err error) {
+	states, err := readStates(ctx, records)
+	if err != nil {
+		return nil, err
+	}
+	for _, total := range sumBackups(states) {
+		isExceeded := total.HasExceededLimit || total.RetainedBytes > total.LimitBytes
+		if !isExceeded || total.retainingShardCount == 0 {
+			continue
+		}
+		end := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_EndBackupAtLimit{EndBackupAtLimit: total.Id}}
+		if err := changeAllShards(ctx, records, end); err != nil {
+			return endedIDs, err
+		}
+		endedIDs = append(endedIDs, topology.FormatBackupID(total.Id))
+	}
+	return endedIDs, nil
+}

@@ -1,0 +1,120 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// statusTimeout bounds the time that the shards' states add to a status.
+const statusTimeout = 2 * time.Second
+
+// backupTotal is the sum of one backup's rows in the shards.
+type backupTotal struct {
+	*metadatapb.Backup
+	retainingShardCount int
+}
+
+// sumBackups returns the backups of any shard, the earliest first.
+func sumBackups(states []*metadatapb.RecoveryState) []*backupTotal {
+	totals := map[uint64]*backupTotal{}
+	for _, state := range states {
+		for _, part := range state.Backups {
+			if totals[part.Id] == nil {
+				first := &metadatapb.Backup{Id: part.Id, Rank: part.Rank, UnixMs: part.UnixMs, LimitBytes: part.LimitBytes}
+				totals[part.Id] = &backupTotal{Backup: first}
+			}
+			total := totals[part.Id]
+			total.RetainedCount += part.RetainedCount
+			total.RetainedBytes += part.RetainedBytes
+			total.IsFinished = total.IsFinished || part.IsFinished
+			if part.HasExceededLimit {
+				total.HasExceededLimit = true
+			} else {
+				total.retainingShardCount++
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(totals), func(a, b *backupTotal) int {
+		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Id, b.Id))
+	})
+}
+
+func (t *backupTotal) getState(shardCount int) string {
+	switch {
+	case t.HasExceededLimit:
+		return api.BackupOverLimit
+	case t.retainingShardCount < shardCount:
+		return api.BackupPartial
+	case !t.IsFinished:
+		return api.BackupUnfinished
+	}
+	return api.BackupComplete
+}
+
+func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
+	states, err := readStates(ctx, s.objects.Metadata)
+	if err != nil {
+		return nil, err
+	}
+	status := &api.RecoveryStatus{Backups: []api.BackupStatus{}}
+	for _, total := range sumBackups(states) {
+		status.Backups = append(status.Backups, api.BackupStatus{
+			ID: topology.FormatBackupID(total.Id), Time: time.UnixMilli(total.UnixMs).UTC(), State: total.getState(len(states)),
+			RetainedCount: total.RetainedCount, RetainedBytes: total.RetainedBytes, MaxRetainedBytes: total.LimitBytes,
+		})
+	}
+	for _, state := range states {
+		status.Checking = status.Checking || state.Check != nil && !state.Check.IsScanned
+		status.UnreadableCount += state.Check.GetUnreadableCount()
+		status.UnderreplicatedCount += state.Check.GetUnderreplicatedCount()
+	}
+	return status, nil
+}
+
+// GetClusterStatus adds the backups and the check of a restore to the status of the topology.
+func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
+	status := s.administrator.GetStatus(ctx)
+	if slices.ContainsFunc(status.Groups, func(group api.GroupStatus) bool { return group.Leader == "" || group.MetadataLost }) {
+		return status
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	recovery, err := s.readStatus(ctx)
+	if err != nil {
+		addDegradation(status, "the shards' backups and restores could not be read: "+err.Error())
+		return status
+	}
+	status.Recovery = recovery
+	if recovery.Checking || recovery.UnderreplicatedCount > 0 {
+		status.TwoSiteDurability = false
+	}
+	if recovery.UnreadableCount > 0 {
+		problem := fmt.Sprintf("%d restored objects have no intact copy on a live node, and 'mobula admin fsck' lists them", recovery.UnreadableCount)
+		status.Health, status.Problems = api.HealthUnavailable, slices.Insert(status.Problems, 0, problem)
+	}
+	if recovery.Checking {
+		addDegradation(status, "the restored records are being checked")
+	} else if recovery.UnderreplicatedCount > 0 {
+		addDegradation(status, fmt.Sprintf("%d restored objects are not in every data site yet", recovery.UnderreplicatedCount))
+	}
+	for _, backup := range recovery.Backups {
+		if backup.State == api.BackupOverLimit {
+			addDegradation(status, fmt.Sprintf("backup %s has exceeded its limit of retained bytes, and is no longer complete; take a new one", backup.ID))
+		}
+	}
+	return status
+}
+
+func addDegradation(status *api.ClusterStatus, problem string) {
+	if status.Problems = append(status.Problems, problem); status.Health == api.HealthHealthy {
+		status.Health = api.HealthDegraded
+	}
+}

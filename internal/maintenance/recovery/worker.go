@@ -1,0 +1,70 @@
+package recovery
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	pollInterval = time.Second
+	// A check that has found a problem is repeated after checkIdleRatio times its duration, unless another restore comes first.
+	checkIdleRatio = 10
+)
+
+// Worker does the background work of the shards that this node leads.
+type Worker struct {
+	objects *object.Service
+	logger  *slog.Logger
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// StartWorker returns the Worker of a metadata node.
+func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) bool, logger *slog.Logger) *Worker {
+	ctx, cancel := context.WithCancel(context.Background())
+	w := &Worker{objects: objects, logger: logger, cancel: cancel}
+	runAsLeader := func(shardID uint32, pass func(context.Context, *metadatapb.RecoveryState) error) {
+		w.goroutines.Go(func() {
+			for wait.Sleep(ctx, pollInterval) == nil {
+				if !isShardLeader(shardID) {
+					continue
+				}
+				readCtx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+				state, err := objects.Metadata.GetRecoveryState(readCtx, shardID)
+				if cancel(); err == nil {
+					err = pass(ctx, state)
+				}
+				if err != nil {
+					logger.Debug("a pass of the recovery worker failed", "shard", shardID, "error", err)
+				}
+			}
+		})
+	}
+	runAsLeader(0, w.enforceLimits)
+	for shardID := range objects.Metadata.GetShardCount() {
+		runAsLeader(shardID, (&shardChecker{Worker: w, shardID: shardID}).checkIfDue)
+	}
+	return w
+}
+
+// Close stops the work.
+func (w *Worker) Close() {
+	w.cancel()
+	w.goroutines.Wait()
+}
+
+// enforceLimits asks all shards, because shard 0 lacks a backup whose start or release has failed halfway.
+func (w *Worker) enforceLimits(ctx context.Context, _ *metadatapb.RecoveryState) error {
+	endedIDs, err := enforceLimits(ctx, w.objects.Metadata)
+	for _, id := range endedIDs {
+		w.logger.Warn("a backup has exceeded its limit of retained bytes, and is no longer complete", "backup", id)
+	}
+	return err
+}

@@ -1,0 +1,186 @@
+package shard
+
+// A backup retains every blob that its snapshot may list. The entry that would unlink such a blob moves it to tableBackupBlob, where
+// repair treats it like any other. A blob that was written after every snapshot costs a comparison for each backup, and no row.
+//
+// The retention begins before the snapshot is taken, and then learns its index. A row's key has the number of the
+// latest backup, so the rows that no backup can list are those below the number of the earliest one.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// MaxBackupCount bounds the backups of a shard. A further one ends the earliest that is not finished.
+	MaxBackupCount = 8
+	// A finished backup also replaces an unfinished one that began maxBackupDuration before it. That one then fails to finish.
+	maxBackupDuration = 6 * time.Hour
+	// maxAbortedWriteCount bounds Backup.AbortedWrites. A backup with more is released, so that it fails to finish.
+	maxAbortedWriteCount = maxPendingCount
+)
+
+var (
+	recoveryKey = []byte{tableRecovery}
+	// backupCursorPrefix sorts after every table.
+	backupCursorPrefix = []byte{0xff}
+)
+
+func (m *Machine) getRecovery(forUpdate bool) *metadatapb.RecoveryState {
+	return getCachedRow[metadatapb.RecoveryState](m, recoveryKey, forUpdate)
+}
+
+// mayList reports whether backup retains what the entry at index has written.
+func mayList(backup *metadatapb.Backup, index uint64) bool {
+	return !backup.HasExceededLimit && (backup.Index == 0 || index <= backup.Index)
+}
+
+func (m *Machine) changeRecovery(change *metadatapb.RecoveryChange) *metadatapb.Outcome {
+	state := m.getRecovery(true)
+	switch operation := change.Operation.(type) {
+	case *metadatapb.RecoveryChange_BeginBackup:
+		m.beginBackup(state, operation.BeginBackup)
+	case *metadatapb.RecoveryChange_SetBackupIndex:
+		backup := state.FindBackup(operation.SetBackupIndex.GetId())
+		if backup == nil || backup.HasExceededLimit {
+			return newOutcome(metadatapb.Code_CODE_NO_SUCH_BACKUP)
+		}
+		backup.Index = cmp.Or(backup.Index, operation.SetBackupIndex.Index)
+	case *metadatapb.RecoveryChange_FinishBackup:
+		backup := state.FindBackup(operation.FinishBackup)
+		if backup == nil || backup.HasExceededLimit || backup.Index == 0 {
+			return newOutcome(metadatapb.Code_CODE_NO_SUCH_BACKUP)
+		}
+		backup.IsFinished, backup.AbortedWrites = true, nil
+		m.releaseBackups(func(other *metadatapb.Backup) bool {
+			return other.Rank < backup.Rank && (other.IsFinished || backup.UnixMs-other.UnixMs > maxBackupDuration.Milliseconds())
+		})
+	case *metadatapb.RecoveryChange_ReleaseBackup:
+		m.releaseBackups(func(backup *metadatapb.Backup) bool { return backup.Id == operation.ReleaseBackup })
+	case *metadatapb.RecoveryChange_EndBackupAtLimit:
+		if backup := state.FindBackup(operation.EndBackupAtLimit); backup != nil {
+			backup.HasExceededLimit, backup.RetainedCount, backup.RetainedBytes = true, 0, 0
+			m.cleanupRevision++
+		}
+	case *metadatapb.RecoveryChange_EndJobs:
+		m.endJobs()
+	case *metadatapb.RecoveryChange_RecordCheck:
+		recordRestoreCheck(state, operation.RecordCheck)
+	}
+	return nil
+}
+
+func (m *Machine) beginBackup(state *metadatapb.RecoveryState, request *metadatapb.Backup) {
+	if state.FindBackup(request.GetId()) != nil {
+		return
+	}
+	if len(state.Backups) >= MaxBackupCount {
+		position := slices.IndexFunc(state.Backups, func(backup *metadatapb.Backup) bool { return !backup.IsFinished })
+		evicted := state.Backups[max(position, 0)]
+		m.releaseBackups(func(backup *metadatapb.Backup) bool { return backup == evicted })
+	}
+	state.Backups = append(state.Backups, &metadatapb.Backup{
+		Id: request.GetId(), Rank: request.GetRank(), UnixMs: request.GetUnixMs(), LimitBytes: request.GetLimitBytes(),
+		Number: m.allocateNumber(),
+	})
+}
+
+func (m *Machine) releaseBackups(isReleased func(*metadatapb.Backup) bool) {
+	state := m.getRecovery(true)
+	state.Backups = slices.DeleteFunc(state.Backups, isReleased)
+	m.cleanupRevision++
+}
+
+// unlinkVersion ends the last reference to a version, apart from those of backups.
+func (m *Machine) unlinkVersion(bucketID uint64, version *metadatapb.Object) {
+	record := metadatapb.BlobRecord{BucketId: bucketID, Key: version.GetKey(), VersionId: version.GetVersionId()}
+	record.Blob = version.GetBlob()
+	m.unlinkBlob(&record, getWriteIndex(version))
+}
+
+func getWriteIndex(version *metadatapb.Object) uint64 {
+	return cmp.Or(version.GetFirstIndex(), version.GetIndex())
+}
+
+// isListed reports whether some backup may list what the entry at writeIndex has written, and what is still linked.
+func (m *Machine) isListed(writeIndex uint64) bool {
+	return slices.ContainsFunc(m.getRecovery(false).Backups, func(backup *metadatapb.Backup) bool { return mayList(backup, writeIndex) })
+}
+
+// unlinkBlob queues the deletion of record's copies, or retains them. writeIndex is that of the entry that linked them.
+// A restore drops the intermediate outputs, so no backup retains those.
+func (m *Machine) unlinkBlob(record *metadatapb.BlobRecord, writeIndex uint64) {
+	copies, backups := record.Blob.GetCopies(), m.getRecovery(false).Backups
+	if !m.isListed(writeIndex) || len(copies) == 0 || cluster.IsIntermediateBucket(record.BucketId) {
+		m.unlinkCopies(copies)
+		return
+	}
+	key := makeBackupBlobKey(backups[len(backups)-1].Number, record.Blob.Id)
+	m.putRow(key, &metadatapb.BlobRecord{
+		Kind: metadatapb.OwnerKind_OWNER_KIND_BACKUP, BucketId: record.BucketId, Key: record.Key, Blob: record.Blob,
+		VersionId: record.VersionId, UploadId: record.UploadId, PartNumber: record.PartNumber,
+	})
+	m.linkCopies(copies, key)
+	// The row stays as long as any of these.
+	for _, backup := range m.getRecovery(true).Backups {
+		if !backup.HasExceededLimit {
+			backup.RetainedCount, backup.RetainedBytes = backup.RetainedCount+1, backup.RetainedBytes+record.Blob.Size
+		}
+	}
+}
+
+// recordAbortedWrite tells the backups whose snapshot may have write as undecided. A restore cannot find that out.
+func (m *Machine) recordAbortedWrite(write *pendingWrite) {
+	for _, backup := range slices.Clone(m.getRecovery(false).Backups) {
+		if backup.IsFinished || write.Index == 0 || !mayList(backup, write.Index) {
+			continue
+		}
+		m.getRecovery(true)
+		id := &blobpb.WriteID{Writer: write.Mutation.Writer, Sequence: write.Mutation.Sequence}
+		if backup.AbortedWrites = append(backup.AbortedWrites, id); len(backup.AbortedWrites) > maxAbortedWriteCount {
+			m.releaseBackups(func(other *metadatapb.Backup) bool { return other == backup })
+		}
+	}
+}
+
+// getRetainedRange returns the start of the rows in tableBackupBlob that some backup may list, and the table's end.
+func getRetainedRange(state *metadatapb.RecoveryState) (lower, upper []byte) {
+	upper = []byte{tableBackupBlob + 1}
+	for _, backup := range state.GetBackups() {
+		if !backup.HasExceededLimit {
+			return makeKey(tableBackupBlob, backup.Number, ""), upper
+		}
+	}
+	return upper, upper
+}
+
+// removeBackupBlob is idempotent. A row stays obsolete, because every later backup has a higher number.
+func (m *Machine) removeBackupBlob(rowKey []byte) {
+	if record := getRow[metadatapb.BlobRecord](&m.rowReader, rowKey); record != nil {
+		m.unlinkCopies(record.Blob.GetCopies())
+		m.deleteRow(rowKey)
+	}
+}
+
+// readRecovery adds the undecided writes of the backups that are not finished.
+func (q *queryRun) readRecovery() {
+	q.answer.Recovery = cmp.Or(getRow[metadatapb.RecoveryState](&q.rowReader, recoveryKey), &metadatapb.RecoveryState{})
+	for _, backup := range q.answer.Recovery.Backups {
+		if backup.IsFinished || backup.Index == 0 {
+			continue
+		}
+		q.scanPrefix([]byte{tablePending}, func(key, value []byte) {
+			for _, write := range decodeRow[metadatapb.PendingList](&q.rowReader, key, value).Writes {
+				if isStaged(write.Mutation) && !write.Finalized && write.ArrivalIndex <= backup.Index {
+					id := &blobpb.WriteID{Writer: write.Mutation.Writer, Sequence: write.Mutation.Sequence}
+					backup.UndecidedWrites = append(backup.UndecidedWrites, id)
+				}
+			}
+		})
+	}
+}
