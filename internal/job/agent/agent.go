@@ -18,6 +18,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/image"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -60,7 +61,9 @@ type Agent struct {
 	group     sync.WaitGroup
 	sandboxes *sandboxPool
 	assets    *assetCache
-	chunks    chunkCache
+	// images is nil with a Simulator.
+	images *image.Cache
+	chunks chunkCache
 	// programChecksums is keyed by programVersion.
 	programChecksums sync.Map
 	// runTask is produceResult, except in benchmarks of everything around it.
@@ -102,6 +105,10 @@ func New(config Config) (*Agent, error) {
 	})
 	a.sandboxes = &sandboxPool{maxIdleCount: minIdleSandboxCount + int(config.Resources.Millicores/250), group: &a.group}
 	a.assets = &assetCache{maxIdleSize: int64(config.Resources.DiskBytes / 4), entries: map[string]*assetEntry{}, trees: map[string]*assetTree{}}
+	if err := a.openImageCache(); err != nil {
+		a.cancel()
+		return nil, err
+	}
 	job.ExchangeMethod.HandleInline(member.GetTransport(), a.handleExchange)
 	job.EndMethod.HandleInline(member.GetTransport(), a.handleEnd)
 	job.RunPieceMethod.Handle(member.GetTransport(), a.handleRunPiece)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -15,18 +16,22 @@ import (
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/service"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const (
-	assetIdleTimeout   = time.Hour
+	assetIdleTimeout = time.Hour
+	// archiveIdleTimeout applies to the stream of an image, which only the children in its tree read.
+	archiveIdleTimeout = 2 * assetTreeLifetime
 	maxAssetFetchCount = 8
 )
 
 // assetEntry is one version of an asset in the node's cache.
 type assetEntry struct {
-	size     int64
-	checksum uint64
+	size        int64
+	checksum    uint64
+	idleTimeout time.Duration
 	// referenceCount and lastUsed are guarded by the cache's mutex.
 	referenceCount int
 	lastUsed       time.Time
@@ -52,12 +57,12 @@ type assetCache struct {
 }
 
 // acquire returns the entry of asset, which stays cached until ctx ends.
-func (c *assetCache) acquire(ctx context.Context, asset *metadatapb.Object) *assetEntry {
+func (c *assetCache) acquire(ctx context.Context, asset *metadatapb.Object, idleTimeout time.Duration) *assetEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.entries[asset.FormatVersion()]
 	if entry == nil {
-		entry = &assetEntry{size: asset.Blob.GetSize(), checksum: asset.Blob.GetChecksum()}
+		entry = &assetEntry{size: asset.Blob.GetSize(), checksum: asset.Blob.GetChecksum(), idleTimeout: idleTimeout}
 		c.entries[asset.FormatVersion()] = entry
 	}
 	entry.referenceCount++
@@ -84,7 +89,7 @@ func (c *assetCache) evict(now time.Time) {
 		if entry.referenceCount > 0 {
 			continue
 		}
-		if idleSize += entry.size; idleSize > c.maxIdleSize || now.Sub(entry.lastUsed) > assetIdleTimeout {
+		if idleSize += entry.size; idleSize > c.maxIdleSize || now.Sub(entry.lastUsed) > entry.idleTimeout {
 			delete(c.entries, version)
 			evicted = append(evicted, entry)
 		}
@@ -125,7 +130,7 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 	}
 	j.assetFiles = files
 	for _, asset := range assets {
-		j.assetEntries = append(j.assetEntries, a.assets.acquire(j.ctx, asset.Object))
+		j.assetEntries = append(j.assetEntries, a.assets.acquire(j.ctx, asset.Object, assetIdleTimeout))
 	}
 	j.hasAwkAsset.Store(!a.config.Sandboxes.HasGawk() && slices.ContainsFunc(files, isAwkAsset))
 	return files, nil
@@ -146,15 +151,16 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 	if asset.Object == nil {
 		return sandbox.File{}, fmt.Errorf("snapshot %s lacks asset %s", j.plan.SnapshotId, asset.Key)
 	}
-	entry := a.assets.acquire(j.ctx, asset.Object)
+	entry := a.assets.acquire(j.ctx, asset.Object, assetIdleTimeout)
 	entry.fetchMutex.Lock()
 	defer entry.fetchMutex.Unlock()
 	entry.users = slices.DeleteFunc(entry.users, func(user *jobState) bool { return user == j || user.ctx.Err() != nil })
 	a.verifyAsset(entry, asset.Key)
 	if entry.users = append(entry.users, j); entry.file == nil {
-		file, err := a.downloadAsset(j, asset, &entry.progress, true)
+		download := assetDownload{asset.Object, shuffle.NewPinnedExtent(j.plan, asset), &entry.progress, io.Discard}
+		file, err := a.downloadAsset(j.ctx, download, true)
 		if errors.Is(err, errAssetChecksum) {
-			file, err = a.downloadAsset(j, asset, &entry.progress, false)
+			file, err = a.downloadAsset(j.ctx, download, false)
 		}
 		if err != nil {
 			return sandbox.File{}, err
@@ -164,8 +170,11 @@ func (a *Agent) fetchAsset(j *jobState, asset *metadatapb.PinnedObject) (sandbox
 	return entry.file.getFile(""), nil
 }
 
-// verifySharedFiles fails if the job has been dropped, as for a damaged asset or file of its init command.
+// verifySharedFiles fails if the job has been dropped, as for a damaged image, asset or file of its init command.
 func (a *Agent) verifySharedFiles(j *jobState) error {
+	if err := a.verifyTrees(j); err != nil {
+		return err
+	}
 	j.assetMutex.Lock()
 	defer j.assetMutex.Unlock()
 	for index := 0; index < len(j.assetEntries) && j.ctx.Err() == nil; index++ {

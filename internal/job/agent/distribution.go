@@ -17,7 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// A large asset spreads through one tree in each site. The site's holder orders the nodes as they ask, and each node
+// A large asset, or the stream of an image, spreads through one tree in each site. The site's holder orders the nodes as they ask, and each node
 // reads from its parent's cache while that is still being written, so no node sends the asset more than assetFanout
 // times. A node whose parent fails reads the rest from the stored copy. Each node checks the whole against the record.
 
@@ -27,7 +27,7 @@ const (
 	assetChunkSize          = 512 << 10
 	// assetChunkTimeout bounds the wait for one chunk of a parent.
 	assetChunkTimeout = 10 * time.Second
-	// assetTreeLifetime, counted from the last join, is far below assetIdleTimeout, so parents rarely have evicted the asset.
+	// assetTreeLifetime, counted from the last join, is below the idle timeouts, so parents rarely have evicted the asset.
 	assetTreeLifetime = time.Minute
 )
 
@@ -129,10 +129,11 @@ func (c *assetCache) registerMethods(transport *rpc.Transport) {
 	})
 }
 
-// assetWriter writes an asset's file and publishes its progress.
+// assetWriter writes an asset's file, publishes its progress, and passes the bytes on to output.
 type assetWriter struct {
 	file     *spool
 	progress *assetProgress
+	output   io.Writer
 	size     int64
 	checksum uint64
 }
@@ -141,21 +142,33 @@ func (w *assetWriter) Write(data []byte) (int, error) {
 	count, err := w.file.Write(data)
 	w.size, w.checksum = w.size+int64(count), checksum.Update(w.checksum, data[:count])
 	w.progress.update(w.file.file.Name(), w.size, false)
-	return count, err
+	if err != nil {
+		return count, err
+	}
+	return w.output.Write(data)
 }
 
-// downloadAsset returns a finished file with the asset's verified bytes.
-func (a *Agent) downloadAsset(j *jobState, asset *metadatapb.PinnedObject, progress *assetProgress, usesTree bool) (*spool, error) {
-	writer, extent := &assetWriter{file: a.newSpool(), progress: progress}, shuffle.NewPinnedExtent(j.plan, asset)
+// assetDownload is a whole object to fetch. output receives its bytes as they arrive, before they are verified.
+type assetDownload struct {
+	object   *metadatapb.Object
+	extent   shuffle.Extent
+	progress *assetProgress
+	output   io.Writer
+}
+
+// downloadAsset returns a finished file with the object's verified bytes.
+func (a *Agent) downloadAsset(ctx context.Context, download assetDownload, usesTree bool) (*spool, error) {
+	extent, progress := download.extent, download.progress
+	writer := &assetWriter{file: a.newSpool(), progress: progress, output: download.output}
 	progress.update("", 0, false)
 	err := writer.file.moveToDisk()
 	if err == nil && usesTree && extent.Length >= minDistributedAssetSize {
-		err = a.copyFromParent(j.ctx, asset.Object, writer)
+		err = a.copyFromParent(ctx, download.object, writer)
 	}
 	hasCachedBytes := writer.size > 0
 	if err == nil {
 		extent.Offset, extent.Length = writer.size, extent.Length-writer.size
-		err = shuffle.CopyExtentWithinSite(j.ctx, a.config.Objects, extent, writer)
+		err = shuffle.CopyExtentWithinSite(ctx, a.config.Objects, extent, writer)
 	}
 	if err == nil && hasCachedBytes && writer.checksum != extent.Blob.Checksum {
 		err = errAssetChecksum

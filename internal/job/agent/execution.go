@@ -114,6 +114,9 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	if observed.IsSuccess() && len(e.files)+len(e.attempt.stagedFiles) > 0 {
 		observed.Fault = e.stageFiles(result)
 	}
+	if observed.Command != nil {
+		e.attempt.job.trees.reportFailure()
+	}
 	result.Failure, err = jobresult.Decide(observed)
 	e.describeRun(result)
 	for _, cleanup := range e.cleanups {

@@ -84,21 +84,32 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState, stage uint32) (
 	if warm := a.sandboxes.take(j); warm != nil {
 		return warm, nil
 	}
-	assets, err := a.getAssets(j)
+	spec, err := a.newSandboxSpec(j)
 	if err != nil {
 		return nil, err
 	}
+	spec.Init, spec.JobFiles = j.plan.Init, a.getJobFiles(j)
 	defer a.startTurn(j, time.Now())
+	return a.config.Sandboxes.NewSandbox(ctx, spec)
+}
+
+// newSandboxSpec fetches the job's image and assets. It leaves out the init command and its files.
+func (a *Agent) newSandboxSpec(j *jobState) (sandbox.Spec, error) {
+	root, err := a.getRoot(j)
+	if err != nil {
+		return sandbox.Spec{}, err
+	}
+	assets, err := a.getAssets(j)
 	limits := j.plan.Limits
-	return a.config.Sandboxes.NewSandbox(ctx, sandbox.Spec{
-		JobID: j.plan.Id, JobFiles: a.getJobFiles(j), Assets: assets, Init: j.plan.Init, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
+	return sandbox.Spec{
+		JobID: j.plan.Id, Root: root, Assets: assets, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
 		Limits: sandbox.Limits{
 			CPU:         float64(cmp.Or(limits.GetMillicores(), jobplan.DefaultMillicores)) / 1000,
 			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), jobplan.DefaultMemoryBytes)),
 			DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), jobplan.DefaultDiskBytes)),
 			Timeout:     getTimeout(limits),
 		},
-	})
+	}, err
 }
 
 func (a *Agent) startTurn(j *jobState, setupStart time.Time) {

@@ -127,6 +127,7 @@ type jobState struct {
 	programMutex    sync.Mutex
 	programsByStage map[uint32]jobPrograms
 
+	trees jobTrees
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
 	assetFiles []sandbox.File

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -35,7 +36,9 @@ type verifier struct {
 }
 
 // hasSharedFiles reports whether the job's tasks read files of the node that verifySharedFiles covers.
-func (j *jobState) hasSharedFiles() bool { return len(j.plan.Assets) > 0 || j.plan.Init != "" }
+func (j *jobState) hasSharedFiles() bool {
+	return len(j.plan.Assets) > 0 || j.plan.Init != "" || jobplan.GetImage(j.plan).GetDigest() != ""
+}
 
 // holdResult frees the attempt's share of the node, and fails unless the shared files are intact afterwards.
 func (a *Agent) holdResult(t *attempt) error {

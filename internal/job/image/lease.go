@@ -36,6 +36,9 @@ func (l *Lease) begin() error {
 	return events.change
 }
 
+// IsDiscarded reports whether the image has been found damaged.
+func (l *Lease) IsDiscarded() bool { return l.cache.isDiscarded(l.tree) }
+
 // ReportFailure makes the next Verify also look up every entry. A task that cannot open a file causes no event.
 func (l *Lease) ReportFailure() { l.needsStructureScan.Store(true) }
 
@@ -44,7 +47,7 @@ func (l *Lease) Verify(ctx context.Context) error {
 	err := l.findDamage(ctx)
 	if errors.Is(err, ErrDamaged) {
 		l.cache.discardTree(l.tree, err)
-	} else if err == nil && l.cache.isDiscarded(l.tree) {
+	} else if err == nil && l.IsDiscarded() {
 		err = fmt.Errorf("%w, as another job has found", ErrDamaged)
 	}
 	return err

@@ -280,3 +280,6 @@ func listRootAssignments(root *sandboxpb.Root, searchPath string) (assignments [
 	}
 	return append(assignments, "PATH="+searchPath)
 }
+
+// GetImageOwner returns the user and group that must own the files below GetImageDirectory, which are the tasks'.
+func (m *Manager) GetImageOwner() (uid, gid int) { return getTaskHostIDs() }
