@@ -22,7 +22,7 @@ type Phase struct {
 	ReducerCount int `json:"reducer_count,omitempty"`
 }
 
-// JoinMode says how a single reducer's pieces, and the outputs of a split input's, are concatenated.
+// JoinMode says how a single reducer's pieces, the outputs of a split input's, and several final outputs are concatenated.
 type JoinMode string
 
 // Join modes.
@@ -31,6 +31,19 @@ const (
 	JoinText JoinMode = "text"
 	// JoinBytes concatenates all pieces exactly.
 	JoinBytes JoinMode = "bytes"
+)
+
+// SplitFormat declares the records and the header of the inputs that a job splits.
+type SplitFormat string
+
+// Split formats.
+const (
+	SplitFASTQ SplitFormat = "fastq"
+	SplitFASTA SplitFormat = "fasta"
+	SplitCSV   SplitFormat = "csv"
+	SplitTSV   SplitFormat = "tsv"
+	SplitVCF   SplitFormat = "vcf"
+	SplitSAM   SplitFormat = "sam"
 )
 
 // Limits apply to each task. A nonzero limit is reserved on the task's node;
@@ -45,7 +58,7 @@ type Limits struct {
 // JobSpec describes a job. URLs are never percent-encoded.
 type JobSpec struct {
 	Phases []Phase `json:"phases"`
-	// Inputs are object URLs, prefixes that end in "/", or globs.
+	// Inputs are object URLs, prefixes that end in "/", or globs. Input order is theirs, and then that of LiteralInputs.
 	Inputs []string `json:"inputs,omitempty"`
 	// LiteralInputs are object URLs in which no character is special.
 	LiteralInputs []string `json:"literal_inputs,omitempty"`
@@ -68,9 +81,12 @@ type JobSpec struct {
 	Overwrite bool   `json:"overwrite,omitempty"`
 	// Reuse is the ID of a job whose results are taken for unchanged inputs.
 	Reuse string `json:"reuse,omitempty"`
-	// SplitBytes makes the leading maps run over pieces of about this size, of whole records of RecordLines lines. Zero lines mean 8 for FASTQ, and otherwise 1, and refuse an input with a header.
+	// SplitBytes makes the leading maps run over pieces of about this size. It requires RecordLines or SplitFormat.
 	SplitBytes  int64 `json:"split_bytes,omitempty"`
 	RecordLines int   `json:"record_lines,omitempty"`
+	// SplitFormat keeps records whole and repeats the header in every piece. NoHeader declares that a CSV or TSV has none.
+	SplitFormat SplitFormat `json:"split_format,omitempty"`
+	NoHeader    bool        `json:"no_header,omitempty"`
 }
 
 // MaxAssetFileCount bounds the files of all assets of a job.
@@ -102,6 +118,8 @@ type DryRun struct {
 	InputCount int64    `json:"input_count"`
 	InputBytes int64    `json:"input_bytes"`
 	Missing    []string `json:"missing"`
+	// HiddenCount is as in JobStatus.
+	HiddenCount int64 `json:"hidden_count"`
 }
 
 // JobState is the state of a job.
@@ -125,6 +143,8 @@ type JobStatus struct {
 	RunningCount     int64    `json:"running_count"`
 	RetryCount       int64    `json:"retry_count"`
 	RemoteInputCount int64    `json:"remote_input_count"`
+	// HiddenCount counts the objects that the globs leave out only because a wildcard does not match a leading dot.
+	HiddenCount int64 `json:"hidden_count"`
 	// ReusedCount counts the inputs whose results come from a reused or retried job.
 	ReusedCount int64 `json:"reused_count"`
 	// EndedReducerCount counts the tasks of all reduce phases that have a result. While the job runs, FailedReducerCount covers the current phase only.

@@ -41,6 +41,8 @@ type Provenance struct {
 	Limits      *Limits        `json:"limits,omitempty"`
 	SplitBytes  int64          `json:"split_bytes,omitempty"`
 	RecordLines int            `json:"record_lines,omitempty"`
+	SplitFormat SplitFormat    `json:"split_format,omitempty"`
+	NoHeader    bool           `json:"no_header,omitempty"`
 }
 
 // AssetVersion describes an asset as a job saw it.

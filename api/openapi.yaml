@@ -302,7 +302,8 @@ paths:
     get:
       summary: Stream an ended job's final outputs, concatenated in order
       parameters:
-        - {name: offset, in: query, schema: {type: integer, minimum: 0}, description: Start at this byte.}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0}, description: Start at this byte of the joined outputs.}
+        - {name: join, in: query, schema: {type: string, enum: [text, bytes]}, description: "How several outputs are joined. The default is the job's join."}
       responses:
         "200":
           description: >-
@@ -634,6 +635,8 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         split_bytes: {type: integer}
         record_lines: {type: integer}
+        split_format: {type: string}
+        no_header: {type: boolean}
     AssetVersion:
       type: object
       properties:
@@ -727,13 +730,15 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean}
         allow_damaged_inputs: {type: boolean, description: "Let a task succeed that has read a truncated or corrupt compressed input, sidecar or asset."}
-        join: {type: string, enum: [text, bytes], description: "With bytes, unterminated text gains no newline before a single reducer, or between the outputs of a split input's pieces. The default is text, but fails a task whose pieces could also be binary."}
+        join: {type: string, enum: [text, bytes], description: "With bytes, unterminated text gains no newline before a single reducer, between the outputs of a split input's pieces, or between the final outputs. The default is text, but fails a task whose pieces could also be binary."}
         env: {type: array, items: {type: string}, description: NAME=VALUE.}
         publish: {type: string, description: The s3://BUCKET/PREFIX/ that receives the files of $MOBULA_OUTPUT_DIR.}
         overwrite: {type: boolean, description: Published files may replace objects that the job did not write.}
         reuse: {type: string, description: The ID of an ended job whose results are taken for unchanged inputs.}
-        split_bytes: {type: integer, description: Run the leading maps over pieces of about this size.}
-        record_lines: {type: integer, description: "The default is 8 for a FASTQ input, and 1 for any other. Without it, an input of several pieces fails if it may start with a header."}
+        split_bytes: {type: integer, description: Run the leading maps over pieces of about this size. It requires record_lines or split_format.}
+        record_lines: {type: integer, description: The lines of a record. No header is repeated.}
+        split_format: {type: string, enum: [fastq, fasta, csv, tsv, vcf, sam], description: Keep records whole and repeat the header in every piece.}
+        no_header: {type: boolean, description: The csv or tsv inputs have no header.}
     Phase:
       type: object
       required: [type, command]
@@ -837,6 +842,7 @@ components:
       properties:
         input_count: {type: integer}
         input_bytes: {type: integer}
+        hidden_count: {type: integer}
         missing: {type: array, items: {type: string}}
     JobReference:
       type: object
@@ -862,6 +868,7 @@ components:
         running_count: {type: integer}
         retry_count: {type: integer}
         remote_input_count: {type: integer}
+        hidden_count: {type: integer, description: The objects that the globs leave out only because a wildcard does not match a leading dot.}
         reused_count: {type: integer}
         waiting: {type: string, description: Why a running job makes no progress.}
         stderr: {$ref: "#/components/schemas/StderrSummary"}

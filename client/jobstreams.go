@@ -106,10 +106,21 @@ func (w callbackWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// WriteJobOutputs writes an ended job's final outputs to output, concatenated in order.
+// WriteJobOutputs writes an ended job's final outputs to output in order. Several are joined as the job's Join says.
 func (c *Client) WriteJobOutputs(ctx context.Context, id string, output io.Writer) error {
+	return c.WriteJobOutputsWithJoin(ctx, id, "", output)
+}
+
+// WriteJobOutputsWithJoin is WriteJobOutputs with join in place of the job's mode, unless it is empty.
+func (c *Client) WriteJobOutputsWithJoin(ctx context.Context, id string, join api.JoinMode, output io.Writer) error {
 	var offset int64
-	buildQuery := func() url.Values { return url.Values{"offset": {strconv.FormatInt(offset, 10)}} }
+	buildQuery := func() url.Values {
+		query := url.Values{"offset": {strconv.FormatInt(offset, 10)}}
+		if join != "" {
+			query.Set("join", string(join))
+		}
+		return query
+	}
 	return c.streamJob(ctx, id, "/outputs", buildQuery, func(response *http.Response) (progressed bool, err error) {
 		sum, byteCount, err := copyWithChecksum(callbackWriter{output}, response.Body)
 		offset += byteCount

@@ -20,7 +20,7 @@ func newJobCommand() *cobra.Command {
 		newJobStatusCommand(),
 		newJobResultsCommand(),
 		newJobLogsCommand(),
-		newJobIDCommand("cat", "Wait for a job and print its final outputs in order", printOutputs),
+		newJobCatCommand(),
 		newJobIDCommand("cancel", "Cancel a job; committed outputs remain", func(in *invocation, id string) error {
 			return in.client.CancelJob(in.ctx, id)
 		}),
@@ -41,6 +41,16 @@ func newJobIDCommand(name, summary string, run func(in *invocation, id string) e
 		ValidArgsFunction: completeJobID,
 		RunE:              runWithClient(func(in *invocation) error { return run(in, in.arguments[0]) }),
 	}
+}
+
+func newJobCatCommand() *cobra.Command {
+	var join api.JoinMode
+	command := newJobIDCommand("cat", "Wait for a job and print its final outputs in order", func(in *invocation, id string) error {
+		return printOutputs(in, id, join)
+	})
+	command.Flags().Func("join", "`MODE` bytes joins several outputs exactly; text adds a newline to text that lacks its last one "+
+		"(default: as the job was submitted)", newJoinParser(&join))
+	return command
 }
 
 func newJobWaitCommand() *cobra.Command {
@@ -86,6 +96,9 @@ func printJobStatus(output io.Writer, status *api.JobStatus) error {
 	}
 	printRow(table, "owner", status.Owner)
 	printRow(table, "inputs", fmt.Sprintf("%d: %d succeeded, %d failed", status.InputCount, status.SucceededCount, status.FailedCount))
+	if status.HiddenCount > 0 {
+		printRow(table, "hidden", status.HiddenCount)
+	}
 	printRow(table, "tasks", fmt.Sprintf("%d running, %d retried, %d reused, %d read a remote input", status.RunningCount, status.RetryCount, status.ReusedCount, status.RemoteInputCount))
 	for _, phase := range status.Phases {
 		printRow(table, phase.Type, phase.Command)

@@ -34,7 +34,8 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.Func("reducers", "run the preceding --reduce as `N` tasks, partitioned by each line's text before the first tab", f.setReducerCount)
 	flags.Func("reduce-files", "add a phase that runs `CMD` once over the previous phase's files, or the inputs, in $MOBULA_INPUT_DIR", func(text string) error { return f.addPhase(api.ReduceFiles, text) })
 	markRepeatable(flags, "map", "reduce", "reducers", "reduce-files")
-	flags.Func("join", "`MODE` bytes joins the pieces of a single reducer, and the outputs of --split, exactly; text adds a newline to text that lacks its last one (default: text, unless the pieces could be binary)", f.setJoinMode)
+	flags.Func("join", "`MODE` bytes joins a single reducer's pieces, the outputs of --split and the printed outputs exactly; "+
+		"text adds a newline to text that lacks its last one (default: text, unless the pieces could be binary)", newJoinParser(&f.spec.Join))
 	flags.StringArrayVar(&f.inputLists, "inputs-from", nil, "read one literal object URL per line from `FILE`, or from stdin for -")
 	flags.StringVar(&f.spec.Output, "output", "", "store final outputs under `s3://BUCKET/PREFIX/`JOB_ID/ (default: your own bucket)")
 	flags.StringVar(&f.spec.OutputSuffix, "output-suffix", "", "append `SUFFIX` to each output's name")
@@ -96,11 +97,13 @@ func (f *jobFlags) setReducerCount(text string) error {
 	return errors.New("it has to follow a --reduce")
 }
 
-func (f *jobFlags) setJoinMode(text string) error {
-	if f.spec.Join = api.JoinMode(text); f.spec.Join != api.JoinText && f.spec.Join != api.JoinBytes {
-		return errors.New("expected text or bytes")
+func newJoinParser(mode *api.JoinMode) func(string) error {
+	return func(text string) error {
+		if *mode = api.JoinMode(text); *mode != api.JoinText && *mode != api.JoinBytes {
+			return errors.New("expected text or bytes")
+		}
+		return nil
 	}
-	return nil
 }
 
 func (f *jobFlags) validate(inputs []string) error {

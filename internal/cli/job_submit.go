@@ -78,5 +78,8 @@ func printDryRun(in *invocation, spec *api.JobSpec, asJSON bool) error {
 	for _, url := range plan.Missing {
 		fmt.Fprintln(output, "  "+escapeText(url))
 	}
+	if plan.HiddenCount > 0 {
+		fmt.Fprintf(output, "hidden   %d\n", plan.HiddenCount)
+	}
 	return output.Flush()
 }

@@ -57,12 +57,12 @@ func waitForJob(in *invocation, id string) (*api.JobStatus, error) {
 }
 
 // printOutputs waits for the job and prints the final outputs that it has.
-func printOutputs(in *invocation, id string) error {
+func printOutputs(in *invocation, id string, join api.JoinMode) error {
 	status, err := waitForJob(in, id)
 	if err != nil {
 		return err
 	}
-	if err := in.client.WriteJobOutputs(in.ctx, id, in.stdout); err != nil {
+	if err := in.client.WriteJobOutputsWithJoin(in.ctx, id, join, in.stdout); err != nil {
 		return fmt.Errorf("outputs of job %s are incomplete: %w", id, err)
 	}
 	return reportOutcome(in, status)
@@ -87,6 +87,10 @@ func printStderrSummary(output io.Writer, status *api.JobStatus) {
 
 // reportOutcome prints the summaries of stderr and of failures, and returns the job's exit status.
 func reportOutcome(in *invocation, status *api.JobStatus) error {
+	if status.HiddenCount > 0 {
+		fmt.Fprintf(in.stderr, "%s left out, because a wildcard does not match a leading dot\n",
+			english.Plural(int(status.HiddenCount), "hidden key", ""))
+	}
 	printStderrSummary(in.stderr, status)
 	if status.State == api.JobSucceeded {
 		return nil

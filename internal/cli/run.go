@@ -27,7 +27,7 @@ func newRunCommand() *cobra.Command {
 	command.RunE = runWithClient(func(in *invocation) error {
 		return submitJob(in, flags, func(id string) error {
 			fmt.Fprintln(in.stderr, "job", id)
-			return printOutputs(in, id)
+			return printOutputs(in, id, flags.spec.Join)
 		})
 	})
 	return command

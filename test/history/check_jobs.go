@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,6 +71,17 @@ func (c *checker) parseKey(url string) string {
 	return strings.TrimPrefix(url, client.FormatURL(c.Bucket, ""))
 }
 
+// compareInputs orders two URLs by the first of the job's prefixes and named inputs that selects them, and then bytewise.
+func (job *Job) compareInputs(first, second string) int {
+	findPosition := func(url string) int {
+		if index := slices.IndexFunc(job.Spec.Inputs, func(prefix string) bool { return strings.HasPrefix(url, prefix) }); index >= 0 {
+			return index
+		}
+		return len(job.Spec.Inputs) + slices.Index(job.Spec.LiteralInputs, url)
+	}
+	return cmp.Or(cmp.Compare(findPosition(first), findPosition(second)), strings.Compare(first, second))
+}
+
 // checkResults requires one result for each input and reducer, in order, and a status that agrees with them.
 func checkResults(job *Job) error {
 	var inputs []string
@@ -84,7 +96,7 @@ func checkResults(job *Job) error {
 			return fmt.Errorf("result of reducer %d, expected reducer %d", *result.Reducer, reducerCount)
 		case result.Reducer != nil:
 			reducerCount++
-		case len(inputs) > 0 && result.Input <= inputs[len(inputs)-1]:
+		case len(inputs) > 0 && job.compareInputs(result.Input, inputs[len(inputs)-1]) <= 0:
 			return fmt.Errorf("the result of %s follows that of %s", result.Input, inputs[len(inputs)-1])
 		default:
 			if inputs = append(inputs, result.Input); isMissing {
@@ -130,9 +142,10 @@ func checkOutputs(job *Job, digests map[string]string) error {
 		var previous mapLine
 		for lineText := range strings.Lines(text) {
 			line, err := parseMapLine(lineText)
+			isInOrder := cmp.Or(job.compareInputs(line.input, previous.input), line.number-previous.number) > 0
 			if other := outputByPartitionKey[line.partitionKey]; err == nil && hasReduce && other != "" && other != result.Output {
 				err = fmt.Errorf("partition key %s is also in %s", line.partitionKey, other)
-			} else if err == nil && (!hasReduce && line.input != result.Input || line.input < previous.input || line.input == previous.input && line.number <= previous.number) {
+			} else if err == nil && (!hasReduce && line.input != result.Input || previous.input != "" && !isInOrder) {
 				err = fmt.Errorf("line %v is misplaced after %v", line, previous)
 			} else if err == nil && line.digest != digests[line.input] {
 				err = fmt.Errorf("a task read bytes with MD5 %s from %s, expected %q", line.digest, line.input, digests[line.input])

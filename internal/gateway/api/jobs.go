@@ -172,7 +172,7 @@ func (h *handler) streamOutputs(c *call) error {
 	}
 	stream := &outputStream{response: c.response}
 	output := bufio.NewWriterSize(stream, streamBufferBytes)
-	err = h.jobs.WriteOutputs(c.Context(), c.user, c.PathValue("id"), offset, output)
+	err = h.jobs.WriteOutputs(c.Context(), c.user, c.PathValue("id"), api.JoinMode(c.URL.Query().Get("join")), offset, output)
 	if flushErr := output.Flush(); err == nil {
 		err = flushErr
 	}

@@ -49,7 +49,7 @@ func (a *Agent) handleReadLogs(_ context.Context, _ rpc.NodeID, request *jobpb.L
 	for e, box := range j.commands.sandboxes {
 		task := &e.attempt.task
 		rowKey := jobplan.GetRowKey(j.plan, task)
-		if len(request.RowKey) > 0 && (task.Stage > 0 || !bytes.Equal(rowKey, request.RowKey)) {
+		if len(request.RowKey) > 0 && (task.Stage > 0 || !bytes.Equal(jobplan.GetMatchKey(0, rowKey), request.RowKey)) {
 			continue
 		}
 		data, size := box.ReadLog()

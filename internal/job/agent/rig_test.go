@@ -160,7 +160,7 @@ func (r *rig) requireOutputs(id string, inputCount int) {
 	for number := range inputCount {
 		_, _ = io.WriteString(expected, r.formatOutput(formatRigKey(number)))
 	}
-	require.NoError(r, r.jobs.WriteOutputs(r.Context(), r.user, id, 0, actual))
+	require.NoError(r, r.jobs.WriteOutputs(r.Context(), r.user, id, "", 0, actual))
 	require.Equal(r, expected.Sum(nil), actual.Sum(nil))
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,15 +50,21 @@ func ListSidecarKeys(rules []*jobpb.SidecarRule, key string) (keys []string, unm
 
 // ScanInputs lists the tasks of stage 0, in no particular order. It scans all shards at once, and calls
 // visit concurrently. The tasks are valid only during the call. A task that cannot run has its failure set.
-func ScanInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, visit func([]*jobpb.Task) error) error {
+func ScanInputs(
+	ctx context.Context, records *metadata.Client, plan *jobpb.Plan, visit func([]*jobpb.Task) error,
+) (hiddenCount int64, err error) {
+	var total atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range plan.SnapshotIndexes {
 		group.Go(func() error {
-			_, err := NewInputScan(records, plan, shard).ScanPages(ctx, func(tasks []*jobpb.Task) (bool, error) { return true, visit(tasks) })
+			scan := NewInputScan(records, plan, shard)
+			_, err := scan.ScanPages(ctx, func(tasks []*jobpb.Task) (bool, error) { return true, visit(tasks) })
+			total.Add(scan.HiddenCount)
 			return err
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return total.Load(), err
 }
 
 // InputScan is one shard's part of ScanInputs. It holds no page between calls of ScanPages.
@@ -67,6 +74,8 @@ type InputScan struct {
 	shard     uint32
 	numbering *TaskNumbering
 	cursor    []byte
+	// HiddenCount is the sum of that of the visited pages.
+	HiddenCount int64
 }
 
 // NewInputScan returns a scan that starts at the shard's first input.
@@ -80,6 +89,7 @@ var errScanPaused = errors.New("the scan of the inputs is paused")
 func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bool, error)) (hasMore bool, err error) {
 	var tasks []*jobpb.Task
 	err = s.records.ScanSnapshotFrom(ctx, getSnapshot(s.plan), s.shard, s.cursor, func(page metadata.SnapshotPage) (err error) {
+		s.HiddenCount += page.HiddenCount
 		if tasks, err = BuildTasks(ctx, s.records, s.plan, page.Objects, tasks); err != nil {
 			return err
 		}

@@ -179,7 +179,7 @@ func (f *fixture) waitForEnd(id string, expected api.JobState) (*api.JobStatus, 
 
 func (f *fixture) readOutputs(id string) string {
 	var output bytes.Buffer
-	require.NoError(f, f.jobs.WriteOutputs(f.Context(), f.user, id, 0, &output))
+	require.NoError(f, f.jobs.WriteOutputs(f.Context(), f.user, id, "", 0, &output))
 	return output.String()
 }
 
@@ -202,7 +202,7 @@ func (f *fixture) isPinned(record *jobpb.Record) bool {
 	linearizable := proto.CloneOf(record.Plan)
 	clear(linearizable.SnapshotIndexes)
 	for _, plan := range []*jobpb.Plan{record.Plan, linearizable} {
-		if err := jobplan.ScanInputs(ctx, f.objects.Metadata, plan, func([]*jobpb.Task) error { return nil }); err != nil {
+		if _, err := jobplan.ScanInputs(ctx, f.objects.Metadata, plan, func([]*jobpb.Task) error { return nil }); err != nil {
 			require.ErrorIs(f, err, metadata.ErrNoSuchSnapshot)
 			return false
 		}

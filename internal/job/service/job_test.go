@@ -63,7 +63,7 @@ func testMap(f *fixture) {
 	inputURL, inputVersion := output.DescribeInput()
 	require.Equal(f, []string{id, f.getURL("in/007"), f.getObject("in/007").FormatVersion()}, []string{output.Attributes.Provenance.JobId, inputURL, inputVersion})
 	var tail bytes.Buffer
-	require.NoError(f, f.jobs.WriteOutputs(f.Context(), f.user, id, 201, &tail))
+	require.NoError(f, f.jobs.WriteOutputs(f.Context(), f.user, id, "", 201, &tail))
 	require.Equal(f, expected[201:], tail.String())
 	record := f.getRecord(id)
 	f.waitUntil("the pins are released", func() bool { return !f.isPinned(record) })
@@ -305,7 +305,7 @@ func testRights(f *fixture) {
 	}
 	id := f.submitJob(f.newSpec(mapPhase("cat")))
 	f.waitForEnd(id, api.JobSucceeded)
-	require.Equal(f, rpc.Absent, rpc.GetCode(f.jobs.WriteOutputs(f.Context(), other.user, id, 0, io.Discard)))
+	require.Equal(f, rpc.Absent, rpc.GetCode(f.jobs.WriteOutputs(f.Context(), other.user, id, "", 0, io.Discard)))
 	require.Equal(f, rpc.Absent, rpc.GetCode(f.jobs.RemoveJob(f.Context(), other.user, id)))
 }
 
@@ -324,7 +324,7 @@ func testChangedOutput(f *fixture) {
 	id := f.submitJob(spec)
 	f.waitForEnd(id, api.JobFailed)
 	f.putObjects(map[string]string{"out/" + id + "/" + f.bucket.Name + "/in/001": "overwritten\n"})
-	require.ErrorContains(f, f.jobs.WriteOutputs(f.Context(), f.user, id, 0, io.Discard), "in/001 was overwritten or deleted")
+	require.ErrorContains(f, f.jobs.WriteOutputs(f.Context(), f.user, id, "", 0, io.Discard), "in/001 was overwritten or deleted")
 	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{})
 	require.NoError(f, err)
 	f.waitForEnd(retryID, api.JobFailed)

@@ -3,6 +3,7 @@ package service_test
 import (
 	"crypto/md5"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/stretchr/testify/require"
@@ -33,14 +34,27 @@ func testJoin(f *fixture) {
 		_, results := f.runToEnd(f.newSpec(phases...), api.JobFailed)
 		require.Contains(f, results[len(pieces)].Error.Message, "--join text")
 	}
-	require.True(f, exact == f.runJob(f.newSpec(mapPhase("cat"))), "final outputs are printed exactly")
+	id := f.submitJob(f.newSpec(mapPhase("cat")))
+	f.waitForEnd(id, api.JobSucceeded)
+	require.ErrorContains(f, f.jobs.WriteOutputs(f.Context(), f.user, id, "", 0, io.Discard), "--join bytes")
+	for join, expected := range map[api.JoinMode]string{api.JoinText: text, api.JoinBytes: exact} {
+		// The offsets are around a small piece's newline, inside each large piece, and around the end.
+		for _, offset := range []int{0, 1, 2, 3, len(large) / 2, len(large) * 3 / 2, len(large) * 5 / 2, len(expected) - 1, len(expected)} {
+			var output strings.Builder
+			require.NoError(f, f.jobs.WriteOutputs(f.Context(), f.user, id, join, int64(offset), &output))
+			require.True(f, expected[offset:] == output.String(), "join %s, offset %d", join, offset)
+		}
+	}
 	sum := reducePhase(`awk '{n += $1} END {print n}'`, 1)
 	require.Equal(f, fmt.Sprintln(len(text)), f.runJob(f.newSpec(reducePhase(`printf %d "$(wc -c)"`, 3), sum)))
 
-	spec := f.newSpec(reducePhase("cat", 2))
+	spec := f.newSpec(mapPhase("cat"))
+	spec.Inputs = []string{f.getURL("in/00")}
+	require.Equal(f, "1", f.runJob(spec), "a single output is printed exactly")
+	spec.Inputs = append(spec.Inputs, f.getURL("in/10"))
+	require.Equal(f, "1\nlast\n", f.runJob(spec))
 	spec.Join = api.JoinBytes
-	_, err := f.jobs.SubmitJob(f.Context(), f.user, &api.SubmitRequest{Spec: spec})
-	require.ErrorContains(f, err, "single reducer")
+	require.Equal(f, "1last", f.runJob(spec))
 }
 
 func testStderrOfSuccessfulTasks(f *fixture) {

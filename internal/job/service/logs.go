@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -37,7 +38,7 @@ func (s *Service) GetLogs(ctx context.Context, user *clusterpb.User, id, inputUR
 		if err != nil {
 			return nil, err
 		}
-		request.RowKey, request.MaxSize = []byte(input.Bucket+"\x00"+input.Key), maxLogsSize/16
+		request.RowKey, request.MaxSize = jobplan.AppendInputName(nil, input), maxLogsSize/16
 	}
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()

@@ -74,14 +74,23 @@ func (k readableKeys) ListKeys(prefix string) iter.Seq2[string, error] {
 	}
 }
 
-// expandPatterns adds the alternatives of parsed.patterns to its named keys and selectors.
+// expandPatterns replaces each pattern among parsed.inputs with its alternatives.
 func (s *Service) expandPatterns(ctx context.Context, user *clusterpb.User, parsed *parsedSpec) error {
-	selections := make([][]glob.Selection, len(parsed.patterns))
+	var patterns []jobplan.Location
+	for _, source := range parsed.inputs {
+		if source.isPattern {
+			patterns = append(patterns, source.Location)
+		}
+	}
+	if len(patterns) == 0 {
+		return nil
+	}
+	selections := make([][]glob.Selection, len(patterns))
 	var alternativeCount atomic.Int64
 	var keysByBucket sync.Map
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPatternCount)
-	for index, pattern := range parsed.patterns {
+	for index, pattern := range patterns {
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
@@ -104,15 +113,17 @@ func (s *Service) expandPatterns(ctx context.Context, user *clusterpb.User, pars
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for index, pattern := range parsed.patterns {
-		for _, selection := range selections[index] {
-			if input := (jobplan.Location{Bucket: pattern.Bucket, Key: selection.Prefix}); selection.IsKey() {
-				parsed.keys = append(parsed.keys, input)
-			} else {
-				parsed.selectors = append(parsed.selectors, selector{input, selection.Glob, jobplan.Location{Bucket: pattern.Bucket, Key: selection.Text}.String()})
-			}
+	expanded := make([]input, 0, len(parsed.inputs)+int(alternativeCount.Load()))
+	for _, source := range parsed.inputs {
+		if !source.isPattern {
+			expanded = append(expanded, source)
+			continue
 		}
+		for _, selection := range selections[0] {
+			expanded = append(expanded, newInput(source.Bucket, selection))
+		}
+		selections = selections[1:]
 	}
-	parsed.patterns = nil
+	parsed.inputs = expanded
 	return parsed.checkInputCounts()
 }

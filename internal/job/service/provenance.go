@@ -37,6 +37,7 @@ func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Pro
 	plan := getProvenancePlan(record.Plan)
 	provenance.Init, provenance.Environment, provenance.Sidecars = plan.Init, plan.Environment, listSidecars(plan)
 	provenance.SplitBytes, provenance.RecordLines = plan.PieceSize, int(plan.RecordLineCount)
+	provenance.SplitFormat, provenance.NoHeader = api.SplitFormat(plan.SplitFormat), plan.SplitLacksHeader
 	for _, summary := range plan.AssetSummaries {
 		provenance.Assets = append(provenance.Assets, api.AssetVersion{URL: summary.Url, Digest: summary.Digest, Version: summary.Version})
 	}
@@ -51,6 +52,7 @@ func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
 	kept := &jobpb.Plan{
 		Id: plan.Id, Init: truncateText(plan.Init, maxProvenanceBytes), Limits: plan.Limits, Sidecars: plan.Sidecars,
 		AssetSummaries: plan.AssetSummaries, PieceSize: plan.PieceSize, RecordLineCount: plan.RecordLineCount,
+		SplitFormat: plan.SplitFormat, SplitLacksHeader: plan.SplitLacksHeader, DestinationDigests: listDestinationDigests(plan),
 	}
 	for _, assignment := range plan.Environment {
 		kept.Environment = append(kept.Environment, truncateText(assignment, maxProvenanceBytes))

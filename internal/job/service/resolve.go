@@ -27,13 +27,17 @@ func WithBucketObserver(ctx context.Context, observe func(name string, err error
 	return context.WithValue(ctx, bucketObserverKey{}, observe)
 }
 
+func formatUserBucketName(userID uint64, index int) string {
+	if index == 0 {
+		return fmt.Sprintf("mobula-user-%d", userID)
+	}
+	return fmt.Sprintf("mobula-user-%d-%d", userID, index)
+}
+
 // EnsureUserBucket returns the user's own bucket for default outputs and uploaded assets, and creates it if necessary.
 func (s *Service) EnsureUserBucket(ctx context.Context, user *clusterpb.User) (*clusterpb.Bucket, error) {
 	for index := range maxUserBucketNameCount {
-		name := fmt.Sprintf("mobula-user-%d", user.Id)
-		if index > 0 {
-			name = fmt.Sprintf("%s-%d", name, index)
-		}
+		name := formatUserBucketName(user.Id, index)
 		bucket, err := s.objects.ResolveBucket(ctx, name)
 		if errors.Is(err, object.ErrNoSuchBucket) {
 			bucket, err = s.objects.CreateBucket(ctx, name, user.Id)
@@ -55,9 +59,11 @@ func (s *Service) EnsureUserBucket(ctx context.Context, user *clusterpb.User) (*
 type resolvedSpec struct {
 	plan     *jobpb.Plan
 	snapshot metadata.SnapshotRequest
-	// selectorURLs names the leading selectors of snapshot, which select inputs.
-	selectorURLs []string
-	assets       []asset
+	// selectors has the input of each selector of snapshot.
+	selectors []input
+	// arguments are the INPUT arguments as they were written.
+	arguments []string
+	assets    []asset
 }
 
 // resolver maps locations to buckets and checks the user's permissions.
@@ -111,16 +117,10 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	if err := s.expandPatterns(ctx, user, parsed); err != nil {
 		return nil, err
 	}
-	resolved := &resolvedSpec{plan: plan, assets: parsed.assets}
+	resolved := &resolvedSpec{plan: plan, arguments: spec.Inputs, assets: parsed.assets}
 	resolver := &resolver{service: s, user: user, plan: plan, references: map[string]*metadatapb.BucketRef{}}
-	if resolved.snapshot.Selectors, err = resolver.resolveSelectors(ctx, parsed.selectors); err != nil {
+	if err := resolver.resolveSnapshot(ctx, parsed, resolved); err != nil {
 		return nil, err
-	}
-	if resolved.snapshot.Keys, err = resolver.resolveKeys(ctx, parsed); err != nil {
-		return nil, err
-	}
-	for _, selector := range parsed.selectors {
-		resolved.selectorURLs = append(resolved.selectorURLs, selector.url)
 	}
 	if plan.OutputBucket, err = s.resolveWritable(ctx, user, parsed.output); err != nil {
 		return nil, err
@@ -147,54 +147,53 @@ func (s *Service) checkLimits(limits *jobpb.Limits) error {
 	return jobplan.CheckLimitsFit(s.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE), limits)
 }
 
-// resolveSelectors returns the selectors of the inputs, followed by those that pin their sidecars.
-func (r *resolver) resolveSelectors(ctx context.Context, selectors []selector) ([]*metadatapb.Selector, error) {
-	var inputs, sidecars []*metadatapb.Selector
-	isPinned := map[jobplan.Location]bool{}
-	for _, selector := range selectors {
-		bucket, err := r.resolveReadable(ctx, selector.Location)
-		if err != nil {
-			return nil, err
-		}
-		inputs = append(inputs, &metadatapb.Selector{Bucket: bucket, Prefix: selector.Key, Glob: selector.glob})
-		if len(r.plan.Sidecars) > 0 && selector.glob != "" {
-			// A sidecar is in its input's directory, since suffixes contain no slash.
-			directory, _ := path.Split(selector.Key)
-			if isPinned[jobplan.Location{Bucket: selector.Bucket, Key: directory}] {
-				continue
-			}
-			isPinned[jobplan.Location{Bucket: selector.Bucket, Key: directory}] = true
-			if _, err := r.resolveReadable(ctx, jobplan.Location{Bucket: selector.Bucket, Key: directory}); err != nil {
-				return nil, err
-			}
-			sidecars = append(sidecars, &metadatapb.Selector{Bucket: bucket, Prefix: directory, LookupOnly: true})
-		}
-	}
-	return append(inputs, sidecars...), nil
-}
-
-// resolveKeys returns the named inputs, their sidecars and the assets.
-func (r *resolver) resolveKeys(ctx context.Context, parsed *parsedSpec) ([]*metadatapb.NamedKey, error) {
-	keys := make([]*metadatapb.NamedKey, 0, len(parsed.keys)+len(parsed.assets))
-	addKey := func(source jobplan.Location, lookupOnly bool) error {
-		bucket, err := r.resolveReadable(ctx, source)
-		keys = append(keys, &metadatapb.NamedKey{Bucket: bucket, Key: source.Key, LookupOnly: lookupOnly})
+// resolveSnapshot fills resolved.snapshot. Its keys are the assets, and then each named input with its sidecars.
+func (r *resolver) resolveSnapshot(ctx context.Context, parsed *parsedSpec, resolved *resolvedSpec) error {
+	if err := r.resolveAssets(ctx, parsed.assets); err != nil {
 		return err
 	}
-	if err := r.resolveAssets(ctx, parsed.assets); err != nil {
-		return nil, err
-	}
-	keys = append(keys, r.plan.Assets...)
-	for _, input := range parsed.keys {
-		if err := addKey(input, false); err != nil {
-			return nil, err
+	snapshot := &resolved.snapshot
+	snapshot.Keys = append(make([]*metadatapb.NamedKey, 0, len(r.plan.Assets)+len(parsed.inputs)), r.plan.Assets...)
+	for position, source := range parsed.inputs {
+		add := r.addNamedKey
+		if source.selection != nil {
+			add, resolved.selectors = r.addSelector, append(resolved.selectors, source)
 		}
-		sidecarKeys, _ := jobplan.ListSidecarKeys(r.plan.Sidecars, input.Key)
-		for _, key := range sidecarKeys {
-			if err := addKey(jobplan.Location{Bucket: input.Bucket, Key: key}, true); err != nil {
-				return nil, err
-			}
+		if err := add(ctx, snapshot, source, uint32(position)); err != nil {
+			return err
 		}
 	}
-	return keys, nil
+	for _, rule := range r.plan.Sidecars {
+		snapshot.SidecarRules = append(snapshot.SidecarRules, &metadatapb.SuffixRule{OldSuffix: rule.OldSuffix, NewSuffix: rule.NewSuffix})
+	}
+	return nil
+}
+
+func (r *resolver) addSelector(ctx context.Context, snapshot *metadata.SnapshotRequest, source input, position uint32) error {
+	scope := source.Location
+	if len(r.plan.Sidecars) > 0 {
+		// A sidecar is in its input's directory, since suffixes contain no slash.
+		scope.Key, _ = path.Split(scope.Key)
+	}
+	bucket, err := r.resolveReadable(ctx, scope)
+	snapshot.Selectors = append(snapshot.Selectors, &metadatapb.Selector{
+		Bucket: bucket, Prefix: source.Key, Glob: source.selection.Glob, Position: position,
+		Rules: &metadatapb.MatchRules{
+			DotElementCount: uint32(source.selection.DotElementCount), SelectsDirectories: source.selection.SelectsDirectories,
+		},
+	})
+	return err
+}
+
+func (r *resolver) addNamedKey(ctx context.Context, snapshot *metadata.SnapshotRequest, source input, position uint32) error {
+	bucket, err := r.resolveReadable(ctx, source.Location)
+	snapshot.Keys = append(snapshot.Keys, &metadatapb.NamedKey{Bucket: bucket, Key: source.Key, Position: position})
+	sidecarKeys, _ := jobplan.ListSidecarKeys(r.plan.Sidecars, source.Key)
+	for _, key := range sidecarKeys {
+		if err == nil {
+			_, err = r.resolveReadable(ctx, jobplan.Location{Bucket: source.Bucket, Key: key})
+		}
+		snapshot.Keys = append(snapshot.Keys, &metadatapb.NamedKey{Bucket: bucket, Key: key, LookupOnly: true})
+	}
+	return err
 }

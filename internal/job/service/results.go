@@ -130,9 +130,12 @@ func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult
 	return result, nil
 }
 
-// WriteOutputs writes the ended job's final outputs in order, starting at byte offset of their
-// concatenation. It fails with Conflict if an output has been overwritten, deleted or lost.
-func (s *Service) WriteOutputs(ctx context.Context, user *clusterpb.User, id string, offset int64, output io.Writer) error {
+// WriteOutputs writes the ended job's final outputs in order, starting at byte offset of their concatenation.
+// Several are joined as join says, or as the job's own mode if join is empty. It fails with Conflict if an output has been
+// overwritten, deleted or lost.
+func (s *Service) WriteOutputs(
+	ctx context.Context, user *clusterpb.User, id string, join api.JoinMode, offset int64, output io.Writer,
+) error {
 	record, err := s.getVisibleRecord(ctx, user, id)
 	switch {
 	case err != nil:
@@ -143,13 +146,16 @@ func (s *Service) WriteOutputs(ctx context.Context, user *clusterpb.User, id str
 		return rpc.Errorf(rpc.Conflict, "job %s is still running", id)
 	}
 	plan := record.Plan
+	if err := setJoinMode(plan, join); err != nil {
+		return err
+	}
 	if err := s.objects.Authorize(ctx, user, plan.OutputBucket, jobplan.GetOutputRoot(plan), cluster.PermissionRead); err != nil {
 		return err
 	}
 	stage := uint32(len(plan.Stages) - 1)
 	selection := shuffle.StageRange{Plan: plan, Stage: stage, RowCount: CountTasks(record, stage), Offset: offset, WithdrawnTaskHashes: record.WithdrawnTaskHashes}
 	err = shuffle.CopyStageOutputs(ctx, s.objects, selection, output)
-	if errors.Is(err, shuffle.ErrUnavailable) {
+	if errors.Is(err, shuffle.ErrUnavailable) || errors.Is(err, shuffle.ErrAmbiguousJoin) {
 		return rpc.Errorf(rpc.Conflict, "%w", err)
 	}
 	// A job that was aborted lacks results.

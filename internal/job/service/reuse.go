@@ -38,6 +38,9 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 	if plan.PieceSize > 0 {
 		others = append(others, fmt.Sprintf("joins bytes %t", plan.JoinsBytes))
 	}
+	if plan.SplitFormat != "" {
+		others = append(others, fmt.Sprintf("split format %s %t", plan.SplitFormat, plan.SplitLacksHeader))
+	}
 	slices.Sort(others)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %d %d %d",
 		plan.Stages[0].Commands, plan.Init, plan.Environment, others, plan.PieceSize, plan.RecordLineCount, jobplan.GetPartitionCount(plan, 0)))
@@ -68,7 +71,7 @@ func (s *Service) authorizeReuse(ctx context.Context, user *clusterpb.User, id s
 	return err
 }
 
-// ReusableOutputs holds the results that a job may take over, by row key, each as an encoded jobpb.ReusedOutput.
+// ReusableOutputs holds the results that a job may take over, by jobplan.GetMatchKey, each as an encoded jobpb.ReusedOutput.
 type ReusableOutputs map[string][]byte
 
 // EstimateSize returns the bytes of memory that r occupies.
@@ -90,7 +93,7 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 		previous, err := job.GetRecord(ctx, records, id)
 		if err == nil && !previous.Removed && canReuseResults(previous.Plan, record.Plan) {
 			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error {
-				return reusable.addRows(previous, rows, id == record.RetryOfId)
+				return reusable.addRows(previous, rows)
 			})
 		}
 		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
@@ -100,7 +103,7 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 	return reusable, nil
 }
 
-func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult, isRetried bool) error {
+func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult) error {
 	plan := record.Plan
 	for _, row := range rows {
 		if row.Output == nil {
@@ -110,11 +113,8 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 		if err != nil {
 			return err
 		}
-		if plan.PieceSize > 0 && result.FormatVersion < format.Version3 {
-			continue // Its pieces' records may have been merged, or its input truncated.
-		}
-		// Format version 2 took some failed commands for successes. Its results have no ProgramChecksum, also after a retry has copied them.
-		if result.ProgramChecksum == 0 && jobplan.HasLeadingMap(plan) && !isRetried {
+		// Earlier versions took for successes some tasks that had crashed, read a damaged input, lost a link or cut a record.
+		if result.FormatVersion < format.Version4 {
 			continue
 		}
 		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result, SubmittedUnixMs: record.SubmittedUnixMs}
@@ -125,7 +125,7 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 			source := publish.GetFileLocation(plan, 0, row.Task, file)
 			reused.FileBucket, reused.FileKeys = source.Bucket, append(reused.FileKeys, source.Key)
 		}
-		if r[string(row.Task)], err = reused.MarshalVT(); err != nil {
+		if r[string(jobplan.GetMatchKey(0, row.Task))], err = reused.MarshalVT(); err != nil {
 			return err
 		}
 	}
@@ -134,7 +134,7 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 
 // Attach sets task.Reused if there is a result for the same versions.
 func (r ReusableOutputs) Attach(rowKey []byte, task *jobpb.Task) error {
-	encoded := r[string(rowKey)]
+	encoded := r[string(jobplan.GetMatchKey(0, rowKey))]
 	if encoded == nil || task.Failure != nil {
 		return nil
 	}
@@ -142,8 +142,7 @@ func (r ReusableOutputs) Attach(rowKey []byte, task *jobpb.Task) error {
 	if err := reused.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	// A result of format version 1 has no fingerprint. Its plan has no digest either, so only a retry, which has its pins, gets here.
-	if fingerprint := reused.Result.InputFingerprint; fingerprint == 0 || fingerprint == jobplan.ComputeInputFingerprint(task) {
+	if reused.Result.InputFingerprint == jobplan.ComputeInputFingerprint(task) {
 		task.Reused = reused
 	}
 	return nil

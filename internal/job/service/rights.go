@@ -107,7 +107,7 @@ func checkPinnedKeys(ctx context.Context, objects *object.Service, clusterMap *c
 			return err
 		}
 	}
-	return jobplan.ScanInputs(ctx, objects.Metadata, plan, func(tasks []*jobpb.Task) error {
+	_, err := jobplan.ScanInputs(ctx, objects.Metadata, plan, func(tasks []*jobpb.Task) error {
 		for _, task := range tasks {
 			sidecarKeys, _ := jobplan.ListSidecarKeys(plan.Sidecars, task.Input.Key)
 			for _, key := range append(sidecarKeys, task.Input.Key) {
@@ -118,6 +118,7 @@ func checkPinnedKeys(ctx context.Context, objects *object.Service, clusterMap *c
 		}
 		return nil
 	})
+	return err
 }
 
 // ChooseJobScheduler is ChooseScheduler, except that all jobs of a user with a task quota meet on one scheduler.

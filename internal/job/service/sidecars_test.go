@@ -18,7 +18,7 @@ func TestSidecarWithAnEmptyNameFailsItsInput(t *testing.T) {
 	spec.Inputs, spec.Sidecars = []string{f.getURL("in/"), f.getURL(".bai")}, []string{".bai="}
 	status, results := f.runToEnd(spec, api.JobFailed)
 	require.EqualValues(t, 1, status.SucceededCount)
-	for _, result := range results[:2] {
+	for _, result := range []*api.TaskResult{results[0], results[len(results)-1]} {
 		require.Contains(t, result.Error.Message, "file name would be empty")
 	}
 }

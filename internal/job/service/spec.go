@@ -1,7 +1,6 @@
 package service
 
 import (
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -27,21 +26,22 @@ const (
 	maxOutputRootSize = 768
 )
 
-// selector is a prefix or a glob. Its location's key is the literal prefix of all matches.
-type selector struct {
+// input is an INPUT argument, an alternative of one, or a literal input.
+type input struct {
+	// Key is the literal prefix of all matches, unless the input names one object.
 	jobplan.Location
-	glob string
-	url  string
+	// selection is nil unless the input is a prefix or a glob.
+	selection *glob.Selection
+	// isPattern is set for an argument with special characters, which expandPatterns replaces with its alternatives.
+	isPattern bool
 }
 
 // parsedSpec is a valid specification whose buckets have not been resolved.
 type parsedSpec struct {
-	plan      *jobpb.Plan
-	selectors []selector
-	keys      []jobplan.Location
-	// patterns are the inputs with special characters. expandPatterns turns them into selectors and keys.
-	patterns []jobplan.Location
-	assets   []asset
+	plan *jobpb.Plan
+	// inputs are in the written order. After expandPatterns, an input's index is its position.
+	inputs []input
+	assets []asset
 	// output.bucket is empty for the default.
 	output jobplan.Location
 	// publish.bucket is empty if the job publishes nothing.
@@ -109,14 +109,16 @@ func parsePhases(phases []api.Phase) ([]*jobpb.Stage, error) {
 	return stages, nil
 }
 
-func (p *parsedSpec) parseJoin(spec *api.JobSpec) error {
-	p.plan.JoinsBytes, p.plan.JoinsText = spec.Join == api.JoinBytes, spec.Join == api.JoinText
-	switch {
-	case spec.Join == "" || spec.Join == api.JoinText:
-	case !p.plan.JoinsBytes:
-		return rpc.Errorf(rpc.Invalid, "join %.200q is neither text nor bytes", spec.Join)
-	case spec.SplitBytes == 0 && !slices.ContainsFunc(p.plan.Stages, func(stage *jobpb.Stage) bool { return stage.ReducerCount == 1 }):
-		return rpc.Errorf(rpc.Invalid, "join bytes requires split, or a reduce phase with a single reducer")
+func (p *parsedSpec) parseJoin(spec *api.JobSpec) error { return setJoinMode(p.plan, spec.Join) }
+
+// setJoinMode leaves plan as it is if mode is empty.
+func setJoinMode(plan *jobpb.Plan, mode api.JoinMode) error {
+	switch mode {
+	case "":
+	case api.JoinBytes, api.JoinText:
+		plan.JoinsBytes, plan.JoinsText = mode == api.JoinBytes, mode == api.JoinText
+	default:
+		return rpc.Errorf(rpc.Invalid, "join %.200q is neither text nor bytes", mode)
 	}
 	return nil
 }
@@ -172,41 +174,53 @@ func parseObjectLocation(url string) (jobplan.Location, error) {
 }
 
 func (p *parsedSpec) parseInputs(spec *api.JobSpec) error {
+	p.inputs = make([]input, 0, len(spec.Inputs)+len(spec.LiteralInputs))
 	for _, url := range spec.Inputs {
-		input, err := parseLocation(url)
+		source, err := parseLocation(url)
 		if err != nil {
 			return err
 		}
-		switch {
-		case glob.IsPattern(input.Key):
-			p.patterns = append(p.patterns, input)
-		case input.Key == "" || strings.HasSuffix(input.Key, "/"):
-			p.selectors = append(p.selectors, selector{Location: input, url: url})
-		default:
-			p.keys = append(p.keys, input)
+		if glob.IsPattern(source.Key) {
+			p.inputs = append(p.inputs, input{Location: source, isPattern: true})
+		} else {
+			p.inputs = append(p.inputs, newInput(source.Bucket, glob.Selection{Prefix: source.Key, Text: source.Key}))
 		}
 	}
 	for _, url := range spec.LiteralInputs {
-		input, err := parseObjectLocation(url)
+		source, err := parseObjectLocation(url)
 		if err != nil {
 			return err
 		}
-		if strings.HasSuffix(input.Key, "/") {
+		if strings.HasSuffix(source.Key, "/") {
 			return rpc.Errorf(rpc.Invalid, "literal input %q is a prefix, not an object", url)
 		}
-		p.keys = append(p.keys, input)
+		p.inputs = append(p.inputs, input{Location: source})
 	}
 	return p.checkInputCounts()
 }
 
+func newInput(bucket string, selection glob.Selection) input {
+	parsed := input{Location: jobplan.Location{Bucket: bucket, Key: selection.Prefix}}
+	if !selection.IsKey() {
+		parsed.selection = new(selection)
+	}
+	return parsed
+}
+
 func (p *parsedSpec) checkInputCounts() error {
-	switch selectorCount := len(p.selectors) + len(p.patterns); {
-	case selectorCount+len(p.keys) == 0:
+	selectorCount := 0
+	for _, source := range p.inputs {
+		if source.isPattern || source.selection != nil {
+			selectorCount++
+		}
+	}
+	switch keyCount := len(p.inputs) - selectorCount; {
+	case len(p.inputs) == 0:
 		return rpc.Errorf(rpc.Invalid, "the job has no inputs")
 	case selectorCount > maxSelectorCount:
 		return rpc.Errorf(rpc.Invalid, "the job has %d prefixes and globs and the limit is %d", selectorCount, maxSelectorCount)
-	case len(p.keys) > maxNamedKeyCount:
-		return rpc.Errorf(rpc.Invalid, "the job names %d objects and the limit is %d", len(p.keys), maxNamedKeyCount)
+	case keyCount > maxNamedKeyCount:
+		return rpc.Errorf(rpc.Invalid, "the job names %d objects and the limit is %d", keyCount, maxNamedKeyCount)
 	}
 	return nil
 }

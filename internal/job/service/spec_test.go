@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/shell"
@@ -62,12 +63,15 @@ func TestInputsAreClassified(t *testing.T) {
 	spec.LiteralInputs = []string{"s3://runs/a[1]*.vcf"}
 	parsed, err := parseSpec(spec)
 	require.NoError(t, err)
-	require.Equal(t, []selector{
-		{jobplan.Location{Bucket: "runs", Key: ""}, "", spec.Inputs[0]},
-		{jobplan.Location{Bucket: "runs", Key: "2027/"}, "", spec.Inputs[1]},
-	}, parsed.selectors)
-	require.Equal(t, []jobplan.Location{{Bucket: "runs", Key: "a/**/*.vcf"}, {Bucket: "runs", Key: "lane?/"}}, parsed.patterns)
-	require.Equal(t, []jobplan.Location{{Bucket: "runs", Key: `a%20b\c`}, {Bucket: "runs", Key: "a[1]*.vcf"}}, parsed.keys)
+	locate := func(key string) jobplan.Location { return jobplan.Location{Bucket: "runs", Key: key} }
+	require.Equal(t, []input{
+		{Location: locate(""), selection: &glob.Selection{}},
+		{Location: locate("2027/"), selection: &glob.Selection{Prefix: "2027/", Text: "2027/"}},
+		{Location: locate("a/**/*.vcf"), isPattern: true},
+		{Location: locate("lane?/"), isPattern: true},
+		{Location: locate(`a%20b\c`)},
+		{Location: locate("a[1]*.vcf")},
+	}, parsed.inputs)
 }
 
 func TestPhasesGroupIntoStages(t *testing.T) {
@@ -92,12 +96,17 @@ func TestLimitsMustFitOneNode(t *testing.T) {
 	require.Equal(t, 2, jobplan.CountSlots(nodes[0], &jobpb.Limits{Millicores: 100, MemoryBytes: 1 << 27}))
 }
 
-func TestRowKeysSortByBucketAndThenKey(t *testing.T) {
+func TestRowKeysSortByPositionBucketAndKey(t *testing.T) {
 	plan := &jobpb.Plan{Buckets: []*clusterpb.Bucket{{Id: 9, Name: "run"}, {Id: 2, Name: "run-2"}}}
 	var rowKeys [][]byte
-	for _, input := range []*metadatapb.PinnedObject{{BucketId: 9, Key: "a"}, {BucketId: 9, Key: "z"}, {BucketId: 2, Key: "a"}} {
+	for _, input := range []*metadatapb.PinnedObject{
+		{BucketId: 9, Key: "a"}, {BucketId: 9, Key: "z"}, {BucketId: 2, Key: "a"},
+		{BucketId: 2, Key: "c", Position: 1}, {BucketId: 9, Key: "b", Position: 255}, {BucketId: 9, Key: "a0", Position: 256},
+	} {
 		rowKeys = append(rowKeys, jobplan.GetRowKey(plan, &jobpb.Task{Input: input}))
 	}
 	require.True(t, slices.IsSortedFunc(rowKeys, bytes.Compare))
 	require.Equal(t, "s3://run-2/a", jobplan.ParseInputRowKey(rowKeys[2]).String())
+	require.Equal(t, "s3://run/a0", jobplan.ParseInputRowKey(rowKeys[5]).String())
+	require.Equal(t, "run\x00a", string(rowKeys[0]), "the row key of formats 1 to 3")
 }

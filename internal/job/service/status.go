@@ -110,7 +110,7 @@ func (s *Service) countProgress(ctx context.Context, user *clusterpb.User, id st
 			// The job may have ended and released its snapshot.
 			return nil, rpc.Errorf(rpc.NotReady, "count the inputs of job %s: %w", id, err)
 		}
-		status.InputCount = inputs.InputCount
+		status.InputCount, status.HiddenCount = inputs.InputCount, inputs.HiddenCount
 	}
 	return status, nil
 }
@@ -126,6 +126,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		RunningCount:     progress.GetRunningCount(),
 		RetryCount:       progress.GetRetryCount(),
 		RemoteInputCount: progress.GetRemoteInputCount(),
+		HiddenCount:      progress.GetHiddenCount(),
 		ReusedCount:      progress.GetReusedCount(),
 		Waiting:          progress.GetWaiting(),
 		Stderr:           jobresult.FormatStderrSummary(progress.GetStderr()),

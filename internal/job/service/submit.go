@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -176,7 +177,8 @@ func getSubmissionResult(record *jobpb.Record, requestDigest []byte) (id string,
 	return record.Plan.Id, nil
 }
 
-// pinInputs pins a new snapshot and stores it in resolved.plan. It fails with Invalid if a selector or an asset selects nothing.
+// pinInputs pins a new snapshot and stores it in resolved.plan. It fails with Invalid if a selector or an asset selects nothing,
+// or a selector selects the job's own earlier output.
 func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	plan := resolved.plan
 	resolved.snapshot.ID = plan.Id + snapshotIDSeparator + rand.Text()[:12]
@@ -189,9 +191,9 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 		return err
 	}
 	plan.SnapshotId, plan.SnapshotIndexes = snapshot.ID, snapshot.Indexes
-	if index := slices.Index(snapshot.SelectorMatched[:len(resolved.selectorURLs)], false); index >= 0 {
-		err = newNoMatchError(resolved.selectorURLs[index])
-	} else {
+	if index := slices.Index(snapshot.SelectorMatched, false); index >= 0 {
+		err = newNoMatchError(resolved.selectors[index])
+	} else if err = s.rejectOwnOutputs(ctx, resolved, snapshot); err == nil {
 		err = s.summarizeAssets(ctx, plan, resolved.assets)
 		plan.MapDigest = computeMapDigest(plan)
 	}
@@ -283,7 +285,7 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan) (*api.DryRun, error) {
 	description := &api.DryRun{Missing: []string{}}
 	var mutex sync.Mutex
-	err := jobplan.ScanInputs(ctx, s.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
+	hiddenCount, err := jobplan.ScanInputs(ctx, s.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, task := range tasks {
@@ -296,6 +298,7 @@ func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan) (*api.Dr
 		return nil
 	})
 	slices.Sort(description.Missing)
+	description.HiddenCount = hiddenCount
 	return description, err
 }
 
@@ -315,9 +318,14 @@ func listMissingObjects(plan *jobpb.Plan, task *jobpb.Task) (urls []string) {
 	return urls
 }
 
-func newNoMatchError(selectorURL string) error {
-	if strings.Contains(selectorURL, "*") && !strings.Contains(selectorURL, "**") {
-		return rpc.Errorf(rpc.Invalid, "input %s matches no object; * does not match a slash, but **/ matches any depth", selectorURL)
+func newNoMatchError(selector input) error {
+	text := selector.selection.Text
+	message := fmt.Sprintf("input %s matches no object", jobplan.Location{Bucket: selector.Bucket, Key: text})
+	if strings.Contains(text, "*") && !strings.Contains(text, "**") {
+		message += "; * does not match a slash, but **/ matches any depth"
 	}
-	return rpc.Errorf(rpc.Invalid, "input %s matches no object", selectorURL)
+	if selector.selection.Glob != "" {
+		message += "; a wildcard does not match a leading dot"
+	}
+	return rpc.Errorf(rpc.Invalid, "%s", message)
 }

@@ -145,9 +145,9 @@ type extentBatch struct {
 	fetched chan struct{}
 }
 
-// copyExtents writes the concatenation of the extents that list passes to emit. Listing, fetching
-// and writing overlap, in bounded memory.
-func copyExtents(ctx context.Context, objects *object.Service, list func(ctx context.Context, emit func(Extent) error) error, output io.Writer) error {
+// copyExtents writes the concatenation of the extents that list passes to emit, without its first skipSize bytes.
+// Listing, fetching and writing overlap, in bounded memory.
+func copyExtents(ctx context.Context, objects *object.Service, list func(ctx context.Context, emit func(Extent) error) error, skipSize int64, output io.Writer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan *extentBatch, readAheadBatchCount)
 	group.Go(func() error {
@@ -182,9 +182,10 @@ func copyExtents(ctx context.Context, objects *object.Service, list func(ctx con
 	})
 	group.Go(func() error {
 		buffered := bufio.NewWriterSize(output, outputBufferSize)
+		skipping := &skipWriter{output: buffered, remainingSize: skipSize}
 		for batch := range batches {
 			<-batch.fetched
-			if err := batch.writeTo(ctx, objects, buffered); err != nil {
+			if err := batch.writeTo(ctx, objects, skipping); err != nil {
 				return err
 			}
 		}
@@ -193,7 +194,7 @@ func copyExtents(ctx context.Context, objects *object.Service, list func(ctx con
 	return group.Wait()
 }
 
-func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, output io.Writer) error {
+func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, output *skipWriter) error {
 	for index, extent := range b.extents {
 		write := writeExtent
 		if extent.joiner != nil {
@@ -206,9 +207,29 @@ func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, outp
 	return nil
 }
 
-// writeExtent writes data, or reads the bytes of extent if data is nil.
-func writeExtent(ctx context.Context, objects *object.Service, extent Extent, data []byte, output io.Writer) error {
+// skipWriter discards the first remainingSize bytes.
+type skipWriter struct {
+	output        io.Writer
+	remainingSize int64
+}
+
+func (w *skipWriter) skipBytes(size int64) (skippedSize int64) {
+	skippedSize = min(size, w.remainingSize)
+	w.remainingSize -= skippedSize
+	return skippedSize
+}
+
+func (w *skipWriter) Write(data []byte) (int, error) {
+	skippedSize := int(w.skipBytes(int64(len(data))))
+	count, err := w.output.Write(data[skippedSize:])
+	return skippedSize + count, err
+}
+
+// writeExtent writes data, or reads the bytes of extent that output does not discard if data is nil.
+func writeExtent(ctx context.Context, objects *object.Service, extent Extent, data []byte, output *skipWriter) error {
 	if data == nil {
+		skippedSize := output.skipBytes(extent.Length)
+		extent.Offset, extent.Length = extent.Offset+skippedSize, extent.Length-skippedSize
 		return CopyExtent(ctx, objects, extent, output)
 	}
 	_, err := output.Write(data)

@@ -114,14 +114,19 @@ type StageRange struct {
 
 // CopyStageOutputs writes the selected bytes to output. It is the input of reducers and of `job cat`.
 func CopyStageOutputs(ctx context.Context, objects *object.Service, selection StageRange, output io.Writer) error {
-	// A shuffle output was terminated when it was partitioned.
+	// A shuffle output was terminated when it was partitioned, and a job's only output is not joined to any other.
+	isOnlyOutput := jobplan.IsFinalStage(selection.Plan, selection.Stage) && selection.RowCount == 1
 	var joiner *Joiner
-	if !jobplan.IsFinalStage(selection.Plan, selection.Stage) && jobplan.GetPartitionCount(selection.Plan, selection.Stage) == 1 {
+	if !isOnlyOutput && jobplan.GetPartitionCount(selection.Plan, selection.Stage) == 1 {
 		joiner = NewJoiner(selection.Plan)
+	}
+	// With a joiner, an extent's offset in the stream depends on the bytes of the earlier ones.
+	skipSize, joinedSkipSize := selection.Offset, int64(0)
+	if joiner != nil {
+		skipSize, joinedSkipSize = 0, selection.Offset
 	}
 	return copyExtents(ctx, objects, func(ctx context.Context, emit func(Extent) error) error {
 		var rowCount int64
-		skipSize := selection.Offset
 		scanOutputs := func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error {
 			return objects.Metadata.ScanOutputs(ctx, selection.Plan.Id, selection.Stage, selection.Partition, visit)
 		}
@@ -151,7 +156,7 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 			err = fmt.Errorf("stage %d of job %s has %d result rows, expected %d", selection.Stage, selection.Plan.Id, rowCount, selection.RowCount)
 		}
 		return err
-	}, output)
+	}, joinedSkipSize, output)
 }
 
 func (s StageRange) listExtents(ctx context.Context, records *metadata.Client, rows []*metadatapb.TaskResult) ([]Extent, error) {

@@ -111,9 +111,21 @@ func (j *Joiner) NeedsNewline(detector *TextDetector) (bool, error) {
 	return isText, nil
 }
 
+var errBinary = errors.New("the piece has a NUL byte")
+
+// binaryDetector fails with errBinary once further bytes cannot change the result of its TextDetector.
+type binaryDetector struct{ *TextDetector }
+
+func (d binaryDetector) Write(data []byte) (int, error) {
+	if _, _ = d.TextDetector.Write(data); d.hasNUL {
+		return len(data), errBinary
+	}
+	return len(data), nil
+}
+
 // terminateText writes the non-empty extent, whose bytes are data unless that is nil, and then a newline if it is text
 // without a last one. It looks at the last byte first, so that a terminated extent is never scanned.
-func terminateText(ctx context.Context, objects *object.Service, extent Extent, data []byte, output io.Writer) error {
+func terminateText(ctx context.Context, objects *object.Service, extent Extent, data []byte, output *skipWriter) error {
 	ending := data
 	if data == nil {
 		var lastByte bytes.Buffer
@@ -127,7 +139,15 @@ func terminateText(ctx context.Context, objects *object.Service, extent Extent, 
 		return writeExtent(ctx, objects, extent, data, output)
 	}
 	var detector TextDetector
-	if err := writeExtent(ctx, objects, extent, data, io.MultiWriter(output, &detector)); err != nil {
+	if data == nil {
+		// Of the bytes that output discards, only those up to the first NUL are read.
+		skipped := Extent{Blob: extent.Blob, Offset: extent.Offset, Length: output.skipBytes(extent.Length), Source: extent.Source}
+		if err := CopyExtent(ctx, objects, skipped, binaryDetector{&detector}); err != nil && !errors.Is(err, errBinary) {
+			return err
+		}
+		extent.Offset, extent.Length = extent.Offset+skipped.Length, extent.Length-skipped.Length
+	}
+	if err := writeExtent(ctx, objects, extent, data, &skipWriter{output: io.MultiWriter(output, &detector)}); err != nil {
 		return err
 	}
 	if needsNewline, err := extent.joiner.NeedsNewline(&detector); !needsNewline {

@@ -188,7 +188,7 @@ var historyMutants = []Mutant{
 	{
 		// A result is reused although its input has another version.
 		Name:   "no-reuse-fingerprint",
-		Edits:  []Edit{{"internal/job/service/reuse.go", "fingerprint == 0 ||", "true ||"}},
+		Edits:  []Edit{{"internal/job/service/reuse.go", "reused.Result.InputFingerprint ==", "true || reused.Result.InputFingerprint =="}},
 		Checks: []history.Check{history.CheckExactlyOnce, history.CheckSnapshot}, EventFaults: []string{"at-result-batch"},
 	},
 	{

@@ -1,0 +1,128 @@
+package service
+
+// A repeated command must not read what its earlier run wrote. Each plan has a digest of its INPUT arguments for each of
+// its destinations, and keeps them after its removal. An output's provenance leads to that plan. See journal/input-order.md.
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+const maxConcurrentWriterCount = 64
+
+// jobDirectoryPattern matches each prefix of a key below an output prefix, which starts with a job's ID and a slash.
+var jobDirectoryPattern = regexp.MustCompile(`^([0-9a-z]{0,20}$|[0-9a-z]{20}/)`)
+
+// destination is the prefix of a job's --output or --publish.
+type destination struct {
+	flag   string
+	bucket *clusterpb.Bucket
+	prefix string
+}
+
+func listDestinations(plan *jobpb.Plan, outputBucket *clusterpb.Bucket) []destination {
+	destinations := []destination{{"--output", outputBucket, plan.OutputPrefix}, {"--publish", plan.PublishBucket, plan.PublishPrefix}}
+	return slices.DeleteFunc(destinations, func(target destination) bool { return target.bucket == nil })
+}
+
+// computeDigests returns the digest of each destination with arguments, whose order and repetitions do not count.
+func computeDigests(arguments []string, destinations []destination) (digests []uint64) {
+	hash := fnv.New64a()
+	for _, argument := range slices.Compact(slices.Sorted(slices.Values(arguments))) {
+		hash.Write(append([]byte(argument), 0))
+	}
+	argumentSum := hash.Sum(nil)
+	for _, target := range destinations {
+		hash.Reset()
+		hash.Write(fmt.Appendf(binary.BigEndian.AppendUint64(argumentSum, target.bucket.Id), "%s %s", target.flag, target.prefix))
+		digests = append(digests, hash.Sum64())
+	}
+	return digests
+}
+
+// listDestinationDigests derives the digests of a plan of format 3 from the inputs that it shows, if those are all.
+func listDestinationDigests(plan *jobpb.Plan) []uint64 {
+	if len(plan.DestinationDigests) > 0 || plan.OmittedInputCount > 0 {
+		return plan.DestinationDigests
+	}
+	return computeDigests(plan.ShownInputs, listDestinations(plan, plan.OutputBucket))
+}
+
+// mayBeSelectedBy reports whether selector can select a key that a job writes to d.
+func (d destination) mayBeSelectedBy(selector input) bool {
+	remainder, isInside := strings.CutPrefix(selector.Key, d.prefix)
+	switch {
+	case selector.Bucket != d.bucket.Name:
+		return false
+	case isInside:
+		return d.flag == "--publish" || jobDirectoryPattern.MatchString(remainder)
+	}
+	return strings.HasPrefix(d.prefix, selector.Key)
+}
+
+// findOutputBucket returns the plan's output bucket. For a dry run without one, it returns the default if that is an input bucket.
+func findOutputBucket(plan *jobpb.Plan) *clusterpb.Bucket {
+	if plan.OutputBucket != nil {
+		return plan.OutputBucket
+	}
+	for _, bucket := range plan.Buckets {
+		if bucket.OwnerId == plan.OwnerId && bucket.Name == formatUserBucketName(plan.OwnerId, 0) {
+			return bucket
+		}
+	}
+	return nil
+}
+
+// rejectOwnOutputs sets the plan's DestinationDigests. It fails with Invalid if a prefix or glob
+// of snapshot selects an object that a job with one of those digests wrote to that destination.
+func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, snapshot *metadata.Snapshot) error {
+	plan := resolved.plan
+	destinations := listDestinations(plan, findOutputBucket(plan))
+	plan.DestinationDigests = computeDigests(resolved.arguments, destinations)
+	for index, target := range destinations {
+		if !slices.ContainsFunc(resolved.selectors, target.mayBeSelectedBy) {
+			continue
+		}
+		keyByJobID, err := s.objects.Metadata.ListSnapshotWriters(ctx, snapshot, metadatapb.NewBucketRef(target.bucket), target.prefix)
+		if err != nil {
+			return err
+		}
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentWriterCount)
+		for _, id := range slices.Sorted(maps.Keys(keyByJobID)) {
+			group.Go(func() error {
+				writer, err := job.GetRecord(groupContext, s.objects.Metadata, id)
+				if errors.Is(err, metadata.ErrNoSuchJob) {
+					return nil
+				}
+				if err != nil || !slices.Contains(listDestinationDigests(writer.Plan), plan.DestinationDigests[index]) {
+					return err
+				}
+				return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote with the same INPUT arguments and the same %s; "+
+					"delete that job's outputs, narrow the inputs, or write to a prefix outside them",
+					jobplan.Location{Bucket: target.bucket.Name, Key: keyByJobID[id]}, id, target.flag)
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
